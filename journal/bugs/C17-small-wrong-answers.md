@@ -10,4 +10,4 @@ Parts b and c are open, and both obvious fixes would change stored keys.
 - b. `ai_agg` over only blank texts returns what the model invents. Filtering blanks out changes the request, and so the key, of every group that has one. Returning NULL for a blank list fails a large group whose one part is blank.
 - c. `ai_generate` fails -32768 as a `smallint`, and 6.02e40 as a `float8`. The bound is in the schema, which is in the key, and the schema does not tell `float8` from `real` or `numeric`. The type must reach the check apart from it.
 
-Part d, a refresh after `pack_rows` has changed, belongs to the key of a job's pieces.
+Part d, a refresh after `pack_rows` has changed, is [fixed](J2-refresh-keeps-stale-pieces.md).

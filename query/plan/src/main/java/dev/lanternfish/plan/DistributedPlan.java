@@ -1,10 +1,10 @@
 package dev.lanternfish.plan;
 
-import java.util.stream.Stream;
-import java.util.Collections;
 import dev.lanternfish.core.model.CallSite;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * All the work of one statement.
@@ -24,7 +24,10 @@ public record DistributedPlan(
     List<Double> estimatedCallsBySite) {
   /** Takes all call sites to be equally busy. */
   public DistributedPlan(
-      List<Fragment> fragments, List<CallSite> callSites, Set<Integer> limitedSites, long estimatedCalls) {
+      List<Fragment> fragments,
+      List<CallSite> callSites,
+      Set<Integer> limitedSites,
+      long estimatedCalls) {
     this(
         fragments,
         callSites,
@@ -33,7 +36,9 @@ public record DistributedPlan(
         Collections.nCopies(callSites.size(), (double) estimatedCalls / callSites.size()));
   }
 
-  /** The part of the estimated calls that a fragment makes, taking each site to make at least one. */
+  /**
+   * The part of the estimated calls that a fragment makes, taking each site to make at least one.
+   */
   public double shareOfCalls(Fragment fragment) {
     double all = estimatedCallsBySite.stream().mapToDouble(calls -> calls + 1).sum();
     return fragment
@@ -45,6 +50,7 @@ public record DistributedPlan(
         .mapToDouble(site -> (estimatedCallsBySite.get(site) + 1) / all)
         .sum();
   }
+
   /** Whether several RemoteSources read a fragment. */
   public boolean isShared(Fragment fragment) {
     return fragments.stream()

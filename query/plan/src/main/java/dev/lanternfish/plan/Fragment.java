@@ -17,6 +17,7 @@ public record Fragment(
   public Fragment(int id, PlanNode root, Placement placement, Partitioning output) {
     this(id, root, placement, output, false);
   }
+
   public enum Placement {
     /** One task, on the statement's coordinator. It gets all the splits of its scan. */
     COORDINATOR,

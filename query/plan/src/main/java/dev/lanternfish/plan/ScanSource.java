@@ -30,7 +30,10 @@ public sealed interface ScanSource {
     /** Only its first columns, under other names. */
     public Table withColumns(List<Column> first) {
       return new Table(
-          name, first, metadataLocation, fieldIds == null ? null : fieldIds.subList(0, first.size()));
+          name,
+          first,
+          metadataLocation,
+          fieldIds == null ? null : fieldIds.subList(0, first.size()));
     }
   }
 

@@ -153,7 +153,7 @@ public final class Planner {
             sites.stream().map(SiteEstimate::site).toList(),
             limitedSites(rel, readInPart),
             Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum()),
- sites.stream().map(SiteEstimate::requests).toList());
+            sites.stream().map(SiteEstimate::requests).toList());
     return new PlannedQuery(
         plan,
         new PlanText(

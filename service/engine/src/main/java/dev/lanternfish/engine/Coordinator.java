@@ -1,6 +1,5 @@
 package dev.lanternfish.engine;
 
-import java.util.concurrent.CompletableFuture;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
@@ -49,6 +48,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -70,7 +70,7 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private final Services services;
   private final Jobs jobs;
- private final Schedules schedules;
+  private final Schedules schedules;
   private final JobMeters jobMeters;
   private final SpendingMeters spendingMeters = new SpendingMeters();
   private final Sessions sessions;
@@ -108,7 +108,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     calls.reportTo(limits);
     jobs = new Jobs(services);
     schedules = new Schedules(services, jobs);
- jobMeters = new JobMeters(jobs);
+    jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
   }
 
@@ -253,14 +253,17 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   /** Any coordinator may, but only the keeper does, so that a run is planned once. */
   public CompletableFuture<Void> startScheduledJobs(InstantSource clock) {
- return schedules.startDueRuns(clock);
+    return schedules.startDueRuns(clock);
   }
 
   private void startScheduledJobs() {
     if (services.coordinators().isKeeper()) {
-      startScheduledJobs(InstantSource.system()).exceptionally(failure -> {
- LOG.warn("A scheduled run stays due: {}", SqlException.from(failure).getMessage());
- return null; });
+      startScheduledJobs(InstantSource.system())
+          .exceptionally(
+              failure -> {
+                LOG.warn("A scheduled run stays due: {}", SqlException.from(failure).getMessage());
+                return null;
+              });
     }
   }
 

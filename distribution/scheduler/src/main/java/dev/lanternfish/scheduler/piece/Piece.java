@@ -1,10 +1,10 @@
 package dev.lanternfish.scheduler.piece;
 
-import static java.util.Objects.requireNonNullElse;
-import dev.lanternfish.core.model.SiteOutcomes;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -45,8 +45,29 @@ public record Piece(
     sites = requireNonNullElse(sites, SiteOutcomes.NONE);
   }
 
-  public Piece(String stage, List<Long> units, int resumes, List<Split> files, List<byte[]> pages, List<Long> rowsByNode, long writtenRows, long answers, Map<Answer.Reason, Long> failedRows, boolean cut) {
-    this(stage, units, resumes, files, pages, rowsByNode, writtenRows, answers, failedRows, cut, SiteOutcomes.NONE);
+  public Piece(
+      String stage,
+      List<Long> units,
+      int resumes,
+      List<Split> files,
+      List<byte[]> pages,
+      List<Long> rowsByNode,
+      long writtenRows,
+      long answers,
+      Map<Answer.Reason, Long> failedRows,
+      boolean cut) {
+    this(
+        stage,
+        units,
+        resumes,
+        files,
+        pages,
+        rowsByNode,
+        writtenRows,
+        answers,
+        failedRows,
+        cut,
+        SiteOutcomes.NONE);
   }
 
   public long stagedRows() {
@@ -56,7 +77,17 @@ public record Piece(
   /** As a later statement keeps it, whose plan has not touched its rows. */
   public Piece carriedOver() {
     return new Piece(
-        stage, units, resumes, files, pages, List.of(), writtenRows, answers, failedRows, cut, sites);
+        stage,
+        units,
+        resumes,
+        files,
+        pages,
+        List.of(),
+        writtenRows,
+        answers,
+        failedRows,
+        cut,
+        sites);
   }
 
   /** Those of a piece that ends in a TableWrite. */

@@ -38,7 +38,9 @@ public final class StageKey {
           .registerModule(
               new SimpleModule()
                   .addSerializer(Model.class, as(StageKey::identity))
-                  .addSerializer(ScanSource.Table.class, as(table -> Arrays.asList(table.columns(), table.fieldIds())))
+                  .addSerializer(
+                      ScanSource.Table.class,
+                      as(table -> Arrays.asList(table.columns(), table.fieldIds())))
                   .addSerializer(WriteTarget.class, as(WriteTarget::columns)));
 
   private StageKey() {}
@@ -76,7 +78,7 @@ public final class StageKey {
         model.remoteName(),
         model.temperature(),
         model.parameters(),
- model.packRows(),
+        model.packRows(),
         model.reuseAnswers(),
         model.cacheGeneration());
   }

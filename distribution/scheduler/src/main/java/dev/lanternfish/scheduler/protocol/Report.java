@@ -1,7 +1,7 @@
 package dev.lanternfish.scheduler.protocol;
 
-import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.tables.Split;
 import java.time.Duration;
 import java.util.List;
@@ -40,7 +40,7 @@ public record Report(
       long writtenRows,
       long answers,
       Map<Answer.Reason, Long> failedRows,
- SiteOutcomes sites,
+      SiteOutcomes sites,
       boolean exhausted,
       boolean waitsForQuota,
       List<byte[]> pages,

@@ -10,7 +10,6 @@ import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.RemoteSource;
-import dev.lanternfish.plan.RowIds;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.scheduler.piece.Coverage;
@@ -54,7 +53,8 @@ final class LimitedDealing {
   }
 
   static boolean fits(Fragment fragment) {
-    return fragment.limitRepeated() && fragment.placement() == Fragment.Placement.SINGLE
+    return fragment.limitRepeated()
+        && fragment.placement() == Fragment.Placement.SINGLE
         && fragment.root() instanceof Limit limit
         && limit.offset() == 0
         && limit.input().isPaced()
@@ -65,8 +65,7 @@ final class LimitedDealing {
     return switch (node) {
       case Scan _ -> true;
       case RemoteSource source -> source.mergeKeys().isEmpty();
-      case Filter _, Project _, Generate _, ModelCall _ ->
-          goesRowByRow(node.inputs().getFirst());
+      case Filter _, Project _, Generate _, ModelCall _ -> goesRowByRow(node.inputs().getFirst());
       case Sort sort -> sort.presorted() == sort.keys().size() && goesRowByRow(sort.input());
       case Join join ->
           join.right() instanceof RemoteSource

@@ -1,9 +1,8 @@
 package dev.lanternfish.scheduler.statement;
 
-import com.google.common.collect.Sets;
-import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.RemoteSource;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -15,6 +14,7 @@ import dev.lanternfish.tables.Split;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +34,9 @@ final class StageInput {
   final List<Split> scanned;
 
   /** By identity, since a fragment may read a shared one twice. */
- private final Set<RemoteSource> divided = Sets.newIdentityHashSet();
+  private final Set<RemoteSource> divided = Sets.newIdentityHashSet();
 
-private @Nullable SortedRanges ranges;
+  private @Nullable SortedRanges ranges;
 
   /** The files of each RemoteSource, or none for the one that is dealt out. */
   private final List<List<Split>> shared = new ArrayList<>();

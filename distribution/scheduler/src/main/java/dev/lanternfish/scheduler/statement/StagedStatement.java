@@ -97,7 +97,7 @@ final class StagedStatement implements Execution {
   private long lastServedNanos = System.nanoTime();
   private @Nullable String storeFailure;
   private long storeFailedNanos;
- private boolean refused;
+  private boolean refused;
 
   StagedStatement(Statement statement, Submitter submitter, @Nullable PieceLog log) {
     this.statement = statement;
@@ -380,7 +380,7 @@ final class StagedStatement implements Execution {
             task.failedRows(),
             open.allowance.last()
                 && task.files().stream().mapToLong(Split::rows).sum() == open.allowance.rows(),
- task.sites());
+            task.sites());
     stage.coverage.finish(piece);
     storeFailure = null;
     if (recorder != null) {
@@ -408,7 +408,7 @@ final class StagedStatement implements Execution {
     if (awaited) {
       // Most likely every worker has the same trouble, so none is shunned for long.
       storeFailure = failure.message();
- storeFailedNanos = System.nanoTime();
+      storeFailedNanos = System.nanoTime();
       rest(failure.node(), AFTER_STORE_FAILURE);
     } else {
       statement.workers.blame(failure);

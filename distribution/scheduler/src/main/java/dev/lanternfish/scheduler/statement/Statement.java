@@ -137,10 +137,10 @@ final class Statement {
     if (calls instanceof StatementCalls books
         && books.objection().orElse(null) instanceof String why) {
       throw new SqlException(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, why);
- }
- if (tally.sites().anySiteOnlyFailed()) {
- submitter.checkFailuresWereJudged();
- }
+    }
+    if (tally.sites().anySiteOnlyFailed()) {
+      submitter.checkFailuresWereJudged();
+    }
   }
 
   Map<Integer, CallStats> callsBySite() {

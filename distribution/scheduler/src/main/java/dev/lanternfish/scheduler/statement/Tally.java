@@ -1,7 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.protocol.Report;
@@ -18,7 +18,7 @@ final class Tally {
   private long processedRows;
   private long writtenRows;
   private long answers;
- private SiteOutcomes sites = SiteOutcomes.NONE;
+  private SiteOutcomes sites = SiteOutcomes.NONE;
 
   Tally(DistributedPlan plan) {
     rowsByNode =
@@ -32,14 +32,14 @@ final class Tally {
     for (Report.Task task : report.tasks()) {
       processedRows += task.processedRows();
       answers += task.answers();
- sites = sites.plus(task.sites());
+      sites = sites.plus(task.sites());
       add(task.fragment(), task.rowsByNode(), task.writtenRows(), task.failedRows());
     }
   }
 
   void add(int fragment, Piece piece) {
     answers += piece.answers();
- sites = sites.plus(piece.sites());
+    sites = sites.plus(piece.sites());
     add(fragment, piece.rowsByNode(), piece.writtenRows(), piece.failedRows());
   }
 
@@ -60,10 +60,10 @@ final class Tally {
   }
 
   SiteOutcomes sites() {
- return sites;
-}
+    return sites;
+  }
 
- long answers() {
+  long answers() {
     return answers;
   }
 

@@ -225,7 +225,7 @@ final class Task {
         edges.writtenRows.sum(),
         counters.answers(),
         counters.failedRows(),
- counters.sites(),
+        counters.sites(),
         readAhead().map(ahead -> ahead.exhausted().isDone()).orElse(false),
         counters.waitsForQuota(),
         whole ? requireNonNull(piece).pages() : List.of(),

@@ -12,19 +12,13 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.DistributedPlan;
-import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Partitioning;
-import dev.lanternfish.plan.PlanNode;
-import dev.lanternfish.plan.Project;
-import dev.lanternfish.plan.RemoteSource;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.plan.TableWrite;
-import dev.lanternfish.plan.WriteTarget;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -34,13 +28,25 @@ import org.junit.jupiter.api.Test;
 /** What a staged statement makes of its plan's fragments. */
 class StagedPlansTest {
   private static final Gateway GATEWAY =
-      new Gateway("main", URI.create("http://unused"), new Quota(10, 0, 0, 0), null, Duration.ZERO, Gateway.Http.AUTO);
+      new Gateway(
+          "main",
+          URI.create("http://unused"),
+          new Quota(10, 0, 0, 0),
+          null,
+          Duration.ZERO,
+          Gateway.Http.AUTO);
   private static final Model MODEL =
-      new Model("small", GATEWAY, Model.Kind.CHAT, "quill-small", 1, 1, 0, 0, 1, Duration.ofDays(1), 0);
+      new Model(
+          "small", GATEWAY, Model.Kind.CHAT, "quill-small", 1, 1, 0, 0, 1, Duration.ofDays(1), 0);
 
   private static Fragment limitedCalls(int id, boolean limitRepeated) {
-    var source = new ScanSource.Table("tickets", List.of(new Column("body", SqlType.TEXT)), "first");
-    var ask = new Ask(new CallSite(id, ModelFunction.SUMMARIZE, MODEL), null, List.of(new Expr.ColumnRef(0, SqlType.TEXT)));
+    var source =
+        new ScanSource.Table("tickets", List.of(new Column("body", SqlType.TEXT)), "first");
+    var ask =
+        new Ask(
+            new CallSite(id, ModelFunction.SUMMARIZE, MODEL),
+            null,
+            List.of(new Expr.ColumnRef(0, SqlType.TEXT)));
     var calls =
         new ModelCall(
             new Scan(source, List.of(0), null),
@@ -49,11 +55,17 @@ class StagedPlansTest {
             false,
             Limit.ALL,
             Pace.EXACT);
-    return new Fragment(id, new Limit(calls, 0, 400_000), Fragment.Placement.SINGLE, Partitioning.GATHER, limitRepeated);
+    return new Fragment(
+        id,
+        new Limit(calls, 0, 400_000),
+        Fragment.Placement.SINGLE,
+        Partitioning.GATHER,
+        limitRepeated);
   }
 
   private static boolean runsInPieces(Fragment fragment) {
-    return !StagedStatement.stopsCallsEarly(new DistributedPlan(List.of(fragment), List.of(), Set.of(), 0));
+    return !StagedStatement.stopsCallsEarly(
+        new DistributedPlan(List.of(fragment), List.of(), Set.of(), 0));
   }
 
   @Test

@@ -60,8 +60,10 @@ final class SiteJudge {
   @Nullable String judge(
       String worker, Health news, List<Health> all, List<Health> live, int workers, long now) {
     noteProgress(all, now);
-    long failedInARow = live.stream().mapToLong(Health::failedInARow).sum();
     long allAnswers = all.stream().mapToLong(Health::answers).sum();
+    // A lost owner's failures come back from the store, and nobody counts them again.
+    long failedInARow =
+        (allAnswers == 0 ? all : live).stream().mapToLong(Health::failedInARow).sum();
     failedRowsForgiven =
         allAnswers > answers ? failedInARow : Math.min(failedRowsForgiven, failedInARow);
     answers = allAnswers;
@@ -133,8 +135,9 @@ final class SiteJudge {
   }
 
   private static boolean isHopeless(List<Health> owners) {
-    return owners.stream()
-        .allMatch(owner -> owner.failedInARow() == 0 || owner.check() == Health.Check.FAILED);
+    return owners.stream().anyMatch(owner -> owner.failedInARow() > 0)
+        && owners.stream()
+            .allMatch(owner -> owner.failedInARow() == 0 || owner.check() == Health.Check.FAILED);
   }
 
   private boolean isRefusedForAll(Health.Trouble refusal, int workers, long stuck) {

@@ -94,6 +94,23 @@ class LedgerTest {
   }
 
   @Test
+  void aLostOwnersFailuresCountWhileTheSiteHasHadNoAnswer() {
+    Health failing =
+        new Health(
+            0,
+            80,
+            80,
+            80,
+            "cut off",
+            Health.Check.FAILED,
+            Health.Standing.SOUND,
+            Pace.NO_CALLS,
+            null);
+    assertThat(hear(1, failing, 0).failure()).isNull();
+    assertThat(hear(2, failing, 60).failure()).isNotNull();
+  }
+
+  @Test
   void aStatementWithoutALimitIsNotHeldToOne() {
     assertThat(hear(1, Health.IDLE, 0).underLimit()).isFalse();
   }

@@ -1,12 +1,12 @@
 package dev.lanternfish.exec.call;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
-import java.util.Set;
-import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.SiteOutcomes;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.LongAdder;
 public final class CallCounters {
   private final Map<Answer.Reason, Long> failedRows = new EnumMap<>(Answer.Reason.class);
   private final Map<Integer, Long> failedBySite = new HashMap<>();
- private final Set<Integer> answeredSites = ConcurrentHashMap.newKeySet();
- private final AtomicLong answers = new AtomicLong();
+  private final Set<Integer> answeredSites = ConcurrentHashMap.newKeySet();
+  private final AtomicLong answers = new AtomicLong();
   private final AtomicLong waitingOperators = new AtomicLong();
   private final AtomicLong receivedRows = new AtomicLong();
   private final AtomicLong decidedRows = new AtomicLong();
@@ -76,7 +76,7 @@ public final class CallCounters {
   }
 
   void gotValue(int site) {
-answeredSites.add(site);
+    answeredSites.add(site);
   }
 
   public synchronized SiteOutcomes sites() {

@@ -1,6 +1,5 @@
 package dev.lanternfish.exec.call;
 
-import dev.lanternfish.core.model.CallSite;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -8,6 +7,7 @@ import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.exec.Operator;

@@ -193,7 +193,8 @@ public final class PhysicalPlanner {
   /** The calls and a LIMIT get a fragment of their own. Its pieces may give more rows together. */
   private Flow inPieces(StoppedCalls calls, Set<Variable> needed, long wanted) {
     dealtToPieces.add(calls.first());
-    return flows.repeatingLimit(callInputs.staged(first(plan(calls.rows(), needed, false), wanted)));
+    return flows.repeatingLimit(
+        callInputs.staged(first(plan(calls.rows(), needed, false), wanted)));
   }
 
   /** Answers about a few listed values leave in the list's order. */

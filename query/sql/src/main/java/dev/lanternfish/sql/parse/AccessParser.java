@@ -47,7 +47,8 @@ final class AccessParser {
     }
     if (tokens.accept("alter", "system", "set")) {
       String setting = OptionParser.settingName(tokens);
- return Optional.of(new AccessStatement.AlterSystem(setting, OptionParser.settingValue(tokens, setting)));
+      return Optional.of(
+          new AccessStatement.AlterSystem(setting, OptionParser.settingValue(tokens, setting)));
     }
     if (tokens.accept("alter", "system", "reset")) {
       return Optional.of(new AccessStatement.AlterSystem(OptionParser.settingName(tokens), null));
@@ -74,7 +75,8 @@ final class AccessParser {
   private Statement alter(String name) {
     if (tokens.accept("set")) {
       String setting = OptionParser.settingName(tokens);
- return new AccessStatement.AlterRoleSetting(name, setting, OptionParser.settingValue(tokens, setting));
+      return new AccessStatement.AlterRoleSetting(
+          name, setting, OptionParser.settingValue(tokens, setting));
     }
     if (tokens.accept("reset")) {
       if (tokens.at("all")) {

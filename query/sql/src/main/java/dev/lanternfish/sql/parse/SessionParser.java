@@ -82,7 +82,7 @@ final class SessionParser {
     }
     if (tokens.accept("synchronize_seqscans")) {
       OptionParser.settingValue(tokens, "synchronize_seqscans");
- return new SessionStatement.NothingToDo("SET", List.of());
+      return new SessionStatement.NothingToDo("SET", List.of());
     }
     if (tokens.at("row_security")) {
       // pg_dump sets it. A dump would lack the models, jobs and column rules, yet look like a
@@ -92,13 +92,14 @@ final class SessionParser {
           "row_security is not supported, nor is pg_dump: use \"lanternfish backup\", or COPY ... TO for a table");
     }
     if (tokens.accept("schema")) {
-      return new SessionStatement.SetSetting("search_path", QualifiedName.quoted(tokens.string()), local);
+      return new SessionStatement.SetSetting(
+          "search_path", QualifiedName.quoted(tokens.string()), local);
     }
     if (tokens.accept("names")) {
       return new SessionStatement.SetSetting("client_encoding", OptionParser.value(tokens), local);
     }
     String name = OptionParser.settingName(tokens);
- return new SessionStatement.SetSetting(name, OptionParser.settingValue(tokens, name), local);
+    return new SessionStatement.SetSetting(name, OptionParser.settingValue(tokens, name), local);
   }
 
   /** Statistics are written with each file, so they are never stale. */

@@ -8,7 +8,9 @@ public record QualifiedName(@Nullable String schema, String name) {
 
   /** An identifier as a list in a setting spells it, with quotes unless it is a plain word. */
   public static String quoted(String identifier) {
-    return identifier.matches("[a-z_][a-z0-9_$]*") ? identifier : '"' + identifier.replace("\"", "\"\"") + '"';
+    return identifier.matches("[a-z_][a-z0-9_$]*")
+        ? identifier
+        : '"' + identifier.replace("\"", "\"\"") + '"';
   }
 
   @Override

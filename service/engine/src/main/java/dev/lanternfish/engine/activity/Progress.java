@@ -62,7 +62,15 @@ public record Progress(
   /** With other totals, and the same news of its packs. */
   public Progress withSpending(CallStats total) {
     CallStats merged = calls.plus(total.minus(calls));
-    return new Progress(fraction, rowsDone, estimatedCalls, merged, failedRows, activeSeconds, waitingFor, timeSpent);
+    return new Progress(
+        fraction,
+        rowsDone,
+        estimatedCalls,
+        merged,
+        failedRows,
+        activeSeconds,
+        waitingFor,
+        timeSpent);
   }
 
   public double totalSeconds() {

@@ -74,14 +74,14 @@ record JobCaller(
   }
 
   @Override
- public void checkFailuresWereJudged() {
- if (files != null) {
- files.checkFailuresWereJudged();
-}
-}
+  public void checkFailuresWereJudged() {
+    if (files != null) {
+      files.checkFailuresWereJudged();
+    }
+  }
 
- @Override
- public byte[] once(String name, Supplier<byte[]> make) {
+  @Override
+  public byte[] once(String name, Supplier<byte[]> make) {
     return files == null ? make.get() : files.once(name, make);
   }
 

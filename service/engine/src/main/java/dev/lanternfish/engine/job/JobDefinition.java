@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.expr.Expr;
@@ -27,6 +26,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +114,10 @@ public record JobDefinition(
         settings,
         processId,
         read(InstantSource.system()),
-        catalogVersion, new TreeMap<>(files), meanings, later);
+        catalogVersion,
+        new TreeMap<>(files),
+        meanings,
+        later);
   }
 
   private static Instant read(InstantSource clock) {

@@ -1,10 +1,8 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.core.model.CallStats;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
@@ -13,7 +11,9 @@ import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.tables.Claim;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +37,8 @@ public record JobEntry(
     Progress progress,
     @Nullable Failure failure,
     @Nullable Instant ended,
- @Nullable Map<Long, CallStats> spentByEpoch) {
- static final Keyspace<JobEntry> KEYSPACE = Keyspace.of("job", JobEntry.class);
+    @Nullable Map<Long, CallStats> spentByEpoch) {
+  static final Keyspace<JobEntry> KEYSPACE = Keyspace.of("job", JobEntry.class);
 
   public enum State {
     RUNNING,
@@ -47,20 +47,23 @@ public record JobEntry(
     CANCELLED
   }
 
-  JobEntry(String name, String queryId, String user, Instant submitted, State state, long epoch, Peer holder, Progress progress, @Nullable Failure failure, @Nullable Instant ended) {
+  JobEntry(
+      String name,
+      String queryId,
+      String user,
+      Instant submitted,
+      State state,
+      long epoch,
+      Peer holder,
+      Progress progress,
+      @Nullable Failure failure,
+      @Nullable Instant ended) {
     this(name, queryId, user, submitted, state, epoch, holder, progress, failure, ended, null);
   }
 
   static JobEntry submitted(String name, String user, Peer holder, Instant time) {
     return new JobEntry(
-        name,
-        Activity.newId(),
-        user, time, State.RUNNING,
-        1,
-        holder,
-        Progress.NONE,
-        null,
-        null);
+        name, Activity.newId(), user, time, State.RUNNING, 1, holder, Progress.NONE, null, null);
   }
 
   /** The jobs, after the earlier runs of schedules. */
@@ -98,12 +101,26 @@ public record JobEntry(
         submitted,
         State.RUNNING,
         epoch + 1,
-        coordinator, progress, null, null, spentByEpoch);
+        coordinator,
+        progress,
+        null,
+        null,
+        spentByEpoch);
   }
 
   JobEntry ownedBy(String heir) {
     return new JobEntry(
-        name, queryId, heir, submitted, state, epoch + 1, holder, progress, failure, ended, spentByEpoch);
+        name,
+        queryId,
+        heir,
+        submitted,
+        state,
+        epoch + 1,
+        holder,
+        progress,
+        failure,
+        ended,
+        spentByEpoch);
   }
 
   JobEntry committed() {
@@ -144,7 +161,8 @@ public record JobEntry(
     Map<Long, CallStats> spent = spending();
     CallStats reported = report.spending().getOrDefault(report.epoch, CallStats.ZERO);
     spent.merge(report.epoch, reported, (known, now) -> now.calls() < known.calls() ? known : now);
-    boolean latest = isRunning() ? epoch == report.epoch : state != State.COMMITTED && epoch == report.epoch + 1;
+    boolean latest =
+        isRunning() ? epoch == report.epoch : state != State.COMMITTED && epoch == report.epoch + 1;
     Progress figures = latest ? report.progress : progress;
     CallStats total = spent.values().stream().reduce(CallStats.ZERO, CallStats::plus);
     return with(figures.withSpending(total), spent);
@@ -155,16 +173,29 @@ public record JobEntry(
   }
 
   private JobEntry with(Progress figures, Map<Long, CallStats> spent) {
-    return new JobEntry(name, queryId, user, submitted, state, epoch, holder, figures, failure, ended, spent);
+    return new JobEntry(
+        name, queryId, user, submitted, state, epoch, holder, figures, failure, ended, spent);
   }
 
   /** Whether the run that started from {@code started} committed the job. */
   boolean wasCommittedBy(JobEntry started) {
-    return state == State.COMMITTED && queryId.equals(started.queryId) && epoch == started.epoch + 1;
+    return state == State.COMMITTED
+        && queryId.equals(started.queryId)
+        && epoch == started.epoch + 1;
   }
 
   private JobEntry ended(State outcome, @Nullable Failure error) {
     return new JobEntry(
-        name, queryId, user, submitted, outcome, epoch + 1, holder, progress, error, Instant.now(), spentByEpoch);
+        name,
+        queryId,
+        user,
+        submitted,
+        outcome,
+        epoch + 1,
+        holder,
+        progress,
+        error,
+        Instant.now(),
+        spentByEpoch);
   }
 }

@@ -36,7 +36,7 @@ final class JobFiles {
    *
    * @param resumes how often it has been run again with its failed rows forgotten
    * @param segments those of its {@link PieceLog}
- * @param firstEpoch that of the run which SUBMIT or RESUME last started; 0 if it is unknown
+   * @param firstEpoch that of the run which SUBMIT or RESUME last started; 0 if it is unknown
    */
   record Entry(int resumes, List<String> segments, long firstEpoch) {
     static final Keyspace<Entry> KEYSPACE = Keyspace.of("job-pieces", Entry.class);
@@ -49,7 +49,8 @@ final class JobFiles {
   /** Ends a try that has to be repeated with its failed rows forgotten. */
   static final class UnjudgedFailures extends SqlException {
     UnjudgedFailures() {
-      super(SqlState.SERIALIZATION_FAILURE, "all rows of a call site failed, some in an earlier run");
+      super(
+          SqlState.SERIALIZATION_FAILURE, "all rows of a call site failed, some in an earlier run");
     }
   }
 
@@ -58,8 +59,8 @@ final class JobFiles {
   private final JobEntry job;
   private volatile Supplier<PieceLog> pieces = Suppliers.memoize(this::openLog);
 
- /** Whether the present try is the first since its failed rows were last forgotten. */
- private volatile boolean firstTry;
+  /** Whether the present try is the first since its failed rows were last forgotten. */
+  private volatile boolean firstTry;
 
   /**
    * @param job as it stood when the run got it
@@ -67,11 +68,9 @@ final class JobFiles {
   JobFiles(Services services, JobEntry job) {
     this.catalog = services.catalog();
     this.store = services.storage().store();
- firstTry = Entry.of(new Draft(catalog.cached()), job.name()).firstEpoch() == job.epoch();
+    firstTry = Entry.of(new Draft(catalog.cached()), job.name()).firstEpoch() == job.epoch();
     this.job = job;
   }
-
-  
 
   void startAgain() {
     firstTry = false;
@@ -89,7 +88,8 @@ final class JobFiles {
         latest -> {
           job.requireHeld(latest);
           Entry entry = Entry.of(latest, job.name());
-          latest.put(Entry.KEYSPACE, job.name(), new Entry(entry.resumes() + 1, entry.segments(), 0));
+          latest.put(
+              Entry.KEYSPACE, job.name(), new Entry(entry.resumes() + 1, entry.segments(), 0));
         };
     catalog.commit(forget::changeOf);
     pieces = Suppliers.memoize(this::openLog);
@@ -115,7 +115,8 @@ final class JobFiles {
         latest -> {
           job.requireHeld(latest);
           Entry entry = Entry.of(latest, job.name());
-          latest.put(Entry.KEYSPACE, job.name(), new Entry(entry.resumes(), segments, entry.firstEpoch()));
+          latest.put(
+              Entry.KEYSPACE, job.name(), new Entry(entry.resumes(), segments, entry.firstEpoch()));
         };
     catalog.commit(link::changeOf);
   }
@@ -149,7 +150,7 @@ final class JobFiles {
         Entry.KEYSPACE,
         job.name(),
         new Entry(entry.resumes() + 1, damaged ? List.of() : entry.segments(), job.epoch() + 1));
- }
+  }
 
   /** A part of the commit or of DROP JOB. */
   static void release(Draft catalog, String job) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -21,6 +20,7 @@ import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.tables.ConflictException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -153,34 +153,34 @@ final class JobRun {
   private void runUntilCommitted(BooleanSupplier fresh) {
     int setbacks = 0;
     double furthest = 0;
- boolean forgetFailures = false;
+    boolean forgetFailures = false;
     while (true) {
       try {
- if (forgetFailures) {
- files.forgetFailures();
- forgetFailures = false;
- }
- writeAndCommit(fresh);
+        if (forgetFailures) {
+          files.forgetFailures();
+          forgetFailures = false;
+        }
+        writeAndCommit(fresh);
         return;
       } catch (RuntimeException e) {
         SqlException error = SqlException.from(e);
         activity.detach();
         activity.countRows(-activity.rows());
- activity.checkNotCancelled();
+        activity.checkNotCancelled();
         if (error instanceof ConflictException conflict && conflict.race().isPresent()) {
           LOG.info(
               "Job {} goes on with its target as it now is: {}", job.name(), error.getMessage());
           activity.waitFor("other writers: " + error.getMessage());
           races.lost(conflict.race().get(), names.all());
         } else if (error instanceof JobFiles.UnjudgedFailures) {
- LOG.info("Job {} asks again: {}", job.name(), error.getMessage());
- forgetFailures = true;
- } else if (Failure.passes(error)) {
- files.startAgain();
+          LOG.info("Job {} asks again: {}", job.name(), error.getMessage());
+          forgetFailures = true;
+        } else if (Failure.passes(error)) {
+          files.startAgain();
           activity.waitFor("the store: " + error.getMessage());
         } else if (isSetback(error) && ++setbacks <= MAX_SETBACKS) {
           LOG.info("Job {} starts over: {}", job.name(), error.getMessage());
- files.startAgain();
+          files.startAgain();
         } else {
           throw e;
         }

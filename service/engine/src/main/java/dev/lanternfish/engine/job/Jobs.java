@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
@@ -16,10 +14,12 @@ import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +59,7 @@ public final class Jobs {
   private final Takeovers takeovers = new Takeovers(System::nanoTime);
   private volatile long confirmedNanos = System.nanoTime() - FRESHNESS.toNanos();
   private volatile long answeredNanos = confirmedNanos;
- private volatile long vouchedNanos = confirmedNanos;
+  private volatile long vouchedNanos = confirmedNanos;
   private volatile long appliedVersion = -1;
   private long listedVersion = -1;
   private List<JobEntry> running = List.of();
@@ -79,8 +79,8 @@ public final class Jobs {
     services.catalog().snapshot();
     apply();
     confirmedNanos = asked;
- answeredNanos = System.nanoTime();
- }
+    answeredNanos = System.nanoTime();
+  }
 
   /** Acts on the newest catalog that this coordinator has. */
   private synchronized void apply() {
@@ -161,15 +161,18 @@ public final class Jobs {
     Map<String, JobEntry> live = new HashMap<>();
     scope.services().coordinators().askAll(RUNNING, true).stream()
         .flatMap(Arrays::stream)
-        .forEach(report -> live.merge(report.queryId(), report, BinaryOperator.maxBy(Comparator.comparingLong(JobEntry::epoch))));
+        .forEach(
+            report ->
+                live.merge(
+                    report.queryId(),
+                    report,
+                    BinaryOperator.maxBy(Comparator.comparingLong(JobEntry::epoch))));
 
-  Principal viewer = scope.principal();
+    Principal viewer = scope.principal();
     var catalog = new Draft(scope.services().catalog().cached());
     return JobEntry.allRuns(catalog)
         .filter(job -> viewer.oversees(job.user()))
-        .map(
-            job ->
-                job.isRunning() ? job.updatedBy(live.getOrDefault(job.queryId(), job)) : job)
+        .map(job -> job.isRunning() ? job.updatedBy(live.getOrDefault(job.queryId(), job)) : job)
         .toList();
   }
 
@@ -255,9 +258,7 @@ public final class Jobs {
   }
 
   private JobEntry[] running() {
-    return liveRuns().stream()
-        .map(JobRun::report)
-        .toArray(JobEntry[]::new);
+    return liveRuns().stream().map(JobRun::report).toArray(JobEntry[]::new);
   }
 
   private boolean isFresh() {
@@ -268,7 +269,9 @@ public final class Jobs {
     return System.nanoTime() - confirmedNanos < FRESHNESS.toNanos();
   }
 
-  /** A store that answers slowly is slow for the others too, so it is no reason to give up a job. */
+  /**
+   * A store that answers slowly is slow for the others too, so it is no reason to give up a job.
+   */
   private boolean reachesStore() {
     return System.nanoTime() - answeredNanos < FRESHNESS.toNanos();
   }

@@ -1,16 +1,15 @@
 package dev.lanternfish.engine.job;
 
-import java.util.stream.Stream;
-import java.time.Duration;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.query.Meanings;
 import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ public record Schedule(
 
   private static final Duration MINUTE = Duration.ofMinutes(1);
 
- public String sql() {
+  public String sql() {
     return template.sql();
   }
 
@@ -65,7 +64,8 @@ public record Schedule(
     }
     Instant tick = Ticks.after(now, cron, timeZone());
     return tick.isBefore(next)
-        && Stream.concat(earlierRuns(catalog).stream(), catalog.get(JobEntry.KEYSPACE, name).stream())
+        && Stream.concat(
+                earlierRuns(catalog).stream(), catalog.get(JobEntry.KEYSPACE, name).stream())
             .map(JobEntry::submitted)
             .noneMatch(time -> !time.isBefore(tick) && time.isBefore(tick.plus(MINUTE)));
   }
@@ -77,8 +77,6 @@ public record Schedule(
   Schedule ownedBy(String heir) {
     return new Schedule(name, heir, cron, template, next);
   }
-
-  
 
   void put(Draft catalog) {
     catalog.put(KEYSPACE, name, this);

@@ -10,7 +10,6 @@ import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.query.Meanings;
 import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Instant;
@@ -92,9 +91,9 @@ final class ScheduleCommands {
 
   /** Returns whether the name is that of a schedule that was paused. */
   boolean resume(String name) {
-    return change(name, schedule -> schedule.next() == null ? schedule.dueAfter(Instant.now()) : schedule)
-
-  .filter(before -> before.next() == null)
+    return change(
+            name, schedule -> schedule.next() == null ? schedule.dueAfter(Instant.now()) : schedule)
+        .filter(before -> before.next() == null)
         .isPresent();
   }
 

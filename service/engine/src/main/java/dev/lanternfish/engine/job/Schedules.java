@@ -1,13 +1,8 @@
 package dev.lanternfish.engine.job;
 
-import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheLoader;
 import com.google.common.cache.CacheBuilder;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.Set;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.catalog.Draft;
@@ -19,9 +14,14 @@ import dev.lanternfish.scheduler.protocol.Failure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,19 +34,21 @@ public final class Schedules {
   public static final Duration INTERVAL = Duration.ofSeconds(1);
 
   private static final int KEPT_RUNS = 60;
- private static final int STARTS_PER_USER = 4;
+  private static final int STARTS_PER_USER = 4;
   private static final Logger LOG = LoggerFactory.getLogger(Schedules.class);
 
   /** Tells a schedule from a dropped one of its name. */
- private record Submission(String name, Instant time) {}
+  private record Submission(String name, Instant time) {}
 
- private record Start(JobEntry run, JobDefinition definition) {}
+  private record Start(JobEntry run, JobDefinition definition) {}
 
   private final Services services;
   private final Jobs jobs;
   private final Set<Submission> busy = ConcurrentHashMap.newKeySet();
   private final LoadingCache<String, Semaphore> shares =
-      CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new Semaphore(STARTS_PER_USER)));
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(CacheLoader.from(() -> new Semaphore(STARTS_PER_USER)));
 
   public Schedules(Services services, Jobs jobs) {
     this.services = services;
@@ -119,7 +121,8 @@ public final class Schedules {
   private void start(Schedule due, InstantSource clock) {
     try (var trial = services.begin()) {
       // A run must see all that the last one committed.
-      if (!isDue(trial.catalog(), due, clock.instant()) || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
+      if (!isDue(trial.catalog(), due, clock.instant())
+          || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
         return;
       }
       Start checked = check(due, trial, clock);
@@ -158,14 +161,15 @@ public final class Schedules {
    * is at fault.
    */
   private Start check(Schedule due, Work trial, InstantSource clock) {
-    JobEntry run = JobEntry.submitted(due.name(), due.user(), services.coordinators().self(), clock.instant());
+    JobEntry run =
+        JobEntry.submitted(due.name(), due.user(), services.coordinators().self(), clock.instant());
     JobDefinition template =
         due.template().with(due.template().meaningsIn(trial.catalog(), due.user()));
     try {
       JobDefinition definition = template.startingOn(trial, clock);
       return new Start(run, definition.with(definition.check(services, due.user(), trial)));
     } catch (RuntimeException | StackOverflowError e) {
- SqlException error = SqlException.from(e);
+      SqlException error = SqlException.from(e);
       if (Failure.passes(error)) {
         throw e;
       }

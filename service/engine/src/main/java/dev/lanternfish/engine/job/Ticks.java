@@ -1,20 +1,20 @@
 package dev.lanternfish.engine.job;
 
-import java.util.regex.Pattern;
-import java.util.List;
-import java.time.zone.ZoneRules;
-import java.time.ZoneOffset;
-import java.time.LocalDateTime;
-import java.time.Duration;
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.zone.ZoneRules;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** The times that a cron expression names. */
 final class Ticks {

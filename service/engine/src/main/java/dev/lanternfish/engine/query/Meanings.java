@@ -7,7 +7,6 @@ import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +70,8 @@ public record Meanings(@Nullable List<String> searchPath, List<Meaning> names) {
     }
     // On the same path, a table that has since come to hide this one does not change the statement.
     boolean settled = path.equals(searchPath) || BuiltInTables.isSchema(name.schema());
-    return Names.visibleSchemas(path, temporary).stream().filter(schema -> !settled || schema.equals(temporary) || schema.equals(name.schema()))
+    return Names.visibleSchemas(path, temporary).stream()
+        .filter(schema -> !settled || schema.equals(temporary) || schema.equals(name.schema()))
         .filter(schema -> !name.entriesIn(catalog, schema).isEmpty())
         .findFirst()
         .map(name.schema()::equals)

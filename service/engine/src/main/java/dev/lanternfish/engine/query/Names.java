@@ -1,9 +1,8 @@
 package dev.lanternfish.engine.query;
 
-import java.util.function.Predicate;
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Draft;
@@ -22,6 +21,7 @@ import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -48,11 +48,14 @@ public final class Names {
         .searchPath(
             () ->
                 usableSchemas(
-                    Lists.transform(caller.settings().searchPath(scope.user()), name -> name.equals(TEMPORARY_ALIAS) ? temporarySchema() : name),
+                    Lists.transform(
+                        caller.settings().searchPath(scope.user()),
+                        name -> name.equals(TEMPORARY_ALIAS) ? temporarySchema() : name),
                     scope.catalog(),
                     caller.definitions(),
-                    scope.principal(), temporarySchema()::equals));
- }
+                    scope.principal(),
+                    temporarySchema()::equals));
+  }
 
   /** What {@link #searchPath} gave a session with these settings, under this catalog. */
   public static List<String> searchPathIn(Draft catalog, Settings settings, String user) {
@@ -63,11 +66,17 @@ public final class Names {
   }
 
   private static List<String> usableSchemas(
-      List<String> path, Draft catalog, Draft definitions, Principal principal, Predicate<String> isTemporary) {
+      List<String> path,
+      Draft catalog,
+      Draft definitions,
+      Principal principal,
+      Predicate<String> isTemporary) {
     return path.stream()
         .filter(
             name ->
-                BuiltInTables.isSchema(name) || isTemporary.test(name) || (catalog.contains(Keyspace.SCHEMAS, name)
+                BuiltInTables.isSchema(name)
+                    || isTemporary.test(name)
+                    || (catalog.contains(Keyspace.SCHEMAS, name)
                         && new Need.OnSchema(name, Privilege.USAGE).isMet(definitions, principal)))
         .distinct()
         .toList();
@@ -81,7 +90,8 @@ public final class Names {
   /** The temporary schema and pg_catalog come first, unless the path gives them a place. */
   static List<String> visibleSchemas(List<String> path, String temporary) {
     return Stream.concat(
-            Stream.of(temporary, BuiltInTables.PG_CATALOG).filter(schema -> !path.contains(schema)), path.stream())
+            Stream.of(temporary, BuiltInTables.PG_CATALOG).filter(schema -> !path.contains(schema)),
+            path.stream())
         .toList();
   }
 
@@ -203,10 +213,10 @@ public final class Names {
     }
     String schema = written == null ? currentSchema().orElseThrow(Names::noSchema) : written;
     if (schema.equals(temporarySchema())) {
- return schema;
- }
- if (BuiltInTables.isSchema(schema)) {
- throw builtIn(schema);
+      return schema;
+    }
+    if (BuiltInTables.isSchema(schema)) {
+      throw builtIn(schema);
     }
     scope.catalog().require(Keyspace.SCHEMAS, schema);
     scope.require(new Need.OnSchema(schema, Privilege.CREATE));

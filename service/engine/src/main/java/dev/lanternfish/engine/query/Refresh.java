@@ -163,12 +163,12 @@ final class Refresh implements Submitter, CarryOver {
   }
 
   @Override
- public void checkFailuresWereJudged() {
- scope.caller().checkFailuresWereJudged();
-}
+  public void checkFailuresWereJudged() {
+    scope.caller().checkFailuresWereJudged();
+  }
 
- @Override
- public Optional<PieceLog> pieces() {
+  @Override
+  public Optional<PieceLog> pieces() {
     return Optional.of(log.get());
   }
 

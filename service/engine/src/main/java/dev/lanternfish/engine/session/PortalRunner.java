@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import java.util.concurrent.atomic.AtomicReference;
-import dev.lanternfish.engine.activity.Progress;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -12,6 +10,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Activities;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Origin;
+import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.PendingRecord;
 import dev.lanternfish.engine.query.MeaningLog;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +132,7 @@ final class PortalRunner {
       Portal portal, MeaningLog names, boolean resumed, long maxRows, BooleanSupplier isLast) {
     Statement statement = requireNonNull(portal.statement());
     Activity activity = requireNonNull(portal.activity());
- boolean described = portal.shape().isPresent();
+    boolean described = portal.shape().isPresent();
     Result result = resumed ? portal.cursor().rows() : open(portal, statement, names, maxRows);
     if (!described) {
       portal.shape().ifPresent(client::describe);
@@ -149,7 +149,14 @@ final class PortalRunner {
           .rerun()
           .add(
               new Rerun.Told(
-                  statement, portal.parameters(), names, transaction.allSettings(), tag.get(), activity.id(), portal.text(), new AtomicReference<>(activity.progress().calls())));
+                  statement,
+                  portal.parameters(),
+                  names,
+                  transaction.allSettings(),
+                  tag.get(),
+                  activity.id(),
+                  portal.text(),
+                  new AtomicReference<>(activity.progress().calls())));
     }
     return tag;
   }
@@ -167,10 +174,16 @@ final class PortalRunner {
   /** Runs an earlier statement again, under its own id, budget, timeout and record. */
   private String repeat(Activity waiting, Rerun.Told told) {
     var activity =
-        new Activity(told.id(), session.user(), null, told.text(), Progress.NONE.withSpending(requireNonNull(told.spent().get())));
+        new Activity(
+            told.id(),
+            session.user(),
+            null,
+            told.text(),
+            Progress.NONE.withSpending(requireNonNull(told.spent().get())));
     follow(activity, told.statement(), Dispatcher.isListed(told.statement()));
     waiting.standFor(activity);
-    Future<?> timeout = activity.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
+    Future<?> timeout =
+        activity.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
     current = activity;
     try {
       Scope scope = session.startStatement(activity, told.parameters(), told.names());

@@ -1,10 +1,9 @@
 package dev.lanternfish.engine.session;
 
-import java.util.concurrent.atomic.AtomicReference;
-import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.query.MeaningLog;
 import dev.lanternfish.sql.statement.AccessStatement;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +39,20 @@ final class Rerun {
   private static final long MAX_KEPT_CHARACTERS = 1 << 20;
 
   /**
- * A statement whose tag the client has been sent.
- *
- * @param id with which it finds its own samples again
- * @param spent by all its runs so far
- */
+   * A statement whose tag the client has been sent.
+   *
+   * @param id with which it finds its own samples again
+   * @param spent by all its runs so far
+   */
   record Told(
       Statement statement,
       List<Expr.Constant> parameters,
       MeaningLog names,
-      SessionSettings settings, String tag, String id, String text, AtomicReference<CallStats> spent) {}
+      SessionSettings settings,
+      String tag,
+      String id,
+      String text,
+      AtomicReference<CallStats> spent) {}
 
   private final List<Told> told = new ArrayList<>();
   private long keptCharacters;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.settings;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.expr.value.Zones;
@@ -71,7 +70,9 @@ public record Settings(Map<Setting, String> values) {
 
   /** The schemas of {@code search_path}, whether they exist or not. */
   public List<String> searchPath(String user) {
-    return SearchPath.schemas(get(Setting.SEARCH_PATH)).stream().map(name -> name.equals("$user") ? user : name).toList();
+    return SearchPath.schemas(get(Setting.SEARCH_PATH)).stream()
+        .map(name -> name.equals("$user") ? user : name)
+        .toList();
   }
 
   public ModelSettings models() {

@@ -1,20 +1,20 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.net.Peer;
-import dev.lanternfish.tables.TableName;
-import dev.lanternfish.tables.Claim;
-import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.engine.activity.QueryInfo;
-import dev.lanternfish.engine.activity.Progress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.activity.Progress;
+import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.tables.Claim;
+import dev.lanternfish.tables.TableName;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
@@ -65,7 +65,10 @@ class JobGuardsTest {
     ScriptedCoordinator.Plan successor = second.nextPlan();
     await().until(deposed.end::isDone);
     JobEntry resumed = second.job("nightly");
-    JobEntry late = startedAt(resumed, 1).withProgress(Progress.NONE.withSpending(new CallStats(900, 0, 0, 0, 0, 0, 0, 0)).completed(5));
+    JobEntry late =
+        startedAt(resumed, 1)
+            .withProgress(
+                Progress.NONE.withSpending(new CallStats(900, 0, 0, 0, 0, 0, 0, 0)).completed(5));
     second.change("nightly", job -> job.updatedBy(late));
     assertThat(second.job("nightly").progress().rowsDone()).isZero();
 
@@ -79,7 +82,17 @@ class JobGuardsTest {
   }
 
   private static JobEntry startedAt(JobEntry job, long epoch) {
-    return new JobEntry(job.name(), job.queryId(), job.user(), job.submitted(), job.state(), epoch, job.holder(), Progress.NONE, null, null);
+    return new JobEntry(
+        job.name(),
+        job.queryId(),
+        job.user(),
+        job.submitted(),
+        job.state(),
+        epoch,
+        job.holder(),
+        Progress.NONE,
+        null,
+        null);
   }
 
   @Test
@@ -104,7 +117,11 @@ class JobGuardsTest {
 
     await()
         .untilAsserted(
-            () -> assertThat(first.queries()).filteredOn(query -> query.job() != null).extracting(QueryInfo::state).containsExactly(QueryInfo.State.FINISHED));
+            () ->
+                assertThat(first.queries())
+                    .filteredOn(query -> query.job() != null)
+                    .extracting(QueryInfo::state)
+                    .containsExactly(QueryInfo.State.FINISHED));
   }
 
   @Test

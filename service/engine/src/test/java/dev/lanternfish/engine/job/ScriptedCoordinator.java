@@ -1,9 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.Coordinators;
-import dev.lanternfish.net.Method;
-import dev.lanternfish.engine.activity.QueryInfo;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Defaults;
@@ -15,10 +11,14 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.Coordinator;
+import dev.lanternfish.engine.Coordinators;
+import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.session.LocalSession;
+import dev.lanternfish.net.Method;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.scheduler.Execution;

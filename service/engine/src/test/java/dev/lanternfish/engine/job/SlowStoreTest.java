@@ -7,7 +7,6 @@ import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,7 +23,9 @@ class SlowStoreTest {
             ObjectStore.class.getClassLoader(),
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> {
-              if (slow && arguments != null && String.valueOf(arguments[0]).startsWith("catalog/")) {
+              if (slow
+                  && arguments != null
+                  && String.valueOf(arguments[0]).startsWith("catalog/")) {
                 Uninterruptibles.sleepUninterruptibly(LATENCY);
               }
               return method.invoke(store, arguments);

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.schema;
 
-import dev.lanternfish.plan.ScanSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
@@ -10,6 +9,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.TableColumn;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,7 +90,10 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
   /** What a plan scans, for the table with this schema and metadata file. */
   public ScanSource.Table source(String name, String metadataLocation) {
     return new ScanSource.Table(
-        name, plainColumns(), metadataLocation, iceberg.columns().stream().map(NestedField::fieldId).toList());
+        name,
+        plainColumns(),
+        metadataLocation,
+        iceberg.columns().stream().map(NestedField::fieldId).toList());
   }
 
   public NestedField field(int position) {

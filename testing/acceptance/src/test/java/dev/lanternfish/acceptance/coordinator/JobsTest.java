@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import dev.lanternfish.fakemodel.FakeModel;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.answers;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +10,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.Traffic;
 import java.sql.SQLException;
 import java.util.List;
@@ -118,8 +118,10 @@ class JobsTest {
 
   @Test
   void aJobWhoseEveryCallFailedDoesNotCommitAfterATakeover() throws Exception {
-    try (FakeModel held = FakeModel.start(Map.of("median", "5ms", "tail_share", 0, "stalled", true))) {
-      first.run("CREATE GATEWAY held WITH (url = '%s', requests_per_second = 500)".formatted(held.url()));
+    try (FakeModel held =
+        FakeModel.start(Map.of("median", "5ms", "tail_share", 0, "stalled", true))) {
+      first.run(
+          "CREATE GATEWAY held WITH (url = '%s', requests_per_second = 500)".formatted(held.url()));
       first.run("CREATE MODEL held WITH (gateway = 'held'); SET model_error_policy = 'null'");
       // The second call site only keeps the job open.
       first.run(
@@ -129,7 +131,11 @@ class JobsTest {
           FROM numbers WHERE id <= 60""");
       await()
           .atMost(60, SECONDS)
-          .until(() -> traffic("hopeless").answered >= 60 && first.number("SELECT calls FROM system.jobs WHERE name = 'hopeless'") >= 120);
+          .until(
+              () ->
+                  traffic("hopeless").answered >= 60
+                      && first.number("SELECT calls FROM system.jobs WHERE name = 'hopeless'")
+                          >= 120);
       cluster.nodes().nodes(Member.Role.COORDINATOR).getFirst().kill();
       held.client().configure(Map.of("stalled", false));
 

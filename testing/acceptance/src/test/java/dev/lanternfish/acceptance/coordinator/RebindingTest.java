@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import dev.lanternfish.fakemodel.FakeModel;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.inBackground;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -9,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.fakemodel.FakeModel;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -53,9 +53,8 @@ class RebindingTest {
    * session acts. Gives the write's failure, or null.
    */
   private Throwable race(String write, String meanwhile) throws SQLException {
-    
 
-  cluster.gateway().configure(Map.of("stalled", true));
+    cluster.gateway().configure(Map.of("stalled", true));
     CompletableFuture<Throwable> outcome =
         inBackground(
             owner,
@@ -139,7 +138,8 @@ class RebindingTest {
   void aJobDoesNotBringBackAColumnThatWasDroppedDuringItsSecondTry() throws Exception {
     cluster.gateway().configure(Map.of("stalled", true));
     owner.run(
-        "SUBMIT JOB %1$s AS UPDATE digest SET body = ai_complete('[tag:%1$s] ' || id)".formatted(name));
+        "SUBMIT JOB %1$s AS UPDATE digest SET body = ai_complete('[tag:%1$s] ' || id)"
+            .formatted(name));
     other.run("ALTER TABLE digest ADD x text; UPDATE digest SET x = 'dropped'");
     // The second try is stopped by its budget, on the snapshot that has the column.
     other.run("INSERT INTO digest SELECT generate_series(5, 50)");
@@ -207,12 +207,18 @@ class RebindingTest {
   @Test
   void statementsThatRunAgainKeepTheirOwnSamples() throws Exception {
     try (FakeModel open = FakeModel.start(Map.of("median", "5ms", "tail_share", 0))) {
-      owner.run("CREATE GATEWAY open WITH (url = '%s', requests_per_second = 500)".formatted(open.url()));
+      owner.run(
+          "CREATE GATEWAY open WITH (url = '%s', requests_per_second = 500)".formatted(open.url()));
       owner.run("CREATE MODEL voter WITH (gateway = 'open', temperature = 1)");
       owner.run("CREATE TABLE votes (vote text); SET model_hedging = off");
-      String vote = "INSERT INTO votes SELECT ai_complete('' || id, model => 'voter') FROM tickets; ";
+      String vote =
+          "INSERT INTO votes SELECT ai_complete('' || id, model => 'voter') FROM tickets; ";
 
-      assertThat(race(vote + vote + "DELETE FROM digest WHERE $slow(id)", "UPDATE digest SET body = 'new'")).isNull();
+      assertThat(
+              race(
+                  vote + vote + "DELETE FROM digest WHERE $slow(id)",
+                  "UPDATE digest SET body = 'new'"))
+          .isNull();
 
       assertThat(open.client().stats().answered).isEqualTo(6);
       assertThat(
@@ -225,7 +231,10 @@ class RebindingTest {
   @Test
   void aStatementThatRunsAgainBeforeASetKeepsToItsBudget() throws Exception {
     owner.run("SET max_model_calls = 4; SET model_hedging = off");
-    assertThat(race("DELETE FROM digest WHERE $slow(id || body); RESET query_tag", "UPDATE digest SET body = 'new'"))
+    assertThat(
+            race(
+                "DELETE FROM digest WHERE $slow(id || body); RESET query_tag",
+                "UPDATE digest SET body = 'new'"))
         .hasFieldOrPropertyWithValue("SQLState", "53400");
     assertThat(cluster.gateway().stats().tag(name).arrivals).isLessThanOrEqualTo(4);
   }

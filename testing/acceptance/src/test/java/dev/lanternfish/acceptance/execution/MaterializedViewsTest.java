@@ -1,13 +1,13 @@
 package dev.lanternfish.acceptance.execution;
 
-import dev.lanternfish.store.DirectoryStore;
-import dev.lanternfish.store.ObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
@@ -137,14 +137,16 @@ class MaterializedViewsTest {
   void aRefreshDoesNotKeepADroppedColumnsValues() throws Exception {
     String through = "CREATE OR REPLACE VIEW through AS SELECT id, %s AS body FROM tickets";
     sql.run(through.formatted("body"));
-    sql.run("CREATE MATERIALIZED VIEW copied AS SELECT id, body, ai_summarize('' || id) FROM through");
+    sql.run(
+        "CREATE MATERIALIZED VIEW copied AS SELECT id, body, ai_summarize('' || id) FROM through");
     sql.run(through.formatted("''::text"));
     sql.run("ALTER TABLE tickets DROP body; ALTER TABLE tickets ADD body text");
     sql.run(through.formatted("body"));
 
     sql.run("REFRESH MATERIALIZED VIEW copied");
 
-    assertThat(sql.rows("SELECT count(*), count(body) FROM copied")).containsExactly(List.of("200", "0"));
+    assertThat(sql.rows("SELECT count(*), count(body) FROM copied"))
+        .containsExactly(List.of("200", "0"));
   }
 
   @Test

@@ -41,7 +41,6 @@ class MessageOrderTest {
   }
 
   @Test
-  @KnownBug("F6")
   void aWriteThatRunsAgainAtSyncKeepsItsBudget() throws Exception {
     sql.run(
         "CREATE TABLE notes AS SELECT '[tag:rerun] ' || generate_series(1, 20) AS body, '' AS answer");
