@@ -3,6 +3,7 @@ package dev.lanternfish.sql;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.Statement;
 import java.util.List;
+import java.util.Set;
 
 /** Turns SQL text into statements. */
 public final class SqlParser {
@@ -11,6 +12,16 @@ public final class SqlParser {
   /** The statements between the semicolons, leaving out empty ones. */
   public static List<Statement> parse(String sql) {
     return parseScript(sql).stream().map(ParsedStatement::statement).toList();
+  }
+
+  /** The relations and functions that a query names, in the order of its text. */
+  public static List<Mention> mentions(String query) {
+    return StatementParser.mentions(query);
+  }
+
+  /** The names and keywords in a text. */
+  public static Set<String> words(String sql) {
+    return StatementParser.words(sql);
   }
 
   public static List<ParsedStatement> parseScript(String sql) {

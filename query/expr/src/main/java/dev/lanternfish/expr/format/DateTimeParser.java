@@ -53,7 +53,7 @@ final class DateTimeParser {
   /** Days of the year, Julian days and other spellings that only PostgreSQL reads. */
   private static final Pattern RARE =
       Pattern.compile(
-          "\\d{4}[-./ ]?\\d{3}\\b.*|(\\d+[-/.]\\w+[-/.]\\d+[t ])?\\d{6}(\\b|[tz]).*|j\\d+.*|.*\\b(allballs|today|tomorrow|yesterday)\\b.*|\\d+:\\d+\\.\\d+");
+          "\\d{4}[-./ ]?\\d{3}\\b.*|(\\d+[-/.]\\w+[-/.]\\d+[t ])?\\d{6}(\\b|[tz]).*|j\\d+.*|.*\\b(allballs|now|today|tomorrow|yesterday)\\b.*|\\d+:\\d+\\.\\d+");
 
   private final SqlType type;
   private final Matcher parts;

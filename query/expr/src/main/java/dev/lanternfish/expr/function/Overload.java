@@ -63,6 +63,16 @@ public final class Overload {
     this.implementation = implementation;
   }
 
+  /** One that is only there to be chosen among others. */
+  Overload(List<SqlType> types) {
+    types.forEach(type -> parameters.add(new Parameter.Fixed(type)));
+    this.name = "";
+    this.kind = FunctionKind.SCALAR;
+    this.required = types.size();
+    this.variadic = false;
+    this.implementation = null;
+  }
+
   /** Declares that the function is called even when an argument is NULL. */
   public Overload seesNulls() {
     strict = false;

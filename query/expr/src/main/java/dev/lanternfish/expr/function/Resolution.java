@@ -17,7 +17,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** PostgreSQL's steps for choosing among overloads. Each step keeps the best candidates so far. */
-final class Resolution {
+public final class Resolution {
   private final String name;
   private final List<SqlType> arguments;
   private final boolean operator;
@@ -28,12 +28,33 @@ final class Resolution {
     this.operator = !name.isEmpty() && "+-*/<>=~!@#%^&|?".indexOf(name.charAt(0)) >= 0;
   }
 
+  /** Those of some functions, which all take the arguments, that fit them best. */
+  public static <F> List<F> bestOf(
+      List<F> functions, Function<F, List<SqlType>> parameters, List<SqlType> arguments) {
+    List<Overload> overloads = functions.stream().map(parameters).map(Overload::new).toList();
+    return new Resolution("", arguments)
+        .narrow(overloads).stream().map(best -> functions.get(overloads.indexOf(best))).toList();
+  }
+
   Resolved choose(List<Overload> overloads) {
     List<Overload> candidates =
         overloads.stream().filter(overload -> overload.bind(arguments).isPresent()).toList();
     if (candidates.isEmpty()) {
       throw failure(SqlState.UNDEFINED_FUNCTION, "does not exist");
     }
+    candidates = narrow(candidates);
+    if (candidates.size() > 1) {
+      throw failure(SqlState.AMBIGUOUS_FUNCTION, "is not unique");
+    }
+    Resolved chosen = candidates.getFirst().bind(arguments).orElseThrow();
+    if (chosen.signature().kind() == FunctionKind.SCALAR && chosen.implementation() == null) {
+      throw failure(SqlState.FEATURE_NOT_SUPPORTED, "is not supported");
+    }
+    return chosen;
+  }
+
+  private List<Overload> narrow(List<Overload> fitting) {
+    List<Overload> candidates = fitting;
     if (operator) {
       candidates =
           assumingUnknownsMatch(
@@ -49,15 +70,7 @@ final class Resolution {
                         && Category.of(parameter) == Category.of(argument)));
     candidates = forUnknowns(candidates);
     candidates = assumingUnknownsMatch(candidates, Casts::isImplicit);
-    candidates = keep(candidates, Overload::isPreferred);
-    if (candidates.size() > 1) {
-      throw failure(SqlState.AMBIGUOUS_FUNCTION, "is not unique");
-    }
-    Resolved chosen = candidates.getFirst().bind(arguments).orElseThrow();
-    if (chosen.signature().kind() == FunctionKind.SCALAR && chosen.implementation() == null) {
-      throw failure(SqlState.FEATURE_NOT_SUPPORTED, "is not supported");
-    }
-    return chosen;
+    return keep(candidates, Overload::isPreferred);
   }
 
   /** The candidates with the most positions that pass the test. */

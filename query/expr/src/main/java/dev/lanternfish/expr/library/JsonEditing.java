@@ -1,12 +1,12 @@
 package dev.lanternfish.expr.library;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.value.JsonSearch;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
@@ -182,7 +182,7 @@ final class JsonEditing {
   }
 
   private static int arrayIndex(String step, int size) {
-    Integer index = Ints.tryParse(step);
+    Integer index = JsonSearch.index(step);
     if (index == null) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION, "a path element is not an integer");

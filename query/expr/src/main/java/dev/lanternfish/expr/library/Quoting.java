@@ -2,6 +2,7 @@ package dev.lanternfish.expr.library;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -63,6 +64,7 @@ public final class Quoting {
     library.add(
         "parse_ident(text, bool?) text[]",
         row -> parseName(row.text(0), row.count() < 2 || row.bool(1)));
+    library.add("normalized_name(text) text", row -> normalized(row.text(0)));
     library.addSet(
         "pg_get_keywords() word:text,catcode:text,barelabel:bool,catdesc:text",
         _ -> KEYWORDS.stream().sorted().map(word -> List.of(word, "R", false, "reserved")));
@@ -76,6 +78,15 @@ public final class Quoting {
     return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** A qualified name with each part as {@code quote_ident} gives it. Other text stays as it is. */
+  private static String normalized(String text) {
+    try {
+      return String.join(".", Lists.transform(parseName(text, true), Quoting::identifier));
+    } catch (SqlException _) {
+      return text;
+    }
   }
 
   private static List<String> parseName(String text, boolean strict) {

@@ -10,10 +10,14 @@ import io.airlift.slice.Slices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds things in valid JSON, on its UTF-8. What it returns may be a view of that. */
 public final class JsonSearch {
+  private static final Pattern INDEX = Pattern.compile("\\s*+(?:\\+(?!-))?(-?\\d++)");
+
   private JsonSearch() {}
 
   public static Shape shape(Slice json) {
@@ -65,19 +69,40 @@ public final class JsonSearch {
     return position >= 0 && position < elements.size() ? elements.get(position) : null;
   }
 
+  /** A path's step as an index, which may have a sign and leading space, or null if it is none. */
+  public static @Nullable Integer index(String step) {
+    Matcher number = INDEX.matcher(step);
+    return number.matches() ? Ints.tryParse(number.group(1)) : null;
+  }
+
+  /** Where keys may repeat, the last of the values that the path leads to counts. */
   public static @Nullable Slice follow(Slice json, List<?> path, boolean unique) {
-    Slice current = path.isEmpty() ? Slices.utf8Slice(json.toStringUtf8().strip()) : json;
+    List<Slice> found =
+        List.of(path.isEmpty() ? Slices.utf8Slice(json.toStringUtf8().strip()) : json);
     for (Object step : path) {
-      if (current == null || !(step instanceof String key)) {
+      if (found.isEmpty() || !(step instanceof String key)) {
         return null;
       }
-      Integer index = shape(current) == Shape.ARRAY ? Ints.tryParse(key) : null;
-      current =
-          index == null
-              ? member(current, Slices.utf8Slice(key), unique)
-              : element(elements(current), index);
+      List<Slice> next = new ArrayList<>(1);
+      found.forEach(value -> descend(value, key, unique, next));
+      found = next;
     }
-    return current;
+    return found.isEmpty() ? null : found.getLast();
+  }
+
+  private static void descend(Slice json, String step, boolean unique, List<Slice> found) {
+    if (shape(json) == Shape.OBJECT) {
+      Slice key = Slices.utf8Slice(step);
+      for (JsonCursor part = new JsonCursor(json); (found.isEmpty() || !unique) && part.next(); ) {
+        if (part.hasKey(key)) {
+          Effort.spend(Effort.OBJECT_BYTES);
+          found.add(part.value());
+        }
+      }
+    } else if (index(step) instanceof Integer index
+        && element(elements(json), index) instanceof Slice element) {
+      found.add(element);
+    }
   }
 
   /** Whether one of a jsonb object's keys, an array's strings, or a string itself passes a test. */

@@ -54,7 +54,23 @@ final class AggregateBinder {
     }
     Rel.AggregateValue value = scope.level().aggregateInput(() -> value(call, arguments, inside));
     checkPlace(scope);
-    return scope.level().grouping().add(adjust.apply(value));
+    Term result = scope.level().grouping().add(adjust.apply(value));
+    return call.aggregation().withinGroup() ? checkingFraction(value, result) : result;
+  }
+
+  /** The aggregate checks a fraction at its first row, which a group may not have. */
+  private Term checkingFraction(Rel.AggregateValue call, Term result) {
+    Term fraction = call.arguments().getLast();
+    if (call.arguments().size() > 1
+        && Typing.isConstant(fraction)
+        && typing.constant(fraction, "a fraction") instanceof Double value
+        && !(value >= 0 && value <= 1)) {
+      return Terms.failure(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "percentile value " + value + " is not between 0 and 1",
+          result.type());
+    }
+    return result;
   }
 
   private Rel.AggregateValue value(Call call, List<Expression> written, Scope inside) {

@@ -29,14 +29,7 @@ final class RowBinder {
   /** Kinds whose equal values may print differently, as 1.0 and 1.00 do. */
   private static final Set<Kind> MANY_SPELLINGS =
       EnumSet.of(
-          Kind.NUMERIC,
-          Kind.REAL,
-          Kind.DOUBLE,
-          Kind.INTERVAL,
-          Kind.JSON,
-          Kind.JSONB,
-          Kind.CHAR,
-          Kind.ARRAY);
+          Kind.NUMERIC, Kind.REAL, Kind.DOUBLE, Kind.JSON, Kind.JSONB, Kind.CHAR, Kind.ARRAY);
 
   private final Scope scope;
   private final Typing typing;
@@ -118,7 +111,8 @@ final class RowBinder {
   /** A text that is never NULL, and equal for two rows exactly if the rows are not distinct. */
   private Term identity(List<Term> fields) {
     for (SqlType type : Terms.types(fields)) {
-      if (MANY_SPELLINGS.contains(type.kind()) && type.precision() == SqlType.UNBOUNDED) {
+      if (type.kind() == Kind.INTERVAL
+          || (MANY_SPELLINGS.contains(type.kind()) && type.precision() == SqlType.UNBOUNDED)) {
         throw SqlException.unsupported("counting rows that have a field of type " + type);
       }
     }

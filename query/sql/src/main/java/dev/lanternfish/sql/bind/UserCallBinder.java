@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.Casts;
+import dev.lanternfish.expr.function.Resolution;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -19,7 +20,6 @@ import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import dev.lanternfish.sql.syntax.With;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,17 +34,14 @@ import org.jspecify.annotations.Nullable;
 final class UserCallBinder {
   /** A function that takes the call's arguments, which are null where it has a default. */
   private record Match(UserFunction function, List<@Nullable Term> arguments) {
-    /** Lower is better. As in PostgreSQL, a literal would rather be text. */
-    int casts() {
-      int casts = 0;
-      for (int i = 0; i < arguments.size(); i++) {
-        SqlType wanted = function.definition().parameterTypes().get(i);
-        if (arguments.get(i) instanceof Term given) {
-          SqlType type = Terms.isUntyped(given) ? SqlType.TEXT : given.type().unbounded();
-          casts += type.equals(wanted) ? 0 : 1;
-        }
-      }
-      return casts;
+    /** Those of the parameters that the call gives, in the call's order. */
+    List<SqlType> parameterTypes(Call call) {
+      FunctionDefinition definition = function.definition();
+      return IntStream.concat(
+              IntStream.range(0, call.arguments().size()),
+              call.named().keySet().stream().mapToInt(names(definition)::indexOf))
+          .mapToObj(definition.parameterTypes()::get)
+          .toList();
     }
   }
 
@@ -219,13 +216,13 @@ final class UserCallBinder {
             // One that is earlier on the search path hides another with the same parameters.
             .filter(function -> seen.add(function.definition().parameterTypes()))
             .flatMap(function -> match(function, positional, named).stream())
-            .sorted(Comparator.comparingInt(Match::casts))
             .toList();
+    List<Term> given = Terms.concat(positional, List.copyOf(named.values()));
     if (matches.isEmpty()) {
-      throw CallBinder.undefined(
-          call.name(), Terms.concat(positional, List.copyOf(named.values())));
+      throw CallBinder.undefined(call.name(), given);
     }
-    if (matches.size() > 1 && matches.get(0).casts() == matches.get(1).casts()) {
+    matches = Resolution.bestOf(matches, match -> match.parameterTypes(call), Terms.types(given));
+    if (matches.size() > 1) {
       throw new SqlException(
           SqlState.AMBIGUOUS_FUNCTION,
           "the call fits both %s and %s: cast its arguments"

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.Category;
@@ -94,6 +96,7 @@ final class WindowBinder {
     if (frame.unit() == Unit.GROUPS && orderBy.isEmpty()) {
       throw error("GROUPS mode requires an ORDER BY clause");
     }
+    boolean ofTimes = orderBy.size() == 1 && orderBy.getFirst().value().type().kind() == Kind.TIME;
     if (frame.unit() == Unit.RANGE
         && (frame.start().offset() != null || frame.end().offset() != null)) {
       if (orderBy.size() != 1) {
@@ -105,8 +108,8 @@ final class WindowBinder {
     }
     return new Rel.Frame(
         frame.unit(),
-        bound(frame.unit(), frame.start(), orderBy),
-        bound(frame.unit(), frame.end(), orderBy),
+        bound(frame.unit(), frame.start(), BoundKind.PRECEDING, orderBy, ofTimes),
+        bound(frame.unit(), frame.end(), BoundKind.FOLLOWING, orderBy, ofTimes),
         frame.exclusion());
   }
 
@@ -123,7 +126,16 @@ final class WindowBinder {
     };
   }
 
-  private Rel.Bound bound(Unit unit, WindowSpecification.Bound bound, List<Ordering> orderBy) {
+  /**
+   * @param outward the direction in which this bound widens the frame
+   * @param ofTimes whether the order is by times of day, whose offsets have no days or months
+   */
+  private Rel.Bound bound(
+      Unit unit,
+      WindowSpecification.Bound bound,
+      BoundKind outward,
+      List<Ordering> orderBy,
+      boolean ofTimes) {
     if (bound.offset() == null) {
       return new Rel.Bound(bound.kind(), null);
     }
@@ -140,9 +152,20 @@ final class WindowBinder {
           "RANGE with an offset of type " + offset.type() + " for column type " + keyType);
     }
     boolean smaller = (bound.kind() == BoundKind.PRECEDING) != order.descending();
-    return new Rel.Bound(
-        bound.kind(),
-        typing.call(smaller ? "-" : "+", order.value(), distance(typing.argument(offset, type))));
+    offset = typing.argument(offset, type);
+    Object size = typing.constant(offset, "a frame offset");
+    if (ofTimes && size instanceof Interval interval) {
+      offset = new Term.Literal(type, new Interval(0, 0, interval.micros()));
+    }
+    Term limit = typing.call(smaller ? "-" : "+", order.value(), distance(offset));
+    if (size instanceof Double number && number.isInfinite()) {
+      // Infinity less infinity is NaN, where PostgreSQL takes in every number.
+      double edge = smaller ? number : -number;
+      Term atEdge = Terms.compare("=", order.value(), new Term.Literal(type, edge));
+      Term furthest = new Term.Literal(type, bound.kind() == outward ? -edge : edge);
+      limit = Terms.choose(List.of(atEdge, furthest), limit);
+    }
+    return new Rel.Bound(bound.kind(), limit);
   }
 
   private Term distance(Term offset) {

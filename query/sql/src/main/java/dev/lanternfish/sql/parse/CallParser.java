@@ -2,6 +2,7 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.parse.ExpressionParser.Precedence;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
@@ -39,6 +40,9 @@ final class CallParser {
         tokens.accept(".")
             ? new QualifiedName(first.text(), tokens.label())
             : new QualifiedName(null, first.text());
+    tokens
+        .mentions()
+        .add(new Mention(Mention.Kind.CALL, name, first.start(), tokens.offset(), null));
     tokens.expect("(");
     Call call =
         switch (first.type() == Token.Type.WORD ? first.text() : "") {

@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
@@ -98,12 +99,15 @@ final class FromParser {
       Alias alias = alias();
       return alias == null ? join : new FromItem.AliasedJoin(join, alias);
     }
+    int start = tokens.peek().start();
     tokens.accept("only");
     QualifiedName name = tokens.qualifiedName();
     tokens.accept("*");
+    int end = tokens.offset();
     Expression asOf =
         tokens.accept("for", "system_time", "as", "of") ? expressions.expression() : null;
     FromItem.TableName table = new FromItem.TableName(name, asOf, alias());
+    tokens.mentions().add(new Mention(Mention.Kind.FROM_ITEM, name, start, end, table.alias()));
     return tokens.accept("tablesample") ? sample(table) : table;
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Rel.SetKind;
+import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.GroupBy;
@@ -84,7 +85,14 @@ final class QueryParser {
   }
 
   QueryExpression query() {
-    return tokens.nested(() -> queryAfter(with()));
+    int start = tokens.peek().start();
+    return tokens.nested(
+        () -> {
+          With with = with();
+          QueryExpression query = queryAfter(with);
+          tokens.mentions().endQuery(with, start);
+          return query;
+        });
   }
 
   With with() {
@@ -148,6 +156,7 @@ final class QueryParser {
       throw SqlException.unsupported("a statement that changes data inside WITH");
     }
     With.Item item = new With.Item(name, columns, parenthesizedQuery());
+    tokens.mentions().endWithQuery(tokens.offset());
     tokens.refuseAny(Set.of("search", "cycle"), "WITH ...");
     return item;
   }
@@ -182,8 +191,13 @@ final class QueryParser {
       return new QueryBody.ValuesList(
           tokens.list(() -> tokens.parenthesized(expressions::expressions)));
     }
-    if (tokens.accept("table")) {
-      return QueryBody.Select.all(tokens.qualifiedName());
+    if (tokens.at("table")) {
+      int start = tokens.next().start();
+      QualifiedName name = tokens.qualifiedName();
+      tokens
+          .mentions()
+          .add(new Mention(Mention.Kind.TABLE_QUERY, name, start, tokens.offset(), null));
+      return QueryBody.Select.all(name);
     }
     tokens.expect("select");
     return select();

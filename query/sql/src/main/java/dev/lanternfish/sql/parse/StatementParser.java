@@ -2,6 +2,7 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.ParsedStatement;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -20,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A recursive-descent parser of PostgreSQL's grammar and our additions. This is its top rule. */
 public final class StatementParser {
@@ -68,6 +70,20 @@ public final class StatementParser {
   public static QueryExpression parseQuery(String sql) {
     StatementParser parser = new StatementParser(sql);
     return parser.toEnd(parser.queries.query());
+  }
+
+  public static List<Mention> mentions(String query) {
+    StatementParser parser = new StatementParser(query);
+    parser.tokens.mentions().record();
+    parser.toEnd(parser.queries.query());
+    return parser.tokens.mentions().all();
+  }
+
+  public static Set<String> words(String sql) {
+    return Lexer.tokens(sql).stream()
+        .filter(Token::isWordOrName)
+        .map(Token::text)
+        .collect(Collectors.toSet());
   }
 
   /** The whole text as one expression, such as a column's default. */

@@ -25,6 +25,7 @@ final class Tokens {
   /** For each opening parenthesis, the index of the one that closes it, or of END. */
   private final int[] closing;
 
+  private final Mentions mentions = new Mentions();
   private int index;
   private int depth;
 
@@ -210,7 +211,16 @@ final class Tokens {
 
   /** The text from that token up to the last one consumed. */
   String textFrom(Token first) {
-    return sql.substring(first.start(), tokens.get(index - 1).end());
+    return sql.substring(first.start(), offset());
+  }
+
+  /** Where the last token that was taken ends. */
+  int offset() {
+    return tokens.get(index - 1).end();
+  }
+
+  Mentions mentions() {
+    return mentions;
   }
 
   SqlException syntaxError() {

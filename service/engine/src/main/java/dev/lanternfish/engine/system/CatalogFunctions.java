@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.system;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.session.BackendSignal;
@@ -27,8 +28,11 @@ public final class CatalogFunctions {
     @Nullable Object apply(CatalogFunctions in, List<Object> arguments);
   }
 
-  /** A function that gives NULL if any argument is NULL. */
-  private record Computed(String name, List<SqlType> parameters, SqlType result, Body body) {}
+  /**
+   * @param strict whether it gives NULL if any argument is NULL
+   */
+  private record Computed(
+      String name, List<SqlType> parameters, SqlType result, boolean strict, Body body) {}
 
   private static final List<Computed> COMPUTED =
       List.of(
@@ -52,7 +56,12 @@ public final class CatalogFunctions {
               (in, _) -> Oids.schema(in.scope.names().temporarySchema())),
           define("current_setting", TEXT, (in, all) -> in.setting((String) all.getFirst()), TEXT),
           define("current_setting", TEXT, CatalogFunctions::optionalSetting, TEXT, BOOLEAN),
-          define("set_config", TEXT, acting(CatalogFunctions::setConfig), TEXT, TEXT, BOOLEAN),
+          new Computed(
+              "set_config",
+              List.of(TEXT, TEXT, BOOLEAN),
+              TEXT,
+              false,
+              acting(CatalogFunctions::setConfig)),
           define(
               "pg_cancel_backend",
               BOOLEAN,
@@ -108,13 +117,13 @@ public final class CatalogFunctions {
         function.parameters(),
         function.result(),
         arguments ->
-            arguments.stream().anyMatch(Objects::isNull)
+            function.strict() && arguments.stream().anyMatch(Objects::isNull)
                 ? null
-                : BuiltInTable.value(function.body().apply(this, List.copyOf(arguments))));
+                : BuiltInTable.value(function.body().apply(this, arguments)));
   }
 
   private static Computed define(String name, SqlType result, Body body, SqlType... parameters) {
-    return new Computed(name, List.of(parameters), result, body);
+    return new Computed(name, List.of(parameters), result, true, body);
   }
 
   private static Body acting(Body body) {
@@ -137,9 +146,14 @@ public final class CatalogFunctions {
     return (Boolean) arguments.get(1) && Setting.find(name).isEmpty() ? null : setting(name);
   }
 
+  /** A NULL value resets the setting. */
   private String setConfig(List<Object> arguments) {
-    String name = (String) arguments.get(0);
-    scope.caller().set(Setting.named(name), (String) arguments.get(1), (Boolean) arguments.get(2));
+    if (!(arguments.get(0) instanceof String name)) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+    }
+    scope
+        .caller()
+        .set(Setting.named(name), (String) arguments.get(1), Boolean.TRUE.equals(arguments.get(2)));
     return setting(name);
   }
 

@@ -18,9 +18,8 @@ final class CatalogMacros {
   private static final SqlType TEXT = SqlType.TEXT;
   private static final SqlType INTEGER = SqlType.INTEGER;
   private static final SqlType BOOLEAN = SqlType.BOOLEAN;
-  private static final String FOLDED = "CASE WHEN strpos($1, '\"') > 0 THEN $1 ELSE lower($1) END";
   private static final String RELATION_OID =
-      "(SELECT oid FROM system.relation_spellings WHERE spelling = " + FOLDED + ")";
+      "(SELECT oid FROM system.relation_spellings WHERE spelling = normalized_name($1))";
   private static final Map<String, CatalogFunction> BY_SIGNATURE = new HashMap<>();
 
   static {
@@ -233,8 +232,8 @@ WHERE kind = 'function' AND replace($2, ' ', '') IN (oid::text, replace(name, ' 
   private static String ofNamedRelation(String column) {
     return """
         CASE WHEN $1::regclass IS NOT NULL THEN (SELECT %s FROM system.relations
-        JOIN system.relation_spellings USING (oid) WHERE spelling = %s) END"""
-        .formatted(column, FOLDED);
+        JOIN system.relation_spellings USING (oid) WHERE spelling = normalized_name($1)) END"""
+        .formatted(column);
   }
 
   private static String comment(String column) {

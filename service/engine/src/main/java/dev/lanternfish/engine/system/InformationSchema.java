@@ -56,7 +56,10 @@ final class InformationSchema {
   }
 
   private static BuiltInTable<RelationInfo> tables() {
-    return aboutRelations("tables", InformationSchema::accessible, Function.identity())
+    return aboutRelations(
+            "tables",
+            scope -> accessible(scope).stream().filter(each -> !each.isMaterialized()).toList(),
+            Function.identity())
         .text(
             "table_type",
             relation ->

@@ -16,7 +16,7 @@ final class PgDependencies {
 
   static List<BuiltInTable<?>> all() {
     return List.of(
-        BuiltInTable.inPgCatalog("pg_rewrite", RelationInfo::views)
+        BuiltInTable.inPgCatalog("pg_rewrite", PgDependencies::views)
             .oid("oid", RelationInfo::oid)
             .constant(SqlType.NAME, "_RETURN", "rulename")
             .oid("ev_class", RelationInfo::oid)
@@ -33,9 +33,13 @@ final class PgDependencies {
             .text("deptype", Dependency::kind));
   }
 
+  private static List<RelationInfo> views(Scope scope) {
+    return RelationInfo.where(scope, relation -> relation.isView() || relation.isMaterialized());
+  }
+
   private static List<Dependency> dependencies(Scope scope) {
     List<Dependency> all = new ArrayList<>();
-    for (RelationInfo view : RelationInfo.views(scope)) {
+    for (RelationInfo view : views(scope)) {
       all.add(new Dependency(view.oid(), view.oid(), "i"));
       view.reads().forEach(read -> all.add(new Dependency(view.oid(), read.oid(), "n")));
     }

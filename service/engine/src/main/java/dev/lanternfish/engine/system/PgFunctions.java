@@ -37,12 +37,13 @@ final class PgFunctions {
   private static final int INTERNAL = 12;
   private static final int SQL = 14;
 
-  private record Listed(int oid, Declaration function, @Nullable RelationEntry made) {
+  private record Listed(
+      int oid, Declaration function, @Nullable RelationEntry made, Supplier<String> body) {
     Listed(int oid, Declaration function) {
-      this(oid, function, null);
+      this(oid, function, null, function::name);
     }
 
-    static Listed of(RelationEntry entry) {
+    static Listed of(Scope scope, RelationEntry entry) {
       FunctionDefinition function = entry.routine().orElseThrow().definition();
       return new Listed(
           entry.oid(),
@@ -50,7 +51,8 @@ final class PgFunctions {
               FunctionName.plain(entry.qualifiedName()).name(),
               function.parameterTypes(),
               function.result()),
-          entry);
+          entry,
+          () -> ShownQuery.of(scope, entry.query().orElseThrow()));
     }
 
     String specificName() {
@@ -91,7 +93,9 @@ final class PgFunctions {
   }
 
   private static List<Listed> listed(Scope scope) {
-    return Stream.concat(ALL.get().stream(), RelationInfo.functions(scope).stream().map(Listed::of))
+    return Stream.concat(
+            ALL.get().stream(),
+            RelationInfo.functions(scope).stream().map(entry -> Listed.of(scope, entry)))
         .toList();
   }
 
@@ -237,7 +241,7 @@ final class PgFunctions {
             "parameters",
             scope ->
                 RelationInfo.functions(scope).stream()
-                    .map(Listed::of)
+                    .map(entry -> Listed.of(scope, entry))
                     .flatMap(
                         listed ->
                             Streams.mapWithIndex(
@@ -264,7 +268,7 @@ final class PgFunctions {
 
   /** The body is in quotes, so that saving it again leaves a literal such as 'today' as it is. */
   private static String statement(Listed listed, FunctionDefinition function) {
-    String body = function.sql();
+    String body = listed.body().get();
     String tag = "function";
     while (body.contains("$" + tag + "$")) {
       tag += "x";

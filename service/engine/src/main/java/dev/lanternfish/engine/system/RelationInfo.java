@@ -117,7 +117,7 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
   }
 
   boolean isView() {
-    return viewSql() != null && !isMaterialized();
+    return entry != null && entry.body() instanceof RelationEntry.View;
   }
 
   boolean isMaterialized() {
@@ -130,7 +130,7 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
 
   @Nullable String viewSql() {
     return entry != null && entry.query().orElse(null) instanceof RelationEntry.View view
-        ? view.sql()
+        ? ShownQuery.of(scope, view)
         : null;
   }
 

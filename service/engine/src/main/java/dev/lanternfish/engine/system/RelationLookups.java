@@ -3,6 +3,7 @@ package dev.lanternfish.engine.system;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.Names;
 import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.expr.library.Quoting;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
@@ -15,13 +16,13 @@ import java.util.stream.Collectors;
 final class RelationLookups {
   private record Named(RelationInfo relation, boolean visible) {
     List<String> spellings() {
-      List<String> names = spellingsOf(relation.simpleName());
-      List<String> all = new ArrayList<>(visible ? names : List.of());
-      List<String> qualified = qualify(relation.schema(), names);
-      all.addAll(qualified);
-      all.addAll(qualify(QualifiedName.DATABASE, qualified));
+      String name = Quoting.identifier(relation.simpleName());
+      List<String> all = new ArrayList<>(visible ? List.of(name) : List.of());
+      String qualified = qualify(relation.schema(), name);
+      all.add(qualified);
+      all.add(qualify(QualifiedName.DATABASE, qualified));
       if (relation.isTemporary()) {
-        all.addAll(qualify(Names.TEMPORARY_ALIAS, names));
+        all.add(qualify(Names.TEMPORARY_ALIAS, name));
       }
       all.add(Integer.toString(relation.oid()));
       return all;
@@ -76,15 +77,7 @@ final class RelationLookups {
         .toList();
   }
 
-  private static List<String> qualify(String qualifier, List<String> names) {
-    return spellingsOf(qualifier).stream()
-        .flatMap(prefix -> names.stream().map(name -> prefix + "." + name))
-        .toList();
-  }
-
-  /** The plainest first. */
-  private static List<String> spellingsOf(String identifier) {
-    String quoted = '"' + identifier.replace("\"", "\"\"") + '"';
-    return identifier.matches("[a-z_][a-z0-9_]*") ? List.of(identifier, quoted) : List.of(quoted);
+  private static String qualify(String qualifier, String name) {
+    return Quoting.identifier(qualifier) + "." + name;
   }
 }

@@ -184,7 +184,7 @@ class DialectTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"draws", "grouping-sets", "patterns"})
+  @ValueSource(strings = {"draws", "grouping-sets", "patterns", "values", "catalogs"})
   void cornersAgree(String subject) throws Exception {
     try (SideBySide both = connect(subject.replace('-', '_'))) {
       statements("corners/" + subject).forEach(sql -> both.compare(sql, Scales.COMPARED));

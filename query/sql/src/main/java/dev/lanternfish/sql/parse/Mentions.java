@@ -1,0 +1,50 @@
+package dev.lanternfish.sql.parse;
+
+import dev.lanternfish.sql.Mention;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.With;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Collects the names in a query that the catalog resolves, which those of WITH queries are not. */
+final class Mentions {
+  private final List<Mention> all = new ArrayList<>();
+
+  /** Where each WITH query ends, for those whose clause is still open. */
+  private final List<Integer> withEnds = new ArrayList<>();
+
+  private boolean recording;
+
+  void record() {
+    recording = true;
+  }
+
+  void add(Mention mention) {
+    if (recording) {
+      all.add(mention);
+    }
+  }
+
+  void endWithQuery(int offset) {
+    withEnds.add(offset);
+  }
+
+  /** Drops the uses of a WITH clause, once the query that starts with it at an offset has ended. */
+  void endQuery(With with, int start) {
+    for (With.Item item : with.items().reversed()) {
+      int end = withEnds.removeLast();
+      int visibleFrom = with.recursive() ? start : end;
+      all.removeIf(
+          mention ->
+              mention.kind() != Mention.Kind.CALL
+                  && mention.start() >= visibleFrom
+                  && mention.name().equals(new QualifiedName(null, item.name())));
+    }
+  }
+
+  /** In the order of the text. */
+  List<Mention> all() {
+    return all.stream().sorted(Comparator.comparingInt(Mention::start)).toList();
+  }
+}
