@@ -7,4 +7,5 @@ Test: `LimitsInUseTest.requestsThatTimeOutKeepTheirSlotsUntilTheyAreReset`
 
 **Cause.** `Exchange.fail` frees the permit at once, while the stream still waits for its paced reset.
 
-**A fix would** free the permit when the stream is released, as an abort does. None has been tried.
+**Tried.** A request that times out now keeps its permit until its stream is reset or its connection is closed. The peak fell to 139 in the tester's case (one run), and was 161 in the test's, so the bug is open.
+A guess, not measured: a worn connection is closed with dozens of streams at once, and the next requests reach the gateway on another connection before it has dealt with the close.

@@ -3,5 +3,5 @@ Status: fixed
 Found by: an independent tester (a model), on the call path
 Test: `GoodRowsTest.aLongRetryAfterOfA503EndsOnceTheGatewayTakesRequestsAgain`
 
-A row that got a 503 with a long `Retry-After` rested for all of it, up to 120 s, though the gateway was back. Such a reply now makes the row wait as a 429 does: after 5 s, only until a later request or
+A row that got a 503 with a long `Retry-After` rested for all of it, up to 120 s, though the gateway was back. Every long rest now ends as that after a 429 does: after 5 s, only until a later request or
 a probe is answered. That costs a probe. See [the shared design](C2-nulls-behind-a-cache.md).

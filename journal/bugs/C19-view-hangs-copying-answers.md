@@ -1,5 +1,5 @@
 # C19. A materialized view hangs while it copies stored answers
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the call path
 Test: `WaitsTest.aViewCopiesStoredAnswersThatFillItsLink`
 
@@ -8,4 +8,4 @@ Test: `WaitsTest.aViewCopiesStoredAnswersThatFillItsLink`
 **Cause.** Look-ups stop while the statement's answers are backed up. When they have drained, `OwnedStatement` wakes the view's `Outcomes`, but not
 the one that searches the common shelf.
 
-**A fix would** wake both. None has been tried.
+**Fix.** `Outcomes.flush` also flushes the searches of the common shelf.

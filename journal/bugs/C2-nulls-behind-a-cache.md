@@ -17,10 +17,10 @@ statistics, which are unchanged. What changed is what may count as a control, an
 | nothing of its own, while a cache answers the probe | each probe has a nonce (`ProbeText`) | C2 |
 | its size | after 401, 404, 503 or 529, a conviction only opens a second trial, against requests at least as long (`SizeTrials`). If those fail too, the row is cleared for 90 s and waits | C2, G8 |
 | spent credit | a conviction on it fails the statement (`Charge.Kind.NO_CREDIT`) | C2 |
-| a limit that passes | a reply with `Retry-After` is no try. A minute of those is an outage | G8, C3, C14 |
+| a limit that passes | a 429 is no try, and a fault with `Retry-After` needs the second trial. A minute of only waiting is an outage | G8, C3, C14 |
 | its turn at a balancer | the number of requests between its tries sweeps a range (`Evidence.nextGap`) | G18 |
-| our own cap | a try counts only under the lowest cap that may fit (`OutputCap`) | G4, G5, G10 |
-| the other open requests | after a 500 that says "too long", it is sent with nothing else open | G3 |
+| our own cap | only a refusal of every cap in turn counts (`OutputCap`) | G4, G5, G10 |
+| the other open requests | after llama.cpp's 500 for a full context, it is sent with nothing else open | G3 |
 
 The exception that believed "too long" and "filtered" for an owner's first 100 rows is deleted. A suspect is charged with the failure that it met most often, so one stray 402 does not
 turn a bad text into a failed statement.
@@ -34,9 +34,13 @@ row takes up to 10 tries and under 25 requests in all. A long text that alone dr
 - A coin for each step, try or probe. It is exact against any balancer, but by arithmetic needs about 35 requests for a lone bad row.
 - Random gaps. With two of three replicas broken, by arithmetic 0.1% to 8% of good rows would still be convicted. A sweep covers every short period for certain.
 - Gaps sized by all failures since the row's first. After 40 s of 90% failures, two bad rows had not ended ten simulated minutes later. They are sized by the failures since its last try but one.
-- Draining the owner before the last try after any 5xx. With a 40 s tail, each bad row would stall a worker for that long. Only a 500 that says "too long" does it.
+- Draining the owner before the last try after any 5xx. With a 40 s tail, each bad row would stall a worker for that long. Only llama.cpp's 500 for a full context does it.
 
 **Tests that changed.** `FailuresTest.aRowFailsAloneAndItsFailureIsNotKept` demanded one request for a refused text, which is the deleted exception. It now bounds those, and is exact for the rest.
 The case "ai_error shares its call" in `expressions.calls` keeps its bound of 10 with rows that the model refuses in a finished reply. G15 has two more.
+
+**Who tried to break it.** An independent tester (a model) found nine regressions in the first version, and one gap: Z60 to Z69, each with its entry. It judged the two changed tests of G15 too weak, and
+the cases that it asked for are in `GoodRowsTest`. It found the changed `FailuresTest` and `expressions.calls` as strict on what they test, and looser on cost. It measured that cost: 5 rows with one filtered take
+22 requests, from 5, and 20 rows with four filtered no longer fit in `max_model_calls = 30`. It also showed that the nonce defeats only caches of exact texts.
 
 What remains is [Z90](Z90-errors-for-all-long-texts.md).

@@ -1,5 +1,5 @@
 # C20. A budget that ends among replaced stragglers hangs the statement
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the call path
 Test: `WaitsTest.aBudgetThatEndsAmongReplacedStragglersFailsItsQuery`
 
@@ -8,4 +8,4 @@ failed.
 
 **Cause.** The replacements head the queue as hedges. `Sender.serve` asks the ledger for more only for other calls, so the ledger never refuses.
 
-**A fix would** ask for a replacement as for any call. None has been tried.
+**Fix.** A request is optional only if its rows have another one open. Any other, a replacement too, tells the ledger what it needs.

@@ -1,5 +1,5 @@
 # C23. One impossible `usage` stops a gateway for everyone
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the call path
 Test: `WaitsTest.oneImpossibleUsageStopsNoLaterCall`
 
@@ -7,4 +7,4 @@ Test: `WaitsTest.oneImpossibleUsageStopsNoLaterCall`
 
 **Cause.** The reported usage is believed, and `Pacer.correct` then owes 33 hours.
 
-**A fix would** cap a reply's usage near the most that its request could take, and the debt at one window. None has been tried.
+**Fix.** A usage that is over 250,000 tokens more than its request can have is replaced by the estimate, in the bill and in the limit. The margin is for prompts that a gateway adds, and for hidden reasoning.

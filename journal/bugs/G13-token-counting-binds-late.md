@@ -1,5 +1,5 @@
 # G13. A corrected `token_counting` does not bind running statements
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on real gateways' habits
 Test: `LimitsInUseTest.aCorrectedWayOfCountingTokensBindsARunningJob`
 
@@ -7,4 +7,4 @@ Test: `LimitsInUseTest.aCorrectedWayOfCountingTokensBindsARunningJob`
 
 **Cause.** Requests are weighed by the rule in the statement's own copy of the gateway.
 
-**A fix would** send the rule to the owners with their allowance. None has been tried.
+**Fix.** The keeper sends the rule with each allowance, and requests are weighed and settled by that. What the last minute counted under the old rule stays as it was counted.

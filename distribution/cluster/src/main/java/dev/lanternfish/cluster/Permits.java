@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster;
 
+import dev.lanternfish.core.model.Quota;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ public interface Permits {
    * can be given for that. It replaces an earlier task, and must only hand over.
    */
   void onFreeSlot(Runnable task);
+
+  /** How tokens are counted now, which may have changed since a statement began. */
+  Quota.TokenCounting tokenCounting();
 
   /** The most tokens that one request can have. A heavier one would never get a permit. */
   long heaviestRequest();

@@ -1,6 +1,7 @@
 package dev.lanternfish.calls;
 
 import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.core.model.Quota;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -60,6 +61,11 @@ final class CountedPermits implements Permits {
 
   @Override
   public void onFreeSlot(Runnable task) {}
+
+  @Override
+  public Quota.TokenCounting tokenCounting() {
+    return Quota.TokenCounting.PROMPT_PLUS_CAP;
+  }
 
   @Override
   public long heaviestRequest() {

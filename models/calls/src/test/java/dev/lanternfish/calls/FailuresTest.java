@@ -38,8 +38,9 @@ class FailuresTest extends CallsFixture {
             long requests = gateway.stats().arrivals - before;
             if (text.equals("POISON") || text.equals("BLOCKEDROW")) {
               // A refusal needs proof. A finished reply is its own.
-              assertThat(gateway.stats().tag(text).arrivals - triesBefore).isBetween(3L, 10L);
-              assertThat(requests).isLessThan(25);
+              long tries = gateway.stats().tag(text).arrivals - triesBefore;
+              assertThat(tries).isBetween(3L, 10L);
+              assertThat(requests - tries).as("probes").isLessThanOrEqualTo(tries + 4);
             } else {
               assertThat(requests).isOne();
             }

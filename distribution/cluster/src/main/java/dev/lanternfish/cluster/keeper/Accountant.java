@@ -120,7 +120,8 @@ final class Accountant {
             part(Limit.TOKENS_PER_MINUTE.dealt(quota), 0, ownParts),
             backoff.isNearLimit(),
             Limit.mostPerWrite(quota),
-            quota.minRoundTrip().toNanos());
+            quota.minRoundTrip().toNanos(),
+            quota.tokenCounting());
     holding.lease(beat, allowance, leaseEnd);
     return Optional.of(allowance);
   }

@@ -9,6 +9,7 @@ import dev.lanternfish.cluster.protocol.Allowance;
 import dev.lanternfish.cluster.protocol.Amounts;
 import dev.lanternfish.cluster.protocol.Limit;
 import dev.lanternfish.cluster.protocol.Usage;
+import dev.lanternfish.core.model.Quota;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +152,11 @@ public final class LeasedPermits implements Permits {
   @Override
   public synchronized void onFreeSlot(Runnable task) {
     awaitingSlot = room(Limit.IN_FLIGHT, clock.getAsLong()) > 0 ? null : task;
+  }
+
+  @Override
+  public synchronized Quota.TokenCounting tokenCounting() {
+    return allowance.tokenCounting();
   }
 
   @Override

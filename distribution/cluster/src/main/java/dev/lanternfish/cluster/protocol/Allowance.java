@@ -1,5 +1,7 @@
 package dev.lanternfish.cluster.protocol;
 
+import dev.lanternfish.core.model.Quota;
+
 /**
  * What an owner may do with one gateway while its lease runs.
  *
@@ -21,9 +23,19 @@ public record Allowance(
     long heaviestRequest,
     boolean nearLimit,
     int mostPerWrite,
-    long minRoundTripNanos) {
+    long minRoundTripNanos,
+    Quota.TokenCounting tokenCounting) {
   public static final Allowance NONE =
-      new Allowance(Amounts.ZERO, Amounts.ZERO, 0, 0, Long.MAX_VALUE, false, 1, 0);
+      new Allowance(
+          Amounts.ZERO,
+          Amounts.ZERO,
+          0,
+          0,
+          Long.MAX_VALUE,
+          false,
+          1,
+          0,
+          Quota.TokenCounting.PROMPT_PLUS_CAP);
 
   /**
    * How many requests may be on their way at once. Only those can arrive after a lost owner's lease

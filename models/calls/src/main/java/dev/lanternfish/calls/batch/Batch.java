@@ -101,6 +101,11 @@ final class Batch extends Chain.Element<Batch> implements Request, Call.Carrier 
     return purpose;
   }
 
+  @Override
+  public boolean isOptional() {
+    return !isProbe() && calls.getFirst().state == Call.State.SENT;
+  }
+
   /** One that keeps losing its connection may be what breaks it. */
   @Override
   public boolean isIsolated() {

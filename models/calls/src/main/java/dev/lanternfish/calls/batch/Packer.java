@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.batch;
 
 import dev.lanternfish.calls.send.Load;
+import dev.lanternfish.calls.send.Sender;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Tally;
 import dev.lanternfish.core.model.Model;
@@ -22,6 +23,7 @@ final class Packer {
   private final TokenUse tokens;
   private final CheckedPacks packs;
   private final Account account;
+  private final Sender sender;
   private final Batch.Listener listener;
 
   Packer(
@@ -30,12 +32,14 @@ final class Packer {
       TokenUse tokens,
       CheckedPacks packs,
       Account account,
+      Sender sender,
       Batch.Listener listener) {
     this.model = model;
     this.remote = remote;
     this.tokens = tokens;
     this.packs = packs;
     this.account = account;
+    this.sender = sender;
     this.listener = listener;
   }
 
@@ -80,17 +84,13 @@ final class Packer {
     return batch;
   }
 
-  long weight(Load load) {
-    return load.weight(model.gateway().quota().tokenCounting());
-  }
-
   private boolean fits(Call first, Call next, int rows, long bytesBefore, long heaviest) {
     long bytes = bytesBefore + next.textBytes();
     return bytes <= (model.kind() == Model.Kind.EMBEDDING ? EMBEDDING_BATCH_BYTES : PACK_BYTES)
         && next.groupLimit == first.groupLimit
         && next.cap.mayBeLearned() == first.cap.mayBeLearned()
         && (next.prompt == first.prompt || next.prompt.question().equals(first.prompt.question()))
-        && weight(tokens.load(first.prompt, rows, bytes, mayCut(first)))
+        && sender.weight(tokens.load(first.prompt, rows, bytes, mayCut(first)))
             <= heaviest / BATCHES_PER_MINUTE;
   }
 

@@ -97,7 +97,7 @@ public final class SiteQueue {
     blame = new Blame(loop, calls, evidence, verdicts, host::fail, this::blameChanged);
     stragglers = new Stragglers(tally);
     packs = new CheckedPacks(site, remote, account, loop.random());
-    packer = new Packer(model, remote, tokens, packs, account, requests);
+    packer = new Packer(model, remote, tokens, packs, account, sender, requests);
     probes = new Probes(model, remote, packer, loop.random());
     replies =
         new Replies(
@@ -310,7 +310,7 @@ public final class SiteQueue {
   private @Nullable Batch nextRows(long now, long heaviest) {
     if (!stragglers.due.isEmpty() && tally.hedgesLeft() > replacing) {
       Batch hedge = packer.pack(stragglers.due, Tally.Purpose.HEDGE, heaviest);
-      if (packer.weight(hedge.load()) <= heaviest) {
+      if (sender.weight(hedge.load()) <= heaviest) {
         return hedge;
       }
     }
@@ -328,7 +328,7 @@ public final class SiteQueue {
       return null;
     }
     Batch batch = packer.pack(calls.queued, purposeOf(first), heaviest);
-    long weight = packer.weight(batch.load());
+    long weight = sender.weight(batch.load());
     if (weight > heaviest && isOverWholeLimit(batch)) {
       noteAsked(first, now);
       verdicts.fail(first, OVER_THE_TOKEN_LIMIT);
@@ -388,7 +388,7 @@ public final class SiteQueue {
       if (isProbeDue(now)) {
         int bytes = monitor.breaker.isOpen() ? 0 : blame.controlBytes();
         Batch probe = probes.next(bytes, monitor.awaitsValue());
-        if (packer.weight(probe.load()) <= heaviest) {
+        if (sender.weight(probe.load()) <= heaviest) {
           return probe;
         }
       }

@@ -164,6 +164,9 @@ final class Outcomes implements Flusher.Flushable {
     while (maySearch() && held.poll() instanceof Search search) {
       search.start();
     }
+    if (common != null) {
+      common.flush();
+    }
   }
 
   void close() {

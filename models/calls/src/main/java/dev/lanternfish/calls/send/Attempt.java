@@ -24,6 +24,8 @@ final class Attempt implements Exchange.Listener, Request.Handle {
   interface Observer {
     long nanos();
 
+    Quota.TokenCounting tokenCounting();
+
     /** Says whether the outcome is a limiter's, so that the cluster should slow down. */
     boolean replied(int status, Outcome outcome, long sentAt, long now);
 
@@ -107,11 +109,11 @@ final class Attempt implements Exchange.Listener, Request.Handle {
   public void replied(Reply reply) {
     Outcome outcome = decoder.decode(reply);
     long now = observer.nanos();
-    Usage usage = outcome.usage();
+    Usage usage = request.load().plausible(outcome.usage());
     if (observer.replied(reply.status(), outcome, sentAt, now)) {
       permit.refused();
     } else if (usage.reported()) {
-      Quota.TokenCounting rule = model().gateway().quota().tokenCounting();
+      Quota.TokenCounting rule = observer.tokenCounting();
       permit.settle(request.load().counted(rule, usage.inputTokens(), usage.outputTokens()));
     }
     end(new Bill(usage.inputTokens(), usage.outputTokens(), usage.cost(model())));

@@ -4,6 +4,7 @@ import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.Bill;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.gateway.provider.Usage;
 
 /**
  * A request's size in tokens, before it is sent.
@@ -15,6 +16,16 @@ import dev.lanternfish.core.model.Quota;
  */
 public record Load(
     long nominalInput, long likelyInput, long mostInput, long likelyOutput, int cap) {
+  /** More than any system prompt that a gateway adds, or any reasoning beyond a cap. */
+  private static final long MOST_HIDDEN_TOKENS = 250_000;
+
+  /** A usage that no model can have had would stop the gateway for hours, so it is estimated. */
+  Usage plausible(Usage usage) {
+    return usage.inputTokens() + usage.outputTokens() <= mostInput + cap + MOST_HIDDEN_TOKENS
+        ? usage
+        : new Usage(likelyInput, 0, likelyOutput, false);
+  }
+
   public Load cappedAt(int tokens) {
     return tokens >= cap
         ? this

@@ -14,6 +14,9 @@ public interface Request {
 
   Tally.Purpose purpose();
 
+  /** Whether its rows have another request open, and so can do without it. */
+  boolean isOptional();
+
   /** Whether it needs a connection that carries nothing else. */
   boolean isIsolated();
 

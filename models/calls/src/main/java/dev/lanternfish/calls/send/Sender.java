@@ -6,7 +6,6 @@ import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.calls.spending.Pace;
-import dev.lanternfish.calls.spending.Tally;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.core.SqlException;
@@ -99,6 +98,11 @@ public final class Sender {
     StatementContext statement = source.account().statement();
     queue.offer(
         source, statement.job(), source.account().isSmall(), statement.user(), statement.id());
+  }
+
+  /** The tokens that a request takes from the limit. */
+  public long weight(Load load) {
+    return load.weight(permits.tokenCounting());
   }
 
   /** Why nothing can be sent. */
@@ -215,7 +219,7 @@ public final class Sender {
     }
     Amount worstCase = request.load().worstCase(model);
     if (!account.covers(worstCase)) {
-      if (request.purpose() != Tally.Purpose.HEDGE) {
+      if (!request.isOptional()) {
         account.need(worstCase);
       }
       return Step.SKIP_SOURCE;
@@ -227,7 +231,7 @@ public final class Sender {
       return request.isIsolated() ? Step.SKIP_SOURCE : Step.WAIT;
     }
     Quota quota = model.gateway().quota();
-    long tokens = request.load().weight(quota.tokenCounting());
+    long tokens = weight(request.load());
     Permits.Permit permit = permits.tryAcquire(tokens);
     if (permit == null) {
       lacksPermits = true;
@@ -274,6 +278,11 @@ public final class Sender {
     @Override
     public long nanos() {
       return loop.nanos();
+    }
+
+    @Override
+    public Quota.TokenCounting tokenCounting() {
+      return permits.tokenCounting();
     }
 
     /** A 503 among answers is a limiter's. In an outage, slowing down would only delay recovery. */

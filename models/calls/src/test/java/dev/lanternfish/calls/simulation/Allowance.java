@@ -79,6 +79,11 @@ final class Allowance {
     }
 
     @Override
+    public Quota.TokenCounting tokenCounting() {
+      return quota.tokenCounting();
+    }
+
+    @Override
     public long heaviestRequest() {
       return quota.tokensPerMinute() == Quota.NONE ? Long.MAX_VALUE : quota.tokensPerMinute();
     }

@@ -62,7 +62,7 @@ final class Service {
     }
 
     boolean isProbe() {
-      return texts.getFirst().startsWith("Reply with OK.");
+      return texts.getFirst().matches("Reply with OK\\. #\\p{XDigit}{10}.*");
     }
 
     int bytes() {

@@ -54,7 +54,6 @@ class WaitsTest extends Simulated {
   }
 
   @Test
-  @KnownBug("C19")
   void aViewCopiesStoredAnswersThatFillItsLink() {
     start(1, new Quota(1000, 0, 0, 0));
     gateway.dimensions = 8192;
@@ -72,7 +71,6 @@ class WaitsTest extends Simulated {
   }
 
   @Test
-  @KnownBug("C20")
   void aBudgetThatEndsAmongReplacedStragglersFailsItsQuery() {
     for (long calls = 44; calls <= 48; calls++) {
       start(1, new Quota(0, 0, 0, 4));
@@ -101,7 +99,6 @@ class WaitsTest extends Simulated {
   }
 
   @Test
-  @KnownBug("C23")
   void oneImpossibleUsageStopsNoLaterCall() {
     start(1, new Quota(0, 0, 1_000_000, 0));
     gateway.tokensPerByte = 1e7;

@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.http;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One request on its way. */
 public final class Exchange {
@@ -35,6 +36,7 @@ public final class Exchange {
   private final Set<Exchange> open;
   private final Habits habits;
   private Runnable hangUp = () -> {};
+  private @Nullable String timedOut;
   private boolean arrived;
   private boolean wanted = true;
 
@@ -95,6 +97,12 @@ public final class Exchange {
     }
   }
 
+  /** It fails once the connection has hung up, since until then it takes one of the slots. */
+  void timeOut(String cause) {
+    timedOut = cause;
+    hangUp();
+  }
+
   void lose(String cause) {
     if (end()) {
       listener.lost(cause);
@@ -114,8 +122,10 @@ public final class Exchange {
     }
     if (!wanted) {
       listener.released();
+    } else if (timedOut != null) {
+      listener.failed(timedOut);
     }
-    return wanted;
+    return wanted && timedOut == null;
   }
 
   private void hangUp() {

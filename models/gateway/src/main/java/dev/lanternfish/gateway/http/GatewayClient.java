@@ -77,6 +77,9 @@ public final class GatewayClient implements AutoCloseable {
   /** Kept out of {@link #available} for the next lone request. */
   private @Nullable Connection reserved;
 
+  /** What {@link #ready} said yes for. Time alone can make a connection unwritable meanwhile. */
+  private @Nullable Connection chosen;
+
   private boolean reserving;
   private long lastFreedAt = System.nanoTime() - SILENCE_IS_TROUBLE;
   private boolean polling;
@@ -115,13 +118,15 @@ public final class GatewayClient implements AutoCloseable {
   /** Whether a request can be written now. Opens connections ahead for so many that are waiting. */
   public boolean ready(int waiting) {
     connectAhead(Math.min(waiting, MAX_SPARE_SLOTS));
-    awaited = writable() == null || undeliveredBytes >= MAX_UNDELIVERED_BYTES;
+    chosen = undeliveredBytes < MAX_UNDELIVERED_BYTES ? writable() : null;
+    awaited = chosen == null;
     return !awaited;
   }
 
   /** Only straight after {@link #ready} said yes. */
   public Exchange send(Target target, Post post, Exchange.Listener listener) {
-    Connection connection = requireNonNull(writable(), "the client is not ready");
+    Connection connection = requireNonNull(chosen, "the client is not ready");
+    chosen = null;
     return send(connection, target, post, listener);
   }
 
@@ -341,9 +346,10 @@ public final class GatewayClient implements AutoCloseable {
   private void sweep() {
     long now = System.nanoTime();
     reconnects.review(now);
-    while (!open.isEmpty() && now - open.getFirst().sentAt > timeout.toNanos()) {
-      open.getFirst().fail("no reply within " + timeout.toMillis() / 1000.0 + " s");
-    }
+    open.stream()
+        .takeWhile(exchange -> now - exchange.sentAt > timeout.toNanos())
+        .toList()
+        .forEach(late -> late.timeOut("no reply within " + timeout.toMillis() / 1000.0 + " s"));
     for (Connection connection : List.copyOf(slotsPerConnection == 1 ? available : connections)) {
       if (connection.idleNanos(now) > IDLE_LIMIT || connection.silentNanos(now) > SILENCE_LIMIT) {
         connection.close();

@@ -106,7 +106,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
       current.arrive();
       return false;
     }
-    limitDelivery(!SendQueue.isHeldByPeer(channel));
+    limitDelivery(!current.isWanted() || !SendQueue.isHeldByPeer(channel));
     return true;
   }
 

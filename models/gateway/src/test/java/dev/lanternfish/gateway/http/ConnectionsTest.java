@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.fakemodel.Answers;
@@ -375,6 +376,32 @@ class ConnectionsTest extends ClientFixture {
       assertThat(onLoop(waiting::size)).isGreaterThanOrEqualTo(7);
       hangUp.countDown();
       assertThat(calls).allMatch(call -> call.ending().startsWith("failed"));
+    }
+  }
+
+  /** A connection stops being writable once a PING has gone unanswered for a second. */
+  @Test
+  void aClientThatSaidItWasReadyTakesTheRequestHoweverLateItComes() throws Exception {
+    byte[] emptySettings = {0, 0, 0, 4, 0, 0, 0, 0, 0};
+    try (RawServer deaf =
+        new RawServer(
+            socket -> {
+              socket.getOutputStream().write(emptySettings);
+              socket.getInputStream().readAllBytes();
+            })) {
+      connect(deaf.url(), Gateway.Http.HTTP_2, Duration.ofSeconds(2));
+      await().until(() -> onLoop(() -> client.ready(1)));
+      Call first = new Call("first");
+      Call late = new Call("late");
+      onLoop(
+          () -> {
+            waiting.add(first);
+            pump();
+            assertThat(client.ready(1)).isTrue();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1100));
+            return client.send(target, late.post(), late);
+          });
+      assertThat(late.ending()).startsWith("failed");
     }
   }
 }

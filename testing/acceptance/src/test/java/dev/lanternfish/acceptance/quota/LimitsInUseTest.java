@@ -91,7 +91,6 @@ class LimitsInUseTest {
   }
 
   @Test
-  @KnownBug("G13")
   void aCorrectedWayOfCountingTokensBindsARunningJob() throws Exception {
     model.client().configure(Map.of("token_counting", "prompt_plus_cap"));
     define(
@@ -169,7 +168,6 @@ class LimitsInUseTest {
 
   /** A balancer gives its connections to two replicas in turn. */
   @Test
-  @KnownBug(value = "G1", intermittent = true)
   void aQueryIsAnsweredThoughItsFirstConnectionLeadsToADeadReplica() throws Exception {
     try (var gateway =
         new ScriptedGateway(

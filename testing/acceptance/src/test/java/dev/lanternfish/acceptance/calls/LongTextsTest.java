@@ -1,0 +1,41 @@
+package dev.lanternfish.acceptance.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class LongTextsTest {
+  /** The gateway's port takes connections, and nobody reads them. */
+  @Test
+  @KnownBug(value = "C16", intermittent = true)
+  void textsThatWaitForASlowGatewayLeaveTheLinksTheirMemory() throws Exception {
+    try (ServerSocket slow = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
+        TestCluster cluster = TestCluster.start(2, 1);
+        Sql sql = cluster.connect()) {
+      sql.run(
+          "CREATE GATEWAY slow WITH (url = 'http://127.0.0.1:%d/v1', requests_per_second = 1000)"
+              .formatted(slow.getLocalPort()));
+      sql.run("CREATE MODEL slow WITH (gateway = 'slow')");
+      sql.run(
+          "CREATE TABLE books AS SELECT repeat(md5(i::text), 480000) AS body FROM generate_series(1, 40) i");
+      sql.run("SET statement_timeout = '10s'");
+      assertThatThrownBy(() -> sql.run("SELECT count(ai_summarize(body)) FROM books"))
+          .hasFieldOrPropertyWithValue("SQLState", "57014");
+      for (LocalNode node : cluster.nodes().nodes()) {
+        assertThat(Files.readString(node.log()).contains("OutOfMemoryError"))
+            .as(node.name())
+            .isFalse();
+      }
+    }
+  }
+}
