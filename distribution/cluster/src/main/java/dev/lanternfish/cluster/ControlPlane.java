@@ -9,6 +9,7 @@ import dev.lanternfish.cluster.keeper.Quotas;
 import dev.lanternfish.cluster.node.ControlNode;
 import dev.lanternfish.cluster.node.NetworkEnvironment;
 import dev.lanternfish.cluster.permit.LeasedPermits;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.store.ObjectStore;
@@ -85,6 +86,11 @@ public final class ControlPlane implements Cluster, AutoCloseable {
   @Override
   public CompletableFuture<Void> drain() {
     return node.drain();
+  }
+
+  /** See {@link ControlNode#stranded}. */
+  public CompletableFuture<SqlException> stranded() {
+    return node.stranded();
   }
 
   /** Falls silent. Leases that this node holds or gave run out by themselves. */

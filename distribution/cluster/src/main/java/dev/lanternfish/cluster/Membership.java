@@ -40,6 +40,11 @@ public interface Membership {
     return false;
   }
 
+  /** Whether the store has taken none of the keeper's writes for so long that no call is sent. */
+  default boolean keeperCannotWrite() {
+    return false;
+  }
+
   /** Counts answers that this node has stored, since a gateway with large ones gets more owners. */
   default void noteAnswers(String gateway, long bytes) {}
 

@@ -142,6 +142,23 @@ class ControlPlaneTest {
   }
 
   @Test
+  void aStrangerAtTheLastKeepersAddressStopsNoCoordinator() {
+    Node first = start("first", Role.COORDINATOR, "secret");
+    first.cluster.joined().join();
+    first.stop();
+    nodes.remove(first);
+    try (var _ =
+        RpcServer.start(
+            transport,
+            new RpcServer.Config(
+                "stranger", "127.0.0.1", null, first.rpc.self().port(), "other"))) {
+      Node second = start("second", Role.COORDINATOR, "secret");
+      second.cluster.joined().join();
+      assertThat(second.cluster.membership().keeper()).hasValue("second");
+    }
+  }
+
+  @Test
   void aSecondLiveNodeOfOneNameIsRefused() {
     Node coordinator = start("coordinator", Role.COORDINATOR, "secret");
     Node first = start("worker", Role.WORKER, "secret");

@@ -10,6 +10,10 @@ public final class ScratchException extends SqlException {
     super(state, message, cause);
   }
 
+  public static ScratchException full(String message) {
+    return new ScratchException(SqlState.DISK_FULL, message, null);
+  }
+
   static ScratchException of(IOException e) {
     boolean full = String.valueOf(e.getMessage()).contains("No space left");
     return new ScratchException(

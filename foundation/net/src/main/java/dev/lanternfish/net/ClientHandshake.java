@@ -61,7 +61,7 @@ final class ClientHandshake extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (verdict.proofs() != null && trust.accept(verdict.proofs())) {
       connection.open(context, trust);
     } else {
-      connection.fail(Trust.broken(connection.peer()));
+      connection.fail(PeerLostException.untrusted(connection.peer()));
     }
   }
 

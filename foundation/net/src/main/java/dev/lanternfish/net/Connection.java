@@ -107,7 +107,7 @@ final class Connection implements Link {
 
   private void checkTrust() {
     if (trust != null && !trust.holds()) {
-      fail(Trust.broken(peer));
+      fail(PeerLostException.untrusted(peer));
     } else {
       drain();
     }
@@ -316,7 +316,7 @@ final class Connection implements Link {
     protected void channelRead0(ChannelHandlerContext context, Object message) {
       if (message instanceof Trust.Proofs proofs) {
         if (!requireNonNull(trust).accept(proofs)) {
-          fail(Trust.broken(peer));
+          fail(PeerLostException.untrusted(peer));
         }
       } else if (!closing) {
         receiver.onMessage(Connection.this, (ByteBuf) message);

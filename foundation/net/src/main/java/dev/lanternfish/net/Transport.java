@@ -21,21 +21,41 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** A few network threads, on epoll where the platform has it and on NIO elsewhere. */
 public final class Transport implements AutoCloseable {
   public static final boolean EPOLL = Epoll.isAvailable();
 
+  /** Ends a network thread that stopped by itself, since its links and timers went with it. */
+  public static final class ThreadLost extends Error {
+
+    private ThreadLost() {
+      super("a network thread has stopped", null, false, false);
+    }
+  }
+
   private final EventLoopGroup group;
+  private volatile boolean closed;
 
   /** Starts daemon threads whose names begin with {@code name}. */
   public Transport(String name, int threads) {
+    ThreadFactory named = new DefaultThreadFactory(name, true);
+    // Made beforehand, since the usual cause is a full heap.
+    var lost = new ThreadLost();
+    ThreadFactory watched =
+        loop ->
+            named.newThread(
+                () -> {
+                  loop.run();
+                  if (!closed) {
+                    throw lost;
+                  }
+                });
     group =
         new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory(name, true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            threads, watched, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   public EventLoopGroup group() {
@@ -89,6 +109,7 @@ public final class Transport implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
   }
 }

@@ -3,8 +3,6 @@ package dev.lanternfish.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Security.Side;
 import java.security.MessageDigest;
 import java.util.List;
@@ -31,13 +29,6 @@ final class Trust {
     this.secrets = secrets;
     this.side = side;
     this.context = context;
-  }
-
-  static SqlException broken(Peer peer) {
-    return new SqlException(
-        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-        "node %s has a different cluster secret: LANTERNFISH_SECRET must be the same on all nodes"
-            .formatted(peer));
   }
 
   Proofs prove() {

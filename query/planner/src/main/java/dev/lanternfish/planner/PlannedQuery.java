@@ -56,18 +56,20 @@ public final class PlannedQuery {
     return proxies.isEmpty() ? this : withProxies.apply(proxies);
   }
 
-  /** The requests expected at the gateways if no answer is stored. */
+  /** The requests expected if no answer is stored, or 0 if that would tell of hidden rows. */
   public long estimatedCalls() {
-    return plan.estimatedCalls();
+    return text.showsRows() ? plan.estimatedCalls() : 0;
   }
 
   /**
    * @param storedShare says how much of a sample has its answers stored, if it can
    */
   public List<String> explain(Function<InputSample, OptionalDouble> storedShare) {
-    return Stream.concat(
-            text.lines(List.of()).stream(), report.apply(storedShare).estimated().stream())
-        .toList();
+    List<String> calls =
+        text.showsRows() || sites.isEmpty()
+            ? report.apply(storedShare).estimated()
+            : List.of("Model calls are not estimated, for the same reason.");
+    return Stream.concat(text.lines(List.of()).stream(), calls.stream()).toList();
   }
 
   /**
@@ -78,7 +80,7 @@ public final class PlannedQuery {
       List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite) {
     return Stream.concat(
             text.lines(rowsByNode).stream(),
-            new CallReport(sites, Map.of()).measured(callsBySite).stream())
+            new CallReport(sites, Map.of()).measured(callsBySite, text.showsRows()).stream())
         .toList();
   }
 }

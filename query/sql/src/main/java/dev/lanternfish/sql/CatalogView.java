@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.time.Instant;
 import java.util.List;
@@ -57,6 +58,15 @@ public interface CatalogView {
    */
   ScanSource files(String format, String path, Map<String, String> options);
 
+  /** The same as a table. Inside a view it has the columns that it had when the view was made. */
+  default Relation.Table fileTable(String format, String path, Map<String, String> options) {
+    ScanSource source = files(format, path, options);
+    return new Relation.Table(
+        new QualifiedName(null, path),
+        source.columns().stream().map(ColumnDefinition::of).toList(),
+        source);
+  }
+
   /**
    * A function that depends on the session or the catalog, such as {@code version} or {@code
    * format_type}. It takes precedence over a built-in of the same name. The keywords CURRENT_USER,
@@ -70,6 +80,11 @@ public interface CatalogView {
   /** The functions of that name that users made, in the order of the search path. */
   default List<UserFunction> userFunctions(QualifiedName name) {
     return List.of();
+  }
+
+  /** Whether a function that fits a call better may take it from one earlier on the search path. */
+  default boolean mayOutrank(UserFunction later, UserFunction earlier) {
+    return true;
   }
 
   /**

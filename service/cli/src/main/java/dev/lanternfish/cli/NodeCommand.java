@@ -103,6 +103,12 @@ final class NodeCommand extends ServerCommand {
       if (status != null) {
         status.write(node.self().sqlPort(), node.self().httpPort());
       }
+      node.stranded()
+          .thenAccept(
+              reason -> {
+                System.err.println("The node exits: " + reason.getMessage());
+                Runtime.getRuntime().halt(1);
+              });
       HeapWatch.run();
     }
   }

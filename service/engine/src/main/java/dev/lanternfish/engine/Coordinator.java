@@ -61,7 +61,7 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements Backend, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration LIMIT_INTERVAL = Duration.ofMillis(200);
-  private static final Duration REVOCATION_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(30);
@@ -74,6 +74,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   private final JobMeters jobMeters;
   private final SpendingMeters spendingMeters = new SpendingMeters();
   private final Sessions sessions;
+  private final Revocations revocations;
   private final Logins logins;
   private final List<Periodic> tasks = new CopyOnWriteArrayList<>();
 
@@ -110,6 +111,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     schedules = new Schedules(services, jobs);
     jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
+    revocations = new Revocations(services, sessions);
   }
 
   private record Planning(Storage storage, Membership membership) implements Planner.Environment {
@@ -152,7 +154,11 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("give-up-if-cut-off", LIMIT_INTERVAL, sessions::giveUpIfCutOff));
     tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
-    tasks.add(new Periodic("enforce-revocations", REVOCATION_INTERVAL, this::enforceRevocations));
+    tasks.add(new Periodic("enforce-revocations", Revocations.INTERVAL, revocations::enforce));
+    tasks.add(
+        new Periodic(
+            "ask-for-revocations", Revocations.INTERVAL, revocations::enforceWithoutStore));
+    tasks.add(new Periodic("look-for-sessions", SAVE_INTERVAL, sessions::noteClaims));
     tasks.add(new Periodic("save-records", AuditLog.FLUSH_INTERVAL, services.audit()::save));
     tasks.add(new Periodic("tidy-records", CLEANING_INTERVAL, this::tidyRecords));
     tasks.add(new Periodic("update-metrics", SAVE_INTERVAL, this::updateMetrics));
@@ -237,12 +243,6 @@ public final class Coordinator implements Backend, AutoCloseable {
     if (services.coordinators().isKeeper()) {
       services.audit().maintain(Instant.now());
     }
-  }
-
-  private void enforceRevocations() {
-    services.catalog().snapshot();
-    sessions.endRevoked();
-    services.activities().cancelRevoked();
   }
 
   /** Transactions are taken to be younger than a day. */

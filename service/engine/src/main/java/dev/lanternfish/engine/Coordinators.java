@@ -1,19 +1,28 @@
 package dev.lanternfish.engine;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.net.Rpc;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +31,16 @@ public final class Coordinators {
   /** How long an answer is awaited, so that a frozen coordinator delays the others little. */
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  /** For an answer that a statement cannot do without. A frozen coordinator is dropped sooner. */
+  public static final Duration PATIENCE = Duration.ofSeconds(10);
+
   private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
   private final Rpc rpc;
   private final Membership membership;
+  private final Map<Method<?, ?>, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
 
   Coordinators(Rpc rpc, Membership membership) {
     this.rpc = rpc;
@@ -59,6 +74,16 @@ public final class Coordinators {
     return membership.isCutOff();
   }
 
+  /** Why no model call is sent, if the store is the reason. */
+  public Optional<SqlException> callsStopped() {
+    return membership.keeperCannotWrite()
+        ? Optional.of(
+            new SqlException(
+                SqlState.IO_ERROR,
+                "no model can be called, since the store has refused the keeper's writes for a minute"))
+        : Optional.empty();
+  }
+
   /** The live coordinators. */
   public Set<Peer> peers() {
     Set<Peer> peers = new LinkedHashSet<>(Set.of(self()));
@@ -69,6 +94,7 @@ public final class Coordinators {
   }
 
   public <Q, R> void answer(Method<Q, R> method, Function<Q, R> handler) {
+    handlers.put(method, request -> handler.apply(method.request().cast(request)));
     rpc.handleBlocking(method, (_, request) -> handler.apply(request));
   }
 
@@ -88,7 +114,55 @@ public final class Coordinators {
             });
   }
 
-  /** Blocks for the answers of those that are alive. */
+  /**
+   * Blocks for the answer of every live coordinator, and fails if one gives none. A part of the
+   * answers would pass for all of them.
+   */
+  public <Q, R> List<R> askEvery(Method<Q, R> method, Q request) {
+    var others =
+        peers().stream()
+            .filter(peer -> !peer.equals(self()))
+            .map(peer -> insist(peer, method, request))
+            .toList();
+    R own = method.response().cast(requireNonNull(handlers.get(method)).apply(request));
+    try {
+      return Stream.concat(
+              Stream.of(own), others.stream().flatMap(answer -> answer.join().stream()))
+          .toList();
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
+  }
+
+  /** Empty if the peer turns out to be gone. */
+  private <Q, R> CompletableFuture<Optional<R>> insist(Peer peer, Method<Q, R> method, Q request) {
+    Stopwatch waited = Stopwatch.createStarted();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          while (peers().contains(peer)) {
+            try {
+              return Optional.of(call(peer, method, request).join());
+            } catch (CompletionException e) {
+              SqlException error = SqlException.from(e);
+              if (error instanceof PeerLostException lost && lost.hasEnded()) {
+                break;
+              }
+              if (waited.elapsed().compareTo(PATIENCE) >= 0) {
+                throw new SqlException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "coordinator \"%s\" does not answer: %s"
+                        .formatted(peer.name(), error.getMessage()),
+                    error);
+              }
+              Uninterruptibles.sleepUninterruptibly(RETRY_PAUSE);
+            }
+          }
+          return Optional.<R>empty();
+        },
+        Thread::startVirtualThread);
+  }
+
+  /** Blocks for the answers of those that answer in time. */
   public <Q, R> List<R> askAll(Method<Q, R> method, Q request) {
     var answers = peers().stream().map(peer -> ask(peer, method, request)).toList();
     return answers.stream().flatMap(answer -> answer.join().stream()).toList();

@@ -28,7 +28,7 @@ public final class Periodic implements AutoCloseable {
       try {
         task.run();
         failing = false;
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
         // One line for a whole outage.
         if (!failing) {
           LOG.warn("Task {} failed, and will be repeated", name, e);

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.job.ScriptedCoordinator;
 import dev.lanternfish.engine.session.CollectingClient;
 import dev.lanternfish.pgwire.PgServer;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,23 @@ class SessionLimitsTest {
       assertThatThrownBy(() -> session.query("DROP TABLE scratch"))
           .hasMessageContaining("temporary tables were dropped");
       keeper.run("DROP TABLE scratch");
+    }
+  }
+
+  @Test
+  void aSessionThatIsSeenBetweenTwoAbsencesKeepsItsTemporaryTables() {
+    try (var paused = new ScriptedCoordinator("paused", store);
+        var keeper = new ScriptedCoordinator("keeper", store)) {
+      Session session = connect(paused, Bootstrap.ADMINISTRATOR);
+      session.query("CREATE TEMPORARY TABLE scratch (id int)");
+      keeper.coordinator.sessions().dropOrphanedRelations();
+      keeper.joinAndStart(paused);
+      keeper.coordinator.sessions().noteClaims();
+      paused.leave(keeper);
+      keeper.coordinator.sessions().dropOrphanedRelations();
+      assertThat(new Draft(new Catalog(store).snapshot()).list(Keyspace.RELATIONS))
+          .extracting(RelationEntry::name)
+          .containsExactly("scratch");
     }
   }
 }

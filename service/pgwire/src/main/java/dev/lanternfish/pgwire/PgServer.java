@@ -12,9 +12,11 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -37,6 +39,10 @@ public final class PgServer implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final MessageMemory memory =
       new MessageMemory(Runtime.getRuntime().maxMemory() / 3, Duration.ofMinutes(1));
+
+  /** The sockets that have yet to log in, oldest first. */
+  private final Queue<Socket> strangers = new ConcurrentLinkedQueue<>();
+
   private final Semaphore sessions = new Semaphore(MAX_CONNECTIONS);
 
   /** Takes the port. Clients wait until {@link #serve} is called. */
@@ -81,10 +87,11 @@ public final class PgServer implements AutoCloseable {
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();
-        if (sockets.size() >= MAX_CONNECTIONS + SPARE_SOCKETS) {
+        if (sockets.size() >= MAX_CONNECTIONS + SPARE_SOCKETS && !closeOldestStranger()) {
           socket.close();
         } else {
           sockets.add(socket);
+          strangers.add(socket);
           Thread.ofVirtual().name("pgwire-session").start(() -> handle(socket, backend));
         }
       } catch (IOException e) {
@@ -94,6 +101,15 @@ public final class PgServer implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Otherwise connections that never log in would keep everyone out. */
+  private boolean closeOldestStranger() {
+    if (strangers.poll() instanceof Socket oldest) {
+      closeQuietly(oldest);
+      return true;
+    }
+    return false;
   }
 
   private void dropSilentPeers() {
@@ -125,12 +141,14 @@ public final class PgServer implements AutoCloseable {
               });
       Optional<Handshake.Login> login = new Handshake(socket, tls.get(), backend).run();
       loggedIn.complete(true);
+      strangers.remove(socket);
       if (login.isPresent()) {
         admit(login.get(), socket, backend);
       }
     } catch (IOException | SqlException e) {
       LOG.debug("A SQL connection ended: {}", e.toString());
     } finally {
+      strangers.remove(socket);
       sockets.remove(socket);
     }
   }

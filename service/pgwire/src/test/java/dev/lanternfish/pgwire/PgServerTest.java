@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Suppliers;
+import com.google.common.io.Closer;
 import dev.lanternfish.core.SqlException;
 import java.io.IOException;
 import java.io.StringReader;
@@ -97,6 +98,20 @@ class PgServerTest {
     assertThatThrownBy(() -> connect(user, "wrong", ""))
         .hasFieldOrPropertyWithValue("SQLState", "28P01")
         .hasMessageContaining("password authentication failed for user \"" + user + "\"");
+  }
+
+  @Test
+  void connectionsThatNeverLogInKeepNobodyOut() throws Exception {
+    try (var first = connect("");
+        var strangers = Closer.create()) {
+      for (int i = 0; i < PgServer.MAX_CONNECTIONS + 600; i++) {
+        strangers.register(new Socket(LOOPBACK, server.port()));
+      }
+      try (var late = connect("")) {
+        assertThat(late.isValid(30)).isTrue();
+      }
+      assertThat(first.isValid(30)).isTrue();
+    }
   }
 
   @Test

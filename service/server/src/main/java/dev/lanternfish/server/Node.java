@@ -172,6 +172,11 @@ public final class Node implements AutoCloseable {
     return cluster.membership().self();
   }
 
+  /** Completes with the reason if the node is of no more use until it is started again. */
+  public CompletableFuture<SqlException> stranded() {
+    return cluster.stranded();
+  }
+
   /** A worker first finishes the work that it has. A coordinator leaves its jobs to the others. */
   @Override
   public void close() {

@@ -3,6 +3,7 @@ package dev.lanternfish.cluster.keeper;
 import static dev.lanternfish.cluster.protocol.Timing.HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.LONG_HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
 
 import dev.lanternfish.net.Peer;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Set;
  */
 final class Hold {
   private final Map<Peer, Long> stamps = new HashMap<>();
+  private final Map<Peer, Long> heardAt = new HashMap<>();
   private List<Peer> voters = List.of();
   private List<Peer> nextVoters = List.of();
   private long end = NEVER;
@@ -30,11 +32,13 @@ final class Hold {
     voters = ledger.voters();
     nextVoters = voters;
     stamps.keySet().retainAll(Set.copyOf(voters));
+    heardAt.keySet().retainAll(stamps.keySet());
     end = Math.max(end, writeStarted + HOLD);
     latestEnd = writeStarted + LONG_HOLD;
   }
 
-  void vote(Peer voter, long stamp) {
+  void vote(Peer voter, long stamp, long now) {
+    heardAt.put(voter, now);
     stamps.merge(voter, stamp, Math::max);
   }
 
@@ -49,6 +53,15 @@ final class Hold {
 
   boolean canBeProlonged(long now) {
     return now < latestEnd;
+  }
+
+  /** Whether most voters have sent a heartbeat lately, and so know of no successor. */
+  boolean isFollowed(long now) {
+    return 2
+            * voters.stream()
+                .filter(voter -> now - heardAt.getOrDefault(voter, NEVER) < SILENCE)
+                .count()
+        > voters.size();
   }
 
   private long stampOfMajority(List<Peer> among) {

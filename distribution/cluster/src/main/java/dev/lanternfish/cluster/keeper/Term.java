@@ -130,7 +130,7 @@ final class Term {
   /** The answer to a heartbeat. A keeper whose hold has run out can only ask for votes. */
   Optional<Message> answer(Heartbeat beat, boolean stalled, long now) {
     Peer peer = beat.member().peer();
-    hold.vote(peer, beat.echo().stamp());
+    hold.vote(peer, beat.echo().stamp(), now);
     succession.heard(beat, now);
     Optional<Member> rival = roster.rival(beat);
     if (rival.isPresent()) {
@@ -142,7 +142,7 @@ final class Term {
     wantedCatalog = Math.max(wantedCatalog, beat.wantedCatalog());
     ledgerWanted |= beat.wantsLedger();
     if (!hold.canBeProlonged(now)) {
-      return Optional.empty();
+      return hold.isFollowed(now) ? Optional.of(new Message.NoLease()) : Optional.empty();
     }
     long lease = Math.clamp(hold.end() - now, 0, QUOTA_LEASE);
     Map<String, Allowance> allowances = lease > 0 ? renew(beat, now + lease, now) : Map.of();

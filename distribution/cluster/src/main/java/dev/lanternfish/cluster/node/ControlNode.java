@@ -67,6 +67,7 @@ public final class ControlNode implements Cluster, Membership {
     switch (message) {
       case Message.Heartbeat beat -> office.onHeartbeat(from, beat);
       case Message.Renewal renewal -> follower.onRenewal(from, renewal);
+      case Message.NoLease _ -> follower.onNoLease(from);
       case Message.NewKeeper news -> follower.search().learn(from, news.ledger());
       case Message.NameTaken taken -> follower.onNameTaken(taken);
       case Message.StatementsQuery query -> leases.onQuery(from, query);
@@ -78,7 +79,7 @@ public final class ControlNode implements Cluster, Membership {
   public void connectionLost(Peer peer, SqlException reason) {
     office.onConnectionLost(peer);
     if (reason.state() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION) {
-      follower.onCannotJoin(reason);
+      follower.search().onRefusal(peer, reason);
     }
   }
 
@@ -145,6 +146,16 @@ public final class ControlNode implements Cluster, Membership {
   @Override
   public boolean isCutOff() {
     return follower.isCutOff();
+  }
+
+  @Override
+  public boolean keeperCannotWrite() {
+    return follower.keeperCannotWrite();
+  }
+
+  /** Completes if this node can never be a member again, so that it must be started anew. */
+  public CompletableFuture<SqlException> stranded() {
+    return follower.stranded().copy();
   }
 
   @Override

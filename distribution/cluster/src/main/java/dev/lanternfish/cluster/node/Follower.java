@@ -39,11 +39,13 @@ final class Follower implements KeeperSearch.Listener {
   private final Allowances allowances;
   private final KeeperSearch search;
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
+  private final CompletableFuture<SqlException> stranded = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final NavigableMap<Long, CompletableFuture<Void>> awaitedCatalogs = new TreeMap<>();
   private volatile Member self;
   private volatile KnownView known = KnownView.EMPTY;
   private volatile long silentTicks;
+  private volatile boolean keeperCannotWrite;
   private @Nullable Peer stampedBy;
   private long stamp = NEVER;
   private boolean leased = true;
@@ -115,6 +117,15 @@ final class Follower implements KeeperSearch.Listener {
     beat();
   }
 
+  CompletableFuture<SqlException> stranded() {
+    return stranded;
+  }
+
+  @Override
+  public void onLedgersLost(SqlException reason) {
+    stranded.complete(reason);
+  }
+
   /** Ends the attempt to join. A node that has joined carries on. */
   @Override
   public void onCannotJoin(SqlException reason) {
@@ -151,6 +162,7 @@ final class Follower implements KeeperSearch.Listener {
     leased = renewal.leaseNanos() > 0;
     if (leased) {
       silentTicks = 0;
+      keeperCannotWrite = false;
     }
     allowances.renew(renewal);
     search.onRenewal(from, renewal);
@@ -169,6 +181,18 @@ final class Follower implements KeeperSearch.Listener {
     if (leased ? !wasHearing || (changed && !renewal.allowances().isEmpty()) : wasLeased) {
       beat();
     }
+  }
+
+  void onNoLease(Peer from) {
+    if (search.keeper().filter(from::equals).isPresent()) {
+      silentTicks = 0;
+      lastContact = environment.now();
+      keeperCannotWrite = true;
+    }
+  }
+
+  boolean keeperCannotWrite() {
+    return keeperCannotWrite;
   }
 
   /** Gives up only on a steady rival: this node's own last life may linger for a while. */

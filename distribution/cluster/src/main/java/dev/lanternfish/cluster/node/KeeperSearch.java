@@ -38,11 +38,19 @@ final class KeeperSearch {
 
   private static final long LONGEST_PERIOD = 5 * SECOND;
 
+  /** How long a keeper that refuses this node must write nothing to be taken for dead. */
+  private static final long TAKEOVER_IF_REFUSED = 10 * SECOND;
+
   interface Listener {
     void onNewKeeper();
 
     void onCannotJoin(SqlException reason);
+
+    void onLedgersLost(SqlException reason);
   }
+
+  /** The keeper's address answered with another secret, while this was its newest ledger. */
+  private record Refusal(Peer keeper, long ledger, SqlException reason) {}
 
   private final Environment environment;
   private final Member self;
@@ -51,6 +59,7 @@ final class KeeperSearch {
   private final Listener listener;
   private final StoreProof proof = new StoreProof();
   private @Nullable Peer replaced;
+  private @Nullable Refusal refusal;
   private volatile @Nullable Peer keeper;
   private volatile long confirmedAt = NEVER;
   private long newestLedger;
@@ -108,6 +117,17 @@ final class KeeperSearch {
     }
     learn(from, renewal.ledger());
     stuck = from.equals(keeper) && renewal.stalled();
+  }
+
+  /** Either this node has the wrong secret, or a stranger has a dead keeper's address. */
+  void onRefusal(Peer peer, SqlException reason) {
+    if (peer.equals(keeper) && !isRefusedBy(peer)) {
+      refusal = new Refusal(peer, newestLedger, reason);
+    }
+  }
+
+  private boolean isRefusedBy(Peer peer) {
+    return refusal != null && refusal.keeper().equals(peer);
   }
 
   /** Notes that a peer has won the ledger of that number. */
@@ -223,6 +243,16 @@ final class KeeperSearch {
                       .formatted(keeper)
                   + " which may be a copy"));
     }
+    if (proof.hasGoneBack(environment.now()) && !hearsKeeper()) {
+      listener.onLedgersLost(
+          new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "the store has gone back from the keeper's ledger %d to %d, as after a restore"
+                  .formatted(newestLedger, lastRead)));
+    }
+    if (refusal != null && refusal.keeper().equals(keeper) && newestLedger > refusal.ledger()) {
+      listener.onCannotJoin(refusal.reason());
+    }
     proveWrites();
     newest.ifPresent(this::lookForEarlierLife);
     // A store that shows less than is known to be in it has lost its way, and is not written to.
@@ -253,6 +283,9 @@ final class KeeperSearch {
       return true;
     }
 
+    if (heardAt == NEVER && isRefusedBy(ledger.keeper())) {
+      return readAt - progressAt >= TAKEOVER_IF_REFUSED;
+    }
     boolean silent = readAt - heardAt >= SILENT;
     boolean cutOff = !ledger.hearsWorkers() && readAt - Math.max(heardAt, changedAt) >= TAKEOVER;
     return stuck || cutOff || (silent && readAt - progressAt >= TAKEOVER);

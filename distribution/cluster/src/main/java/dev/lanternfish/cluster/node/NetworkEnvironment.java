@@ -13,6 +13,7 @@ import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.net.Timers;
 import dev.lanternfish.net.Topic;
 import dev.lanternfish.store.ObjectStore;
 import io.netty.buffer.ByteBuf;
@@ -30,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +83,7 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
             run(() -> node.connectionLost(link.peer(), link.closed().join()));
           }
         });
-    thread.scheduleWithFixedDelay(() -> run(node::tick), 0, Timing.TICK, TimeUnit.NANOSECONDS);
+    Timers.repeat(thread, Duration.ZERO, Duration.ofNanos(Timing.TICK), () -> run(node::tick));
   }
 
   @Override

@@ -48,4 +48,9 @@ final class StoreProof {
   boolean isRefuted(long now) {
     return !readsProved && behindSince <= now - PATIENCE;
   }
+
+  /** Whether the store was the keeper's, and has for a while shown less than it once held. */
+  boolean hasGoneBack(long now) {
+    return readsProved && behindSince <= now - PATIENCE;
+  }
 }

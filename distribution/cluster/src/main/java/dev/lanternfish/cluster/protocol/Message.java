@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @Type(Message.Heartbeat.class),
   @Type(Message.Renewal.class),
+  @Type(Message.NoLease.class),
   @Type(Message.NewKeeper.class),
   @Type(Message.NameTaken.class),
   @Type(Message.StatementsQuery.class),
@@ -82,6 +83,12 @@ public sealed interface Message {
       long stamp,
       boolean stalled)
       implements Message {}
+
+  /**
+   * The answer of a keeper that has written nothing for too long to give leases, and that most of
+   * the members still follow. The cluster is then whole, and only its store is at fault.
+   */
+  record NoLease() implements Message {}
 
   /** From a coordinator that has taken over, so that nodes need not find that out in the store. */
   record NewKeeper(long ledger) implements Message {}

@@ -45,6 +45,33 @@ class HoldTest extends Scenario {
   }
 
   @Test
+  void nodesThatAllHearTheirKeeperAreNotCutOffWhenItCannotWrite() {
+    start(perSecond(100), 2, 4);
+    stallStore(100);
+    rate(75);
+    assertThat(world.machines).noneMatch(each -> each.node().control.isCutOff());
+
+    Machine keeper = world.keeper();
+    split(List.of(keeper, workers().getFirst()), 20);
+    rate(12);
+    assertThat(keeper.node().control.isCutOff()).isTrue();
+  }
+
+  @Test
+  void aWorkerThatOutlivesTheLedgersAsksToBeStartedAgain() {
+    start(perSecond(100), 1, 2);
+    rate(60);
+    Machine keeper = world.keeper();
+    keeper.kill(true);
+    rate(2);
+    world.store.truth().list("keeper/").forEach(file -> world.store.truth().delete(file.key()));
+    keeper.start();
+    rate(20);
+    assertThat(workers()).allMatch(each -> each.node().control.stranded().isDone());
+    assertThat(keeper.node().control.stranded()).isNotDone();
+  }
+
+  @Test
   void aKeeperWithTheMajorityAndOneWithTheStoreShareTheQuota() {
     start(perSecond(RATE), 2, 4);
     Machine first = world.keeper();

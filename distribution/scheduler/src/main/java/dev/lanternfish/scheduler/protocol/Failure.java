@@ -38,7 +38,10 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
       return new Failure(
           Cause.NODE_LOST, lost.peer(), error.state(), String.valueOf(error.getMessage()));
     }
-    return new Failure(causeOf(error), node, error.state(), String.valueOf(error.getMessage()));
+    // A node that is stopping turns requests away.
+    Cause cause = error.state() == SqlState.CANNOT_CONNECT_NOW ? Cause.NODE_LOST : causeOf(error);
+    String where = cause == Cause.DISK ? " (on node " + node.name() + ")" : "";
+    return new Failure(cause, node, error.state(), error.getMessage() + where);
   }
 
   /** Whether the store, or a commit's unknown outcome, may be all that is wrong. */

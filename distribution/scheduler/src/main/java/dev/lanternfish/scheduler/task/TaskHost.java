@@ -2,12 +2,12 @@ package dev.lanternfish.scheduler.task;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.exec.driver.DriverPool;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.net.Timers;
 import dev.lanternfish.scheduler.exchange.Exchanges;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Assignment;
@@ -16,6 +16,7 @@ import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,8 +65,8 @@ public final class TaskHost implements AutoCloseable {
               }
               return completedFuture(null);
             });
-    timer.scheduleWithFixedDelay(this::dropForsaken, 1, 1, SECONDS);
-    timer.scheduleWithFixedDelay(drivers::replaceStuckThreads, 100, 100, MILLISECONDS);
+    Timers.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::dropForsaken);
+    Timers.repeat(timer, Duration.ZERO, Duration.ofMillis(100), drivers::replaceStuckThreads);
     Metrics.gauge("lanternfish.tasks.assignments", hosted, Map::size);
     Metrics.gauge("lanternfish.tasks.buffered.bytes", node.memory(), pool -> pool.usedBytes());
   }

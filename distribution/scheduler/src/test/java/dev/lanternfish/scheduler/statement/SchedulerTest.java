@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -26,6 +27,7 @@ import dev.lanternfish.plan.RemoteSource;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
@@ -235,6 +237,23 @@ class SchedulerTest {
     eventually().until(() -> opened.get() >= FILES / 2 && job.stats().waitingFor().isEmpty());
     released.complete(null);
     assertCopied(files);
+  }
+
+  @Test
+  void aWorkerWithAnotherSecretCountsAsLost() {
+    addWorker().rpc.useSecrets(List.of("one that was withdrawn"));
+    addWorker();
+    assertCopied(startCopy());
+  }
+
+  @Test
+  void aWorkerWhoseDiskIsFullIsToBlameAndIsNamed() {
+    TestNode worker = addWorker();
+    try (TaskMemory task = worker.memory.account("q", false)) {
+      Failure failure = Failure.of(catchThrowable(() -> task.spill(1, 0)), worker.rpc.self());
+      assertThat(failure.cause()).isEqualTo(Failure.Cause.DISK);
+      assertThat(failure.toFinalException()).hasMessageContaining("worker-0");
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.answers;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.net.Timers;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
 import java.util.HashSet;
@@ -10,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,8 +111,7 @@ final class Upkeep implements AutoCloseable {
             LOG.debug("the upkeep of answers will be tried again", e);
           }
         };
-    threads.scheduleWithFixedDelay(
-        guarded, first.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
+    Timers.repeat(threads, first, period, guarded);
   }
 
   /** Uploads for as long as the store takes segments. The rest stays spooled for the next start. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.net.Timers;
 import dev.lanternfish.net.Transport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +62,7 @@ public final class GatewayClient implements AutoCloseable {
   private final Duration timeout;
   private final Duration deliveryTimeout;
   private final Runnable onReady;
-  private final Future<?> sweeps;
+  private final ScheduledFuture<?> sweeps;
   private final Set<Connection> connections = new HashSet<>();
 
   /** Those with a free slot, the last used first, so that the surplus goes idle and closes. */
@@ -107,7 +109,7 @@ public final class GatewayClient implements AutoCloseable {
     this.deliveryTimeout = deliveryTimeout;
     this.onReady = onReady;
     connector = new Connector(transport, gateway, environment, deliveryTimeout, new Pool());
-    sweeps = loop.scheduleWithFixedDelay(this::sweep, 0, SWEEP_INTERVAL, TimeUnit.NANOSECONDS);
+    sweeps = Timers.repeat(loop, Duration.ZERO, Duration.ofNanos(SWEEP_INTERVAL), this::sweep);
   }
 
   /** Does once what makes a JVM's first request slow. */

@@ -1,7 +1,6 @@
 package dev.lanternfish.exec.memory;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.ScratchException;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -35,8 +34,7 @@ final class SpillSpace {
 
   private static void check(long bytes, double most, String who) {
     if (bytes > most) {
-      throw new SqlException(
-          SqlState.DISK_FULL,
+      throw ScratchException.full(
           "temporary files would pass %d MB, the share of this node's free disk space that %s may use"
               .formatted((long) most >> 20, who));
     }

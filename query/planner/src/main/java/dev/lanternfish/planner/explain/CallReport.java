@@ -46,7 +46,7 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
     return lines;
   }
 
-  public List<String> measured(Map<Integer, CallStats> bySite) {
+  public List<String> measured(Map<Integer, CallStats> bySite, boolean withEstimates) {
     if (sites.isEmpty()) {
       return estimated();
     }
@@ -55,8 +55,7 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
       lines.add(
           label(site.site())
               + usage(bySite.getOrDefault(site.site().id(), CallStats.ZERO))
-              + ", estimated calls "
-              + NodeText.count(site.calls()));
+              + (withEstimates ? ", estimated calls " + NodeText.count(site.calls()) : ""));
     }
     lines.add(
         "  total: " + usage(bySite.values().stream().reduce(CallStats.ZERO, CallStats::plus)));

@@ -27,6 +27,10 @@ public final class PlanText {
     this.nodes = new NodeText(annotations, zone);
   }
 
+  public boolean showsRows() {
+    return showsRows;
+  }
+
   /**
    * The lines of the tree.
    *

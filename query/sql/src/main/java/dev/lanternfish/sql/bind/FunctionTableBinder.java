@@ -14,6 +14,7 @@ import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Call;
@@ -161,11 +162,16 @@ final class FunctionTableBinder {
     String path = text(call.arguments().getFirst(), "the path of " + call.name());
     Map<String, String> options = new LinkedHashMap<>();
     call.named().forEach((name, value) -> options.put(name, text(value, "option " + name)));
-    return TableBinder.scan(
+    Relation.Table table =
         scope
             .environment()
             .catalog()
-            .files(call.name().substring(READER_PREFIX.length()), path, options));
+            .fileTable(call.name().substring(READER_PREFIX.length()), path, options);
+    Output rows = TableBinder.scan(table);
+    if (!scope.environment().stored()) {
+      scope.findings().noteRelation(table.name(), rows.fields());
+    }
+    return rows;
   }
 
   /** The files decide the result's columns, so a parameter cannot name them. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -12,6 +13,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
@@ -149,8 +151,13 @@ final class TableBinder {
         : new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
   }
 
-  private static Output scan(Relation.Table table) {
+  static Output scan(Relation.Table table) {
     Output all = scan(table.source());
+    // A file's names need not be distinct.
+    if (Lists.transform(table.columns(), ColumnDefinition::name)
+        .equals(Lists.transform(all.fields(), Field::name))) {
+      return all;
+    }
     Map<String, Field> byName = Maps.uniqueIndex(all.fields(), Field::name);
     return new Output(
         all.rel(),

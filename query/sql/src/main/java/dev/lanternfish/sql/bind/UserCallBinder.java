@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls of the functions that users made, each of which is replaced by the function's body. */
@@ -212,7 +213,7 @@ final class UserCallBinder {
     call.named().forEach((name, value) -> named.put(name, scope.bind(value)));
     Set<List<SqlType>> seen = new HashSet<>();
     List<Match> matches =
-        candidates.stream()
+        rivals(positional, named)
             // One that is earlier on the search path hides another with the same parameters.
             .filter(function -> seen.add(function.definition().parameterTypes()))
             .flatMap(function -> match(function, positional, named).stream())
@@ -230,6 +231,15 @@ final class UserCallBinder {
                   matches.get(0).function().signature(), matches.get(1).function().signature()));
     }
     return matches.getFirst();
+  }
+
+  /** The candidates that may compete with the first one that fits. */
+  private Stream<UserFunction> rivals(List<Term> positional, Map<String, Term> named) {
+    CatalogView catalog = scope.environment().catalog();
+    return candidates.stream()
+        .filter(function -> match(function, positional, named).isPresent())
+        .limit(1)
+        .flatMap(first -> candidates.stream().filter(other -> catalog.mayOutrank(other, first)));
   }
 
   private static Optional<Match> match(

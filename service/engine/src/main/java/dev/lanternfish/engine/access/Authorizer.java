@@ -72,13 +72,13 @@ public final class Authorizer {
           create.orReplace() ? replaced(create.name(), create.temporary()) : Stream.of();
       case SchemaStatement.CreateFunction create ->
           Stream.concat(
-              overloaded(create),
+              Stream.of(new Need.OnOverloads(scope.names().forCreation(create.name(), false))),
               create.orReplace() ? replaced(create.signature(), false) : Stream.of());
       case SchemaStatement.DropRelations drop -> drop.names().stream().flatMap(this::ownerOf);
       case SchemaStatement.AlterRelation alter ->
           Stream.concat(
               ownerOf(alter.name()),
-              alter.alterations().stream().flatMap(Authorizer::alterationNeeds));
+              alter.alterations().stream().flatMap(each -> alterationNeeds(alter.name(), each)));
       case SchemaStatement.Truncate truncate ->
           truncate.names().stream().flatMap(name -> on(name, Privilege.TRUNCATE));
       case SchemaStatement.Comment comment -> ownerOf(comment.relation());
@@ -96,15 +96,6 @@ public final class Authorizer {
     return create.ifNotExists() && scope.catalog().contains(Keyspace.SCHEMAS, create.name());
   }
 
-  /**
-   * An overload that fits better would take over calls of another's function, with their callers'
-   * privileges.
-   */
-  private Stream<Need> overloaded(SchemaStatement.CreateFunction create) {
-    return scope.catalog().overloads(scope.names().forCreation(create.name(), false)).stream()
-        .map(other -> new Need.OnRelation(other, null));
-  }
-
   /** Another's view or function of that name is at stake only if it lies where the new one goes. */
   private Stream<Need> replaced(QualifiedName written, boolean temporary) {
     QualifiedName name = scope.names().forCreation(written, temporary);
@@ -113,8 +104,12 @@ public final class Authorizer {
     return shared ? sharing(ownerOf(name)) : ownerOf(name);
   }
 
-  /** A view runs with its owner's privileges, so it cannot be handed to just anyone. */
-  private static Stream<Need> alterationNeeds(Alteration alteration) {
+  private Stream<Need> alterationNeeds(QualifiedName relation, Alteration alteration) {
+    if (alteration instanceof Alteration.Rename(String newName)) {
+      return scope.names().find(relation).filter(found -> found.routine().isPresent()).stream()
+          .map(function -> new Need.OnOverloads(new QualifiedName(function.schema(), newName)));
+    }
+    // A view runs with its owner's privileges, so it cannot be handed to just anyone.
     return alteration instanceof Alteration.SetOwner(String owner)
         ? sharing(memberOf(List.of(owner), "give a relation to a role that they are not in"))
         : Stream.of();
@@ -125,9 +120,11 @@ public final class Authorizer {
       case AccessStatement.CreateRole _ -> administrator("create roles");
       case AccessStatement.DropRoles _ -> administrator("drop roles");
       case AccessStatement.AlterRole alter ->
-          isSelf(alter.name()) && alter.attributes().keySet().equals(Set.of("password"))
+          isSelf(alter.name())
+                  && alter.attributes().keySet().equals(Set.of("password"))
+                  && hasPassword(alter.name())
               ? Stream.of()
-              : administrator("alter a role, other than their own password");
+              : administrator("alter a role, other than to change a password of their own");
       case AccessStatement.AlterRoleSetting alter
           when alter.setting().equals(RoleEntry.DAILY_MODEL_COST) ->
           administrator("set spending limits");
@@ -184,6 +181,11 @@ public final class Authorizer {
 
   private static Stream<Need> administrator(String action) {
     return Stream.of(new Need.Administrator(action));
+  }
+
+  /** One who has none logs in through the directory, and a password would end its say. */
+  private boolean hasPassword(String role) {
+    return scope.caller().definitions().require(Keyspace.ROLES, role).password() != null;
   }
 
   private boolean isSelf(String role) {

@@ -13,9 +13,22 @@ import java.util.stream.Collectors;
  * The memberships that a user has from their LDAP groups, as of their last login. Those that an
  * administrator granted are left alone.
  */
-record DirectoryRoles(long userId, Set<String> roles) {
+public record DirectoryRoles(long userId, Set<String> roles) {
   private static final Keyspace<DirectoryRoles> KEYSPACE =
       Keyspace.of("directory-roles", DirectoryRoles.class);
+
+  /** An administrator has granted these, so they no longer depend on the user's groups. */
+  public static void granted(Draft catalog, String user, Set<String> granted) {
+    catalog
+        .get(KEYSPACE, user)
+        .ifPresent(
+            last ->
+                catalog.put(
+                    KEYSPACE,
+                    user,
+                    new DirectoryRoles(
+                        last.userId, new TreeSet<>(Sets.difference(last.roles, granted)))));
+  }
 
   /** A user who has no role yet is given one if any of their groups is a role. */
   static void update(Draft catalog, String user, Set<String> groups) {

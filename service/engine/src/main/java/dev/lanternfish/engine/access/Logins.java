@@ -18,6 +18,7 @@ import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,35 +57,56 @@ public final class Logins implements Authenticator {
 
   @Override
   public void admit(String user, String address, String password) {
-    admit(
+    Optional<ScramVerifier> stored = verifier(user);
+    conclude(
         user,
         address,
-        verifier(user)
-            .map(verifier -> verifier.matches(password))
-            .orElseGet(() -> askDirectory(user, password)));
+        throttle.check(
+            user,
+            address,
+            () ->
+                stored
+                    .map(verifier -> matches(verifier, password))
+                    .orElseGet(() -> askDirectory(user, password))));
+  }
+
+  /**
+   * A user chooses how costly this is, and a virtual thread would keep its core from the others.
+   */
+  private static boolean matches(ScramVerifier verifier, String password) {
+    return CompletableFuture.supplyAsync(
+            () -> verifier.matches(password), Thread.ofPlatform().name("password").daemon()::start)
+        .join();
   }
 
   @Override
   public void admit(String user, String address, boolean proved) {
     Optional<Duration> delay = throttle.delay(user, address, proved);
-    boolean admitted = proved && delay.isPresent();
+    delay.ifPresent(Uninterruptibles::sleepUninterruptibly);
+    conclude(user, address, delay.map(_ -> proved));
+  }
+
+  /**
+   * @param verdict empty if the attempt got no turn
+   */
+  private void conclude(String user, String address, Optional<Boolean> verdict) {
+    boolean admitted = verdict.orElse(false);
     var record =
         new AuditRecord(
                 admitted ? AuditRecord.Event.LOGIN : AuditRecord.Event.REFUSAL,
                 user,
                 RoleEntry.idOf(new Draft(store.cached()), user))
             .with(Field.CLIENT, address);
-    delay.ifPresent(Uninterruptibles::sleepUninterruptibly);
     if (admitted) {
       audit.add(record);
       return;
     }
     var refusal =
         new SqlException(
-            delay.isPresent()
+            verdict.isPresent()
                 ? SqlState.INVALID_PASSWORD
                 : SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-            (delay.isPresent()
+            (verdict.isPresent()
                     ? "password authentication failed for user \"%s\""
                     : "too many failed logins for user \"%s\" from this address: try again shortly")
                 .formatted(user));

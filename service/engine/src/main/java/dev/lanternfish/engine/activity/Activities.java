@@ -17,6 +17,7 @@ import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,9 +41,9 @@ public final class Activities {
 
   private static final Logger LOG = LoggerFactory.getLogger(Activities.class);
   private static final Method<Listing, QueryInfo[]> LIST =
-      new Method<>("queries.list", Listing.class, QueryInfo[].class, Coordinators.TIMEOUT);
+      new Method<>("queries.list", Listing.class, QueryInfo[].class, Coordinators.PATIENCE);
   private static final Method<Cancel, Outcome> CANCEL =
-      new Method<>("queries.cancel", Cancel.class, Outcome.class, Coordinators.TIMEOUT);
+      new Method<>("queries.cancel", Cancel.class, Outcome.class, Coordinators.PATIENCE);
 
   record Listing(Principal viewer, boolean withPlans) {}
 
@@ -122,9 +124,15 @@ public final class Activities {
   }
 
   /** Cancels the statements, cursors and jobs that need something that has been revoked. */
-  public void cancelRevoked() {
+  public void cancelRevoked(Supplier<CatalogSnapshot> newest) {
+    running.keySet().forEach(each -> each.cancelUnlessAllowed(newest));
+  }
 
-    running.keySet().forEach(each -> each.cancelUnlessAllowed(catalog::cached));
+  /** Cancels the statements that call models. Jobs wait. */
+  public void cancelCalling(SqlException reason) {
+    running.keySet().stream()
+        .filter(each -> !each.isJob() && !each.sites().isEmpty())
+        .forEach(each -> each.cancel(reason));
   }
 
   /** Stops whatever the statement still runs. Returns false if it had already ended. */
@@ -172,7 +180,7 @@ public final class Activities {
   public List<QueryInfo> list(Principal viewer, boolean withPlans) {
     // The runs of a job share an id, and the latest stands for them all.
     Map<String, QueryInfo> latest = new LinkedHashMap<>();
-    coordinators.askAll(LIST, new Listing(viewer, withPlans)).stream()
+    coordinators.askEvery(LIST, new Listing(viewer, withPlans)).stream()
         .flatMap(Arrays::stream)
         .sorted(Comparator.comparing(QueryInfo::started))
         .forEach(query -> latest.put(query.id(), query));
@@ -181,7 +189,7 @@ public final class Activities {
 
   /** Cancels a statement on any coordinator. Returns false if it had already ended. */
   public boolean cancel(String id, Principal by) {
-    return switch (coordinators.askAll(CANCEL, new Cancel(id, by)).stream()
+    return switch (coordinators.askEvery(CANCEL, new Cancel(id, by)).stream()
         .min(Comparator.naturalOrder())
         .orElse(Outcome.UNKNOWN)) {
       case CANCELLED -> true;

@@ -63,6 +63,7 @@ public final class Activity {
   private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
   private final List<Run> runs = new CopyOnWriteArrayList<>();
   private final Set<Need> needs = ConcurrentHashMap.newKeySet();
+  private final Set<Need> watched = ConcurrentHashMap.newKeySet();
   private final List<String> remarks = new CopyOnWriteArrayList<>();
   private volatile @Nullable Execution running;
   private volatile @Nullable Supplier<Progress> awaited;
@@ -114,9 +115,14 @@ public final class Activity {
     return job != null;
   }
 
-  /** Notes what its user must stay allowed for as long as the statement runs. */
+  /** Notes something that the statement uses. */
   public void need(Need need) {
     needs.add(need);
+  }
+
+  /** Notes what its user must stay allowed for as long as the statement runs. */
+  public void watch(Need need) {
+    watched.add(need);
   }
 
   public Set<Need> needs() {
@@ -126,7 +132,7 @@ public final class Activity {
   /** Cancels the statement if its user no longer has all that it needs. */
   public void cancelUnlessAllowed(Supplier<CatalogSnapshot> newest) {
     // Copied first, so that the catalog is never older than the one that allowed a need.
-    List<Need> known = List.copyOf(needs);
+    List<Need> known = List.copyOf(watched);
     var catalog = new Draft(newest.get());
     try {
       Principal principal = Principal.of(catalog, user);

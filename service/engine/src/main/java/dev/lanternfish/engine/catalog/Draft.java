@@ -5,6 +5,7 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.ConflictException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,19 @@ public final class Draft {
                 entry.routine().isPresent()
                     && FunctionName.plain(entry.qualifiedName()).equals(name))
         .toList();
+  }
+
+  /** The views that read a relation, directly or through other views. */
+  public List<RelationEntry> dependents(RelationEntry relation) {
+    List<RelationEntry> others = new ArrayList<>(list(Keyspace.RELATIONS));
+    List<RelationEntry> found = new ArrayList<>(List.of(relation));
+    for (int i = 0; i < found.size(); i++) {
+      QualifiedName read = found.get(i).qualifiedName();
+      List<RelationEntry> readers = others.stream().filter(view -> view.dependsOn(read)).toList();
+      others.removeAll(readers);
+      found.addAll(readers);
+    }
+    return found.subList(1, found.size());
   }
 
   public <T> void create(Keyspace<T> space, String name, T entry) {
@@ -114,6 +128,11 @@ public final class Draft {
                 new ConflictException(
                     "another transaction dropped or renamed %s \"%s\""
                         .formatted(seen.kind(), seen.name())));
+  }
+
+  /** That of the commit which last wrote an entry. */
+  long version(Keyspace<?> space, String name) {
+    return base.version(space.key(name));
   }
 
   Change change() {

@@ -3,9 +3,11 @@ package dev.lanternfish.engine.catalog;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,7 @@ public sealed interface Need {
                   need ->
                       need instanceof InView
                           || (need instanceof OnRelation on && on.privilege() == Privilege.SELECT))
+              .flatMap(need -> Stream.concat(Stream.of(need), schemaOf(need).stream()))
               .toList();
       return reads.isEmpty() ? Optional.empty() : Optional.of(new Copy(target, reads));
     }
@@ -64,16 +67,33 @@ public sealed interface Need {
       if (mayShare(catalog, user)) {
         return;
       }
-      DroppedRelation.lastAccess(catalog, target)
-          .withOwnersGrant(Access.ON_RELATIONS)
+      Stream.concat(Stream.of(DroppedRelation.lastAccess(catalog, target)), lendingViews(catalog))
+          .flatMap(access -> access.withOwnersGrant(Access.ON_RELATIONS).entrySet().stream())
+          .filter(
+              grant ->
+                  grant.getValue().contains(Privilege.SELECT)
+                      && !mayReadAll(catalog, grant.getKey()))
           .forEach(
-              (role, privileges) -> {
-                if (privileges.contains(Privilege.SELECT) && !mayReadAll(catalog, role)) {
+              grant ->
                   user.requireAdministrator(
                       "fill %s with rows that its reader %s may not read, while users_may_share is off"
-                          .formatted(target.name(), role));
-                }
-              });
+                          .formatted(target.name(), grant.getKey())));
+    }
+
+    private static Optional<Need> schemaOf(Need read) {
+      return switch (read) {
+        case OnRelation on -> Optional.of(new OnSchema(on.relation().schema(), Privilege.USAGE));
+        case InView in -> schemaOf(in.need()).map(schema -> new InView(in.view(), schema));
+        default -> Optional.empty();
+      };
+    }
+
+    /** The views of the target whose readers need no privilege on it. */
+    private Stream<Access> lendingViews(Draft catalog) {
+      return catalog.dependents(target).stream()
+          .filter(view -> view.body() instanceof RelationEntry.View)
+          .map(RelationEntry::access)
+          .filter(access -> mayShare(catalog, Principal.of(catalog, access.owner())));
     }
 
     /** A role that has since been dropped is left with what everyone has. */
@@ -102,10 +122,28 @@ public sealed interface Need {
    * @param privilege null for ownership, as in the other records
    */
   record OnRelation(RelationEntry relation, @Nullable Privilege privilege) implements Need {
+    /** Whether the relation's rows pass through the statement. */
+    public boolean readsRows() {
+      return privilege == Privilege.SELECT
+          || privilege == Privilege.UPDATE
+          || privilege == Privilege.DELETE;
+    }
+
     @Override
     public void check(Draft catalog, Principal user) {
       Access access = DroppedRelation.lastAccess(catalog, relation);
       user.require(privilege, access, relation.kind(), relation.name());
+    }
+  }
+
+  /**
+   * To own every function of a name. An overload that fits better would take over the calls of
+   * another's function, with their callers' privileges.
+   */
+  record OnOverloads(QualifiedName name) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      catalog.overloads(name).forEach(other -> new OnRelation(other, null).check(catalog, user));
     }
   }
 
@@ -163,7 +201,20 @@ public sealed interface Need {
   record InView(RelationEntry view, Need need) implements Need {
     @Override
     public void check(Draft catalog, Principal user) {
-      Principal owner = Principal.of(catalog, DroppedRelation.lastAccess(catalog, view).owner());
+      new Lent(DroppedRelation.lastAccess(catalog, view).owner(), need).check(catalog, user);
+    }
+
+    /** With the owner that the statement saw, whoever owns the view in a later catalog. */
+    public Need forOwnerAsSeen() {
+      return new Lent(view.access().owner(), need);
+    }
+  }
+
+  /** What a role needs on the user's behalf. */
+  record Lent(String role, Need need) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      Principal owner = Principal.of(catalog, role);
       need.check(catalog, owner);
       if (!mayShare(catalog, owner)) {
         need.check(catalog, user);

@@ -7,7 +7,9 @@ import dev.lanternfish.tables.TableName;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A user with every role that they belong to, and so what they may do. */
@@ -15,16 +17,19 @@ public record Principal(String name, long id, boolean administrator, Set<String>
   static final Principal EVERYONE = new Principal(Access.PUBLIC, -1, false, Set.of(Access.PUBLIC));
 
   public static Principal of(Draft catalog, String user) {
-    RoleEntry role = catalog.require(Keyspace.ROLES, user);
-    Set<String> roles = new HashSet<>(Set.of(user, Access.PUBLIC));
+    return of(catalog.require(Keyspace.ROLES, user), name -> catalog.get(Keyspace.ROLES, name));
+  }
+
+  static Principal of(RoleEntry role, Function<String, Optional<RoleEntry>> groups) {
+    Set<String> roles = new HashSet<>(Set.of(role.name(), Access.PUBLIC));
     Deque<String> unvisited = new ArrayDeque<>(role.memberOf());
     while (!unvisited.isEmpty()) {
       String next = unvisited.remove();
       if (roles.add(next)) {
-        catalog.get(Keyspace.ROLES, next).ifPresent(group -> unvisited.addAll(group.memberOf()));
+        groups.apply(next).ifPresent(group -> unvisited.addAll(group.memberOf()));
       }
     }
-    return new Principal(user, role.id(), role.superuser(), roles);
+    return new Principal(role.name(), role.id(), role.superuser(), roles);
   }
 
   public boolean owns(Access access) {
@@ -43,6 +48,12 @@ public record Principal(String name, long id, boolean administrator, Set<String>
             schema -> catalog.get(Keyspace.RELATIONS, Keyspace.path(schema.name(), table.name())))
         .filter(relation -> may(Privilege.SELECT, relation.access()))
         .isPresent();
+  }
+
+  /** The same for a relation that may since have been renamed or dropped. */
+  public boolean mayRead(Draft catalog, RelationEntry relation) {
+    return new Need.OnSchema(relation.schema(), Privilege.USAGE).isMet(catalog, this)
+        && may(Privilege.SELECT, DroppedRelation.lastAccess(catalog, relation));
   }
 
   /** Whether this user may see and cancel the statements of that one. */

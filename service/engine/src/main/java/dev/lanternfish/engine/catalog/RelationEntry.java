@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -66,13 +67,21 @@ public record RelationEntry(
   public record View(
       String sql, List<String> columnNames, List<Column> columns, List<Dependency> dependencies)
       implements Body {
-    /** Built-in tables have no entry, and are left out. */
+    /** Built-in tables and files have no entry, and are left out. */
     public List<RelationEntry> reads(Draft catalog) {
       return dependencies.stream()
           .map(Dependency::target)
           .distinct()
           .flatMap(name -> catalog.get(Keyspace.RELATIONS, key(name)).stream())
           .toList();
+    }
+
+    /** Whether these have the types of its columns, and the names of those that it left unnamed. */
+    public boolean hasColumns(List<Column> given) {
+      return Lists.transform(given, Column::type).equals(Lists.transform(columns, Column::type))
+          && given
+              .subList(columnNames.size(), given.size())
+              .equals(columns.subList(columnNames.size(), columns.size()));
     }
 
     /** With a change to what it knows of one relation. */

@@ -5,6 +5,7 @@ import static dev.lanternfish.engine.catalog.RoleEntry.DAILY_MODEL_COST;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.access.DirectoryRoles;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.ClusterSetting;
 import dev.lanternfish.engine.catalog.DefaultPrivileges;
@@ -65,6 +66,13 @@ public final class AccessCommands {
       }
       case GrantRoles grant -> {
         changeMembers(grant.roles(), grant.members(), Sets::union);
+        scope.change(
+            catalog ->
+                grant
+                    .members()
+                    .forEach(
+                        member ->
+                            DirectoryRoles.granted(catalog, member, Set.copyOf(grant.roles()))));
         yield "GRANT ROLE";
       }
       case RevokeRoles revoke -> {

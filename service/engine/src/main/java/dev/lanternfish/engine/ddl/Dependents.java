@@ -8,7 +8,6 @@ import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.sql.statement.QualifiedName;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -20,21 +19,9 @@ import java.util.regex.Pattern;
 final class Dependents {
   private Dependents() {}
 
-  /** The views that read a relation, directly or through other views. */
-  static List<RelationEntry> of(Draft catalog, RelationEntry relation) {
-    List<RelationEntry> others = new ArrayList<>(catalog.list(Keyspace.RELATIONS));
-    List<RelationEntry> found = new ArrayList<>(List.of(relation));
-    for (int i = 0; i < found.size(); i++) {
-      QualifiedName read = found.get(i).qualifiedName();
-      List<RelationEntry> readers = others.stream().filter(view -> view.dependsOn(read)).toList();
-      others.removeAll(readers);
-      found.addAll(readers);
-    }
-    return found.subList(1, found.size());
-  }
-
   static boolean isCircular(Draft catalog, RelationEntry relation) {
-    return of(catalog, relation).stream().anyMatch(dependent -> dependent.oid() == relation.oid());
+    return catalog.dependents(relation).stream()
+        .anyMatch(dependent -> dependent.oid() == relation.oid());
   }
 
   /** The views whose own queries use the column at a position. */

@@ -203,6 +203,7 @@ public final class RelationCommands {
   }
 
   void drop(List<RelationEntry> relations, boolean cascade) {
+    scope.noteChanged(relations);
     announceCascade(drop(scope.transaction(), relations, cascade));
   }
 
@@ -212,7 +213,8 @@ public final class RelationCommands {
     announceCascade(drop(scope.transaction(), views, true));
   }
 
-  void announceCascade(List<RelationEntry> views) {
+  private void announceCascade(List<RelationEntry> views) {
+    scope.noteChanged(views);
     views.forEach(
         view ->
             scope
@@ -220,12 +222,9 @@ public final class RelationCommands {
                 .notice(Notice.of("drop cascades to " + view.kind() + " " + view.name())));
   }
 
-  /**
-   * Drops all that a schema holds. Returns the views of other schemas that read any of it, and went
-   * too.
-   */
-  public static List<RelationEntry> dropContents(Work work, String schema) {
-    return drop(work, work.catalog().list(Keyspace.RELATIONS, schema), true);
+  /** Drops all that a schema holds, and the views that read any of it. */
+  public static void dropContents(Work work, String schema) {
+    drop(work, work.catalog().list(Keyspace.RELATIONS, schema), true);
   }
 
   /** Returns the views that a cascade dropped as well. */
@@ -239,7 +238,7 @@ public final class RelationCommands {
               "the views that the drop cascades to",
               catalog ->
                   relations.stream()
-                      .flatMap(relation -> Dependents.of(catalog, relation).stream())
+                      .flatMap(relation -> catalog.dependents(relation).stream())
                       .toList()));
     }
     work.change(
@@ -248,7 +247,7 @@ public final class RelationCommands {
           all.forEach(
               relation ->
                   Dependents.requireNone(
-                      Dependents.of(catalog, relation),
+                      catalog.dependents(relation),
                       SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                       "drop " + relation.kind() + " " + relation.name()));
         });

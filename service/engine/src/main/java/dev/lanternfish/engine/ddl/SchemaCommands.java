@@ -130,8 +130,7 @@ public final class SchemaCommands {
   void dropSchema(String name, boolean cascade) {
     scope.catalog().require(Keyspace.SCHEMAS, name);
     if (cascade) {
-      new RelationCommands(scope)
-          .announceCascade(RelationCommands.dropContents(scope.transaction(), name));
+      new RelationCommands(scope).drop(scope.catalog().list(Keyspace.RELATIONS, name), true);
     }
     scope.change(
         catalog -> {

@@ -94,7 +94,7 @@ public final class ViewCommands {
                 SqlState.INVALID_OBJECT_DEFINITION,
                 "view \"" + old.name() + "\" would read itself");
           }
-          if (!Dependents.of(catalog, old).isEmpty() && view.columns().size() > kept.size()) {
+          if (!catalog.dependents(old).isEmpty() && view.columns().size() > kept.size()) {
             throw SqlException.unsupported("adding columns to a view that other views read");
           }
         });

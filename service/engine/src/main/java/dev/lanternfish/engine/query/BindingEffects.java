@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.query;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
@@ -12,11 +13,13 @@ import dev.lanternfish.planner.algebra.LookUpKeys;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.TableName;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a statement needs done before it runs, noted while it is bound. Binding alone changes
@@ -31,11 +34,28 @@ final class BindingEffects {
   private List<Set<Integer>> lookUpKeys = List.of();
   private boolean hasActions;
   private boolean acting;
+  private @Nullable String foreignSight;
 
   /** Whether a function such as {@code set_config} may have its effect now. */
   boolean mayAct() {
     hasActions = true;
     return acting;
+  }
+
+  /** Notes that another user's view or function reads a table as the current user sees it. */
+  void showToForeign(RelationEntry definition, QualifiedName builtIn) {
+    foreignSight =
+        "%s %s belongs to %s and reads %s"
+            .formatted(definition.kind(), definition.name(), definition.access().owner(), builtIn);
+  }
+
+  /** Its owner may have replaced it in order to get a copy of what only the user may see. */
+  void requireStorable() {
+    if (foreignSight != null) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: " + foreignSight + ", so only they may store what it gives");
+    }
   }
 
   void use(RelationEntry relation, Privilege privilege) {

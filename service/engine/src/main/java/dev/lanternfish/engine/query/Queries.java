@@ -51,6 +51,9 @@ public final class Queries {
           }
         };
     BoundStatement bound = bind.get();
+    if (!(statement instanceof DataStatement.Query) || scope.refreshing().isPresent()) {
+      effects.requireStorable();
+    }
     boolean stale = !LiteralRows.isInsertOf(bound) && scope.transaction().writeHeldRows();
     if (effects.prepare(scope, bound) || stale) {
       bound = bind.get();

@@ -5,8 +5,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.Submitter;
@@ -70,17 +68,13 @@ final class Refresh implements Submitter, CarryOver {
     bound =
         (BoundStatement.Rows)
             queries.bind((DataStatement) SqlParser.parse(view.query().sql()).getFirst());
-    if (!types(bound.columns()).equals(types(view.query().columns()))) {
+    if (!view.query().hasColumns(bound.columns())) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "the query of materialized view \"%s\" now gives other columns: create it again"
               .formatted(entry.name()));
     }
     scope.requireCopyInto(entry);
-  }
-
-  private static List<SqlType> types(List<Column> columns) {
-    return columns.stream().map(Column::type).toList();
   }
 
   /** Returns how many rows the view then has. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,16 +82,33 @@ public record Scope(
 
   /** Once the statement is bound, so that all that it reads is known. */
   void requireCopyInto(RelationEntry target) {
-    Need.Copy.into(target, activity.needs()).ifPresent(this::require);
+    Need.Copy.into(target, activity.needs()).map(this::forCurrentUser).ifPresent(this::require);
+  }
+
+  /** In a refresh, the need becomes that of the view's owner. */
+  Need forCurrentUser(Need need) {
+    return refreshing().<Need>map(view -> new Need.InView(view, need)).orElse(need);
   }
 
   /** Cancels the statement once this is no longer met. Its commit does not need it. */
   void requireWhileRunning(Need need) {
-    // What rests on the transaction's own changes cannot be checked from outside it.
-    var committed = new Draft(services.catalog().cached());
-    if (!transaction().hasChanges() || need.isMet(committed, Principal.of(committed, user()))) {
-      activity.need(need);
+    activity.need(need);
+    if (!transaction().hasChanges()) {
+      activity.watch(need);
+      return;
     }
+    // What rests on the transaction's own changes cannot be checked from outside it. It may have
+    // given a view another owner, though, and what that one needs can be.
+    var committed = new Draft(services.catalog().cached());
+    Principal principal = Principal.of(committed, user());
+    Stream.of(need, need instanceof Need.InView inView ? inView.forOwnerAsSeen() : need)
+        .filter(each -> each.isMet(committed, principal))
+        .forEach(activity::watch);
+  }
+
+  /** Names relations in the statement's record that it needed no privilege for. */
+  public void noteChanged(List<RelationEntry> relations) {
+    relations.forEach(relation -> activity.need(new Need.OnRelation(relation, null)));
   }
 
   public Work transaction() {
@@ -162,16 +180,24 @@ public record Scope(
             models.subBatch(),
             remaining(models.budget()),
             caller.pieces().map(PieceLog::resumes).orElse(0),
-            seesThroughViews()));
+            mayReadAllRows()));
   }
 
-  /** Whether the user could read all that the statement's views read for them. */
-  private boolean seesThroughViews() {
-    return activity.needs().stream()
-        .allMatch(
-            need ->
-                !(need instanceof Need.InView(var _, Need inner))
-                    || inner.isMet(caller.definitions(), caller.principal()));
+  /**
+   * Whether the user could read all that the statement reads for them, in views or to change it.
+   */
+  private boolean mayReadAllRows() {
+    return activity.needs().stream().allMatch(this::mayRead);
+  }
+
+  private boolean mayRead(Need need) {
+    return switch (need) {
+      case Need.InView(var _, Need.OnRelation inner) when inner.readsRows() -> mayRead(inner);
+      case Need.InView(var _, Need inner) -> inner.isMet(caller.definitions(), caller.principal());
+      case Need.OnRelation on when on.readsRows() ->
+          caller.principal().mayRead(caller.definitions(), on.relation());
+      default -> true;
+    };
   }
 
   private ModelSettings.Budget remaining(ModelSettings.Budget budget) {

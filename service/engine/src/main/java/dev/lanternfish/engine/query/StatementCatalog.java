@@ -1,21 +1,20 @@
 package dev.lanternfish.engine.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Dependency;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.catalog.Need;
+import dev.lanternfish.engine.catalog.PastPrivileges;
 import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.system.BuiltInTable;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.engine.system.CatalogFunctions;
@@ -30,18 +29,17 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.TableName;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as the binder sees it, for a statement or for a view or function in it. */
@@ -51,8 +49,15 @@ public final class StatementCatalog implements CatalogView {
   /** The view or function whose text is being bound, if any. */
   private final @Nullable RelationEntry inside;
 
+  /**
+   * The outermost view or function on the way here that is neither the user's nor an
+   * administrator's.
+   */
+  private final @Nullable RelationEntry foreign;
+
   private final BindingEffects effects;
   private final Set<Dependency> used = new LinkedHashSet<>();
+  private final Map<List<Object>, Integer> fileCalls = new LinkedHashMap<>();
   private boolean readsThePast;
 
   public StatementCatalog(Scope scope) {
@@ -60,13 +65,34 @@ public final class StatementCatalog implements CatalogView {
   }
 
   StatementCatalog(Scope scope, BindingEffects effects) {
-    this(scope, scope.refreshing().orElse(null), effects);
+    this(scope, scope.refreshing().orElse(null), null, effects);
   }
 
-  private StatementCatalog(Scope scope, @Nullable RelationEntry inside, BindingEffects effects) {
+  private StatementCatalog(
+      Scope scope,
+      @Nullable RelationEntry inside,
+      @Nullable RelationEntry foreign,
+      BindingEffects effects) {
     this.scope = scope;
     this.effects = effects;
     this.inside = inside;
+    this.foreign = foreign;
+  }
+
+  private StatementCatalog enter(RelationEntry entry) {
+    String owner = entry.access().owner();
+    boolean trusted = owner.equals(scope.currentUser()) || isAdministrator(owner);
+    return new StatementCatalog(
+        scope, entry, foreign != null || trusted ? foreign : entry, effects);
+  }
+
+  private boolean isAdministrator(String role) {
+    return scope
+        .caller()
+        .definitions()
+        .get(Keyspace.ROLES, role)
+        .filter(RoleEntry::superuser)
+        .isPresent();
   }
 
   /** The relations that have been looked up here, leaving out those inside views. */
@@ -102,7 +128,13 @@ public final class StatementCatalog implements CatalogView {
       throw CatalogView.hasNoHistory(table.name());
     }
     readsThePast = true;
-    return stored(scope.transaction().tableAsOf(entry(table.name()), time));
+    RelationEntry entry = entry(table.name());
+    Table past = scope.transaction().tableAsOf(entry, time);
+    if (!scope.principal().owns(entry.access())) {
+      new PastPrivileges(scope.services().catalog(), time)
+          .requireRead(scope.catalog(), entry, scope.currentUser());
+    }
+    return stored(past);
   }
 
   /** A table in our store, as the transaction has it now. */
@@ -180,39 +212,17 @@ public final class StatementCatalog implements CatalogView {
     };
   }
 
-  /** Shows a table with the columns that it had when a view was made. */
   private Relation asSeenByView(Dependency dependency) {
     Relation relation = relationAt(dependency.target());
-    if (!(relation instanceof Relation.Table table
-        && table.source() instanceof ScanSource.Table now)) {
+    if (!(relation instanceof Relation.Table table)) {
       return relation;
     }
-    // Another engine moves and drops columns without telling us, so only their names are of use.
-    ScanSource.Table source =
-        entry(table.name()).body() instanceof RelationEntry.External
-            ? now
-            : withFirstColumnsNamed(now, dependency.remaining());
-    Map<String, Column> byName = Maps.uniqueIndex(source.columns(), Column::name);
-    List<Column> columns = new ArrayList<>();
-    for (String name : dependency.columns()) {
-      if (!byName.containsKey(name) && !dependency.unused().contains(name)) {
-        throw new SqlException(
-            SqlState.UNDEFINED_COLUMN,
-            "a view uses column \"%s\" of table \"%s\", which no longer exists"
-                .formatted(name, table.name().name()));
-      }
-      columns.add(byName.getOrDefault(name, new Column(name, SqlType.TEXT)));
-    }
-    return new Relation.Table(table.name(), definitions(columns), source);
-  }
-
-  private static ScanSource.Table withFirstColumnsNamed(
-      ScanSource.Table source, List<String> names) {
-    List<Column> columns =
-        IntStream.range(0, names.size())
-            .mapToObj(i -> new Column(names.get(i), source.columns().get(i).type()))
-            .toList();
-    return source.withColumns(columns);
+    boolean isStored =
+        BuiltInTables.find(table.name()).isEmpty()
+            && entry(table.name()).body() instanceof RelationEntry.Stored;
+    return isStored
+        ? ViewColumns.byPosition(table, dependency)
+        : ViewColumns.byName(table, dependency, table.name().name());
   }
 
   @Override
@@ -226,6 +236,18 @@ public final class StatementCatalog implements CatalogView {
       effects.use(entry, privilege);
     } else if (privilege != Privilege.SELECT) {
       throw Names.builtIn(relation.name().toString());
+    } else {
+      readBuiltIn(relation.name());
+    }
+  }
+
+  /** A built-in table shows what the current user may see, whichever view it is in. */
+  private void readBuiltIn(QualifiedName name) {
+    if (foreign != null) {
+      effects.showToForeign(foreign, name);
+    }
+    if (BuiltInTables.SYSTEM.equals(name.schema()) && scope.principal().administrator()) {
+      scope.requireWhileRunning(scope.forCurrentUser(BuiltInTables.SIGHT_OF_ALL));
     }
   }
 
@@ -238,12 +260,7 @@ public final class StatementCatalog implements CatalogView {
   public boolean isOpenToUser(Relation.Table table) {
     QualifiedName name = table.name();
     return BuiltInTables.find(name).isPresent()
-        || scope
-            .caller()
-            .principal()
-            .mayRead(
-                scope.caller().definitions(),
-                new TableName(requireNonNull(name.schema()), name.name()));
+        || scope.principal().mayRead(scope.caller().definitions(), entry(name));
   }
 
   @Override
@@ -251,7 +268,7 @@ public final class StatementCatalog implements CatalogView {
     if (BuiltInTables.find(inner.name()).isPresent()) {
       return new RecordsCatalog(this, readOnly(RecordViews.RECORDS, records().orElseThrow()));
     }
-    return new StatementCatalog(scope, entry(inner.name()), effects);
+    return enter(entry(inner.name()));
   }
 
   @Override
@@ -280,6 +297,17 @@ public final class StatementCatalog implements CatalogView {
         .map(routine -> new UserFunction(written, entry.qualifiedName(), routine.definition()));
   }
 
+  /** Anyone may create in public, and must not thereby get the calls of another's function. */
+  @Override
+  public boolean mayOutrank(UserFunction later, UserFunction earlier) {
+    String owner = entry(later.signature()).access().owner();
+    return inside != null
+        || Objects.equals(later.signature().schema(), earlier.signature().schema())
+        || owner.equals(entry(earlier.signature()).access().owner())
+        || owner.equals(scope.user())
+        || isAdministrator(owner);
+  }
+
   @Override
   public CatalogView insideFunction(UserFunction function) {
     if (inside == null) {
@@ -287,7 +315,7 @@ public final class StatementCatalog implements CatalogView {
       used.add(Dependency.on(function.written(), function.signature(), List.of()));
     }
     RelationEntry entry = entry(function.signature());
-    var body = new StatementCatalog(scope, entry, effects);
+    StatementCatalog body = enter(entry);
     body.require(new Need.OnRelation(entry, Privilege.EXECUTE));
     return body;
   }
@@ -297,18 +325,24 @@ public final class StatementCatalog implements CatalogView {
    * view's owner can. In a refresh it acts for the owner of the materialized view.
    */
   private void require(Need need) {
-    RelationEntry view =
-        inside == null || inside.routine().isPresent() ? scope.refreshing().orElse(null) : inside;
-    scope.require(view == null ? need : new Need.InView(view, need));
+    scope.require(
+        inside == null || inside.routine().isPresent()
+            ? scope.forCurrentUser(need)
+            : new Need.InView(inside, need));
   }
 
-  /** As with PostgreSQL's functions, it is the user who needs the privilege, even inside a view. */
+  /**
+   * As with PostgreSQL's functions, it is the user who needs the privilege, even inside a view. In
+   * a refresh the owner needs it too.
+   */
   @Override
   public Model model(@Nullable String name, Model.Kind kind) {
     Draft definitions = scope.caller().definitions();
     ModelEntry entry =
         name == null ? defaultModel(definitions, kind) : definitions.require(Keyspace.MODELS, name);
-    scope.require(new Need.OnModel(entry.name(), Privilege.USAGE));
+    var usage = new Need.OnModel(entry.name(), Privilege.USAGE);
+    scope.require(usage);
+    scope.require(scope.forCurrentUser(usage));
     scope.requireWhileRunning(new Need.ModelExists(entry.name()));
     Model model = entry.resolve(definitions);
     effects.gateways.add(model.gateway().name());
@@ -342,6 +376,26 @@ public final class StatementCatalog implements CatalogView {
   public ScanSource files(String format, String path, Map<String, String> options) {
     require(new Need.Administrator("read server-side files"));
     return pinnedFiles(format, path, options);
+  }
+
+  @Override
+  public Relation.Table fileTable(String format, String path, Map<String, String> options) {
+    List<Object> call = List.of(format, path, options);
+    // Numbered, since a path may be made from the date. No schema has the empty name.
+    int number = fileCalls.computeIfAbsent(call, _ -> fileCalls.size());
+    var name = new QualifiedName("", "read_" + format + " " + number);
+    Relation.Table table = readOnly(name, files(format, path, options));
+    if (inside == null) {
+      used.add(Dependency.on(name, name, columnNames(table)));
+    }
+    // A function may be given any path.
+    return Optional.ofNullable(inside)
+        .filter(entry -> entry.routine().isEmpty())
+        .flatMap(RelationEntry::query)
+        .flatMap(
+            view -> view.dependencies().stream().filter(on -> on.target().equals(name)).findFirst())
+        .map(seen -> ViewColumns.byName(table, seen, path))
+        .orElse(table);
   }
 
   private ScanSource pinnedFiles(String format, String path, Map<String, String> options) {

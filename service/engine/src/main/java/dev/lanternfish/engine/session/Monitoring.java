@@ -7,6 +7,7 @@ import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.sql.statement.DataStatement;
 import java.time.Duration;
 import java.util.Map;
@@ -34,7 +35,9 @@ final class Monitoring {
           && catalog.dependencies(Map.of()).stream()
               .map(Dependency::target)
               .allMatch(name -> "system".equals(name.schema()) && LIVE_TABLES.contains(name.name()))
-          && trial.needs().stream().allMatch(Need.OnSchema.class::isInstance);
+          && trial.needs().stream()
+              .allMatch(
+                  need -> need instanceof Need.OnSchema || need.equals(BuiltInTables.SIGHT_OF_ALL));
     } catch (SqlException _) {
       // A newer catalog may allow it.
       return false;

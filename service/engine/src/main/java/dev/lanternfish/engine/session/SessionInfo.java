@@ -23,11 +23,11 @@ public record SessionInfo(
     Instant connected,
     String coordinator) {
   static final Method<Boolean, SessionInfo[]> LIST =
-      new Method<>("sessions.list", Boolean.class, SessionInfo[].class, Coordinators.TIMEOUT);
+      new Method<>("sessions.list", Boolean.class, SessionInfo[].class, Coordinators.PATIENCE);
 
   /** The sessions of all coordinators that the user may see. */
   public static List<SessionInfo> list(Coordinators coordinators, Principal viewer) {
-    return coordinators.askAll(LIST, true).stream()
+    return coordinators.askEvery(LIST, true).stream()
         .flatMap(Arrays::stream)
         .filter(session -> viewer.oversees(session.user()))
         .toList();

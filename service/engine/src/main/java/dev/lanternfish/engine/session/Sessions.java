@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.cluster.protocol.Timing;
 import dev.lanternfish.core.SqlException;
@@ -20,6 +19,7 @@ import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.PgServer;
 import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,8 +50,8 @@ public final class Sessions {
   private final Jobs jobs;
   private final Map<Integer, EngineSession> open = new ConcurrentHashMap<>();
 
-  /** The temporary schemas that had no session at the last clean-up. */
-  private Set<String> unclaimed = Set.of();
+  /** The temporary schemas that had no session at the last clean-up, nor at any look since. */
+  private final Set<String> unclaimed = ConcurrentHashMap.newKeySet();
 
   /** When this coordinator last heard a keeper, if it is cut off. */
   private long cutAtNanos = System.nanoTime();
@@ -126,6 +127,7 @@ public final class Sessions {
   /** While this coordinator is cut off, fails the statements that have waited long enough. */
   public void giveUpIfCutOff() {
     Coordinators coordinators = services.coordinators();
+    coordinators.callsStopped().ifPresent(services.activities()::cancelCalling);
     if (!coordinators.isCutOff()) {
       cutAtNanos = System.nanoTime() - Timing.SILENCE;
       return;
@@ -135,9 +137,9 @@ public final class Sessions {
   }
 
   /** Ends the sessions of the users who were dropped, or may no longer log in. */
-  public void endRevoked() {
+  public void endRevoked(Supplier<CatalogSnapshot> newest) {
     List<EngineSession> sessions = List.copyOf(open.values());
-    var catalog = new Draft(services.catalog().cached());
+    var catalog = new Draft(newest.get());
     sessions.stream()
         .collect(Collectors.groupingBy(EngineSession::login))
         .forEach(
@@ -160,7 +162,7 @@ public final class Sessions {
 
   /**
    * Drops the temporary relations of the sessions that died with their coordinator. One that is
-   * merely paused is missing too, so they must have had no session at the last call either.
+   * merely paused is missing too, so they must have had no session ever since the last call.
    */
   public void dropOrphanedRelations() {
     Set<String> schemas =
@@ -169,11 +171,24 @@ public final class Sessions {
                 .filter(RelationEntry::temporary)
                 .map(RelationEntry::schema)
                 .collect(Collectors.toCollection(HashSet::new));
-    services.coordinators().askAll(SessionInfo.LIST, true).stream()
+    schemas.removeAll(claimedSchemas());
+    unclaimed.retainAll(schemas);
+    unclaimed.forEach(this::dropContents);
+    unclaimed.addAll(schemas);
+  }
+
+  /** Spares the temporary relations of the sessions that have come back. */
+  public void noteClaims() {
+    if (!unclaimed.isEmpty()) {
+      unclaimed.removeAll(claimedSchemas());
+    }
+  }
+
+  private Set<String> claimedSchemas() {
+    return services.coordinators().askEvery(SessionInfo.LIST, true).stream()
         .flatMap(Arrays::stream)
-        .forEach(session -> schemas.remove(SchemaEntry.temporary(session.processId())));
-    Sets.intersection(schemas, unclaimed).forEach(this::dropContents);
-    unclaimed = schemas;
+        .map(session -> SchemaEntry.temporary(session.processId()))
+        .collect(Collectors.toSet());
   }
 
   private boolean cancelLocal(CancelKey key) {

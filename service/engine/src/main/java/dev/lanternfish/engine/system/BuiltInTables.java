@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.sql.statement.QualifiedName;
 import io.trino.spi.Page;
@@ -16,8 +17,13 @@ import java.util.Optional;
 public final class BuiltInTables {
   public static final String PG_CATALOG = "pg_catalog";
   static final String INFORMATION_SCHEMA = "information_schema";
-  static final String SYSTEM = "system";
+  public static final String SYSTEM = "system";
   static final List<String> SCHEMAS = List.of(PG_CATALOG, INFORMATION_SCHEMA, SYSTEM);
+
+  /**
+   * What a statement needs for as long as it shows the system tables as an administrator sees them.
+   */
+  public static final Need SIGHT_OF_ALL = new Need.Administrator("see what other users do");
 
   private static final Map<String, BuiltInTable<?>> TABLES =
       Maps.uniqueIndex(

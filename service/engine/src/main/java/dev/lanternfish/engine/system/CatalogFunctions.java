@@ -41,7 +41,7 @@ public final class CatalogFunctions {
               TEXT,
               (in, _) -> "PostgreSQL " + in.setting("server_version") + " (Lanternfish)"),
           define("current_user", NAME, (in, _) -> in.scope.currentUser()),
-          define("session_user", NAME, (in, _) -> in.scope.user()),
+          define("session_user", NAME, (in, _) -> in.scope.currentUser()),
           define("current_database", NAME, (_, _) -> QualifiedName.DATABASE),
           define("current_schema", NAME, (in, _) -> in.scope.names().currentSchema().orElse(null)),
           define(

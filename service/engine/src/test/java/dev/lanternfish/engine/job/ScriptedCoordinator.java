@@ -137,11 +137,19 @@ public final class ScriptedCoordinator implements AutoCloseable {
   }
 
   /** Forms a cluster with another, and from then on does run its periodic tasks. */
-  void joinAndStart(ScriptedCoordinator other) {
+  public void joinAndStart(ScriptedCoordinator other) {
     cluster.start();
     other.cluster.start();
     await().atMost(Duration.ofMinutes(1)).until(() -> cluster.membership().members().size() == 2);
     coordinator.start("password");
+  }
+
+  /** Falls silent, until the other no longer counts it as a member. */
+  public void leave(ScriptedCoordinator other) {
+    cluster.close();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> other.cluster.membership().members().size() == 1);
   }
 
   /** Starts the scheduled runs that are due at a time. */

@@ -45,6 +45,7 @@ public final class HttpServer implements AutoCloseable {
   private final Transport transport = new Transport("http", 1);
   private final ExecutorService handlers = Executors.newVirtualThreadPerTaskExecutor();
   private final Function<Request, Response> handler;
+  private final RequestMemory memory = new RequestMemory();
   private final int port;
 
   public HttpServer(
@@ -60,6 +61,7 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(memory.meter(channel));
                     if (tls != null) {
                       channel
                           .pipeline()
@@ -153,6 +155,7 @@ public final class HttpServer implements AutoCloseable {
                     .execute(
                         () -> {
                           running = null;
+                          memory.answered(context.channel());
                           context.writeAndFlush(response);
                         });
               });

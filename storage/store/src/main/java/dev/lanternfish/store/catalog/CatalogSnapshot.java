@@ -3,9 +3,12 @@ package dev.lanternfish.store.catalog;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.Json;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -58,6 +61,9 @@ public final class CatalogSnapshot {
       return bytes;
     }
   }
+
+  /** All the keys of a version, and the values that are new since an earlier one. */
+  public record Difference(long version, Set<String> keys, Map<String, JsonNode> written) {}
 
   private final long version;
   private final @Nullable UUID lastEntry;
@@ -122,6 +128,24 @@ public final class CatalogSnapshot {
   /** This version as the log has it, without the changes that {@link #with} has added. */
   public CatalogSnapshot committed() {
     return committed == null ? this : committed;
+  }
+
+  /** What a process that has an earlier version lacks of this one. */
+  public Difference since(long earlier) {
+    return new Difference(
+        version,
+        Set.copyOf(entries.keySet()),
+        Map.copyOf(
+            Maps.transformValues(
+                Maps.filterValues(entries, entry -> entry.version() > earlier), Versioned::value)));
+  }
+
+  /** A later version, for reading values. It must have been asked for with this one's number. */
+  public CatalogSnapshot with(Difference later) {
+    SortedMap<String, Versioned> next = new TreeMap<>(entries);
+    next.keySet().retainAll(later.keys());
+    later.written().forEach((key, value) -> next.put(key, new Versioned(later.version(), value)));
+    return new CatalogSnapshot(later.version(), null, next);
   }
 
   CatalogSnapshot next(Change change, @Nullable UUID entry) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.DriverManager;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -67,6 +68,32 @@ class ViewBarrierTest {
       assertThat(lines(ana, query + 3000).replace("3000", "3001"))
           .isEqualTo(lines(ana, query + 3001));
     }
+  }
+
+  @Test
+  void noEstimateTellsOfAHiddenRow() throws Exception {
+    admin.run(
+        "CREATE VIEW modest AS SELECT * FROM salaries WHERE id <> 5; GRANT SELECT ON modest TO ana");
+    String query = "SELECT ai_summarize(name) FROM modest WHERE pay > ";
+    assertThat(lines(ana, "EXPLAIN ANALYZE " + query + 4999).replace("4999", "5000"))
+        .isEqualTo(lines(ana, "EXPLAIN ANALYZE " + query + 5000));
+    ana.run(query + 4999);
+    assertThat(
+            ana.number(
+                "SELECT estimated_calls FROM system.queries WHERE sql = '" + query + "4999'"))
+        .isZero();
+  }
+
+  @Test
+  @KnownBug("K8")
+  void theCallsOfAViewDoNotConfirmAGuessAboutAHiddenRow() throws Exception {
+    String query = "SELECT id FROM judged WHERE id = 3 AND pay = ";
+    CLUSTER.gateway().reset();
+    ana.run(query + 3000);
+    long afterRightGuess = CLUSTER.gateway().stats().rows;
+    CLUSTER.gateway().reset();
+    ana.run(query + 3001);
+    assertThat(CLUSTER.gateway().stats().rows).isEqualTo(afterRightGuess);
   }
 
   @Test

@@ -1,0 +1,14 @@
+# U4. A refresh puts a file's columns into the wrong ones
+Status: fixed
+Found by: an independent tester (a model), on loading files
+Test: `ViewColumnsTest`
+
+A materialized view of `SELECT * FROM read_csv(...)` was refreshed after the file's two columns had changed places, and first names became last names.
+The `*` was expanded anew at each use, and only types were compared.
+
+A view now records the columns of each `read_` call as a dependency, as it does a table's, and sees the files through those names (`ViewColumns`).
+Holding the source and not the view's result also covers unions, `DISTINCT *` and `ORDER BY 1`. A new column is ignored, and a missing one gives 42703
+if the view uses it. Types still follow the file, as an external table's do.
+
+Views made by earlier releases have no such record. A refresh of one now also compares the columns' names, and refuses if they moved. Where the view
+renamed its columns, their first names are unknown, so it must be made again.

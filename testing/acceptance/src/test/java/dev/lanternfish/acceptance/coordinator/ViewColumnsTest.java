@@ -1,0 +1,52 @@
+package dev.lanternfish.acceptance.coordinator;
+
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A view of a file keeps the columns that it first meant, by their names. */
+@Timeout(120)
+class ViewColumnsTest {
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1);
+
+  @AutoClose private final Sql sql = cluster.connect();
+  private final Path file = cluster.dir().resolve("people.csv");
+
+  ViewColumnsTest() throws Exception {
+    Files.writeString(file, "first,last\nAna,Smith\n");
+    sql.run(
+        """
+        DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s;
+        CREATE MATERIALIZED VIEW stored AS SELECT * FROM @;
+        CREATE VIEW named (given, family) AS SELECT * FROM @;
+        CREATE VIEW joined AS SELECT 'Bo' AS first, 'Li' AS last UNION ALL SELECT * FROM @;
+        CREATE VIEW narrow AS SELECT first FROM @"""
+            .replace("@", "read_csv(" + Sql.literal(file) + ", header => true)"));
+  }
+
+  @Test
+  void columnsThatMoveOrAreAddedChangeNothing() throws Exception {
+    Files.writeString(file, "last,city,first\nJones,Oslo,Eva\n");
+    sql.run("REFRESH MATERIALIZED VIEW stored");
+    assertThat(sql.rows("TABLE stored")).containsExactly(List.of("Eva", "Jones"));
+    assertThat(sql.rows("TABLE named")).containsExactly(List.of("Eva", "Jones"));
+    assertThat(sql.rows("TABLE joined"))
+        .containsExactlyInAnyOrder(List.of("Bo", "Li"), List.of("Eva", "Jones"));
+  }
+
+  @Test
+  void aColumnThatIsGoneFailsOnlyTheViewsThatUseIt() throws Exception {
+    Files.writeString(file, "first,city\nEva,Oslo\n");
+    assertFails(sql, "REFRESH MATERIALIZED VIEW stored", "42703").hasMessageContaining("\"last\"");
+    assertFails(sql, "TABLE named", "42703");
+    assertThat(sql.rows("TABLE narrow")).containsExactly(List.of("Eva"));
+  }
+}
