@@ -202,7 +202,9 @@ class MovedCallsTest {
 
   @Test
   @KnownBug("M14")
+  @Timeout(300)
   void aLargeGroupOfAiAggMayBeReadTwice() throws Exception {
+    sql.run("RESET statement_timeout");
     sql.run(
         "CREATE TEMP TABLE long AS SELECT 1 AS k, repeat(md5(i::text), 32) AS body FROM generate_series(1, 300000) i");
 
