@@ -58,6 +58,8 @@ public final class Catalogs {
               StoreIdentity.of(old).isPresent()
                   ? Change.NONE
                   : identity.and(migration.changeOf(old.with(identity))));
+      // An older node reads only the newest checkpoint before it waits for a keeper.
+      new CatalogLog(store).checkpoint(catalog.cached());
       LOG.info("Upgraded the store from format 1");
     }
     return requireInPlace(catalog, store);

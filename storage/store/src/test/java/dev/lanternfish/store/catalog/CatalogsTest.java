@@ -112,4 +112,14 @@ class CatalogsTest {
 
     assertThat(Catalogs.init(at("disk"))).isTrue();
   }
+
+  @Test
+  void anUpgradeLeavesACheckpointThatStopsOlderNodesAtTheirStart() {
+    writeFormat1(at("store"), 1, "1");
+
+    Catalogs.openAndUpgrade(at("store"), DOUBLING);
+
+    assertThat(at("store").get(CatalogLog.checkpointKey(2)))
+        .hasValueSatisfying(file -> assertThat(new String(file, UTF_8)).startsWith("{\"format\":2"));
+  }
 }
