@@ -7,5 +7,8 @@ Rows such as `auth0|cfcd,u0@example.com` were parted at the bar. The delimiter w
 the last line, which is cut off, broke the tie.
 
 `DelimiterGuess` now looks only at whole records, after `skip`. The comma is taken if it gives them all one allowed width. Otherwise another
-delimiter must fit more of the text than the comma, and most of the file. Shares of the text replace counts of lines, so a quoted text
+delimiter must fit more of the text than the comma, and at least half of the lines. Shares of the text replace counts of lines, so a quoted text
 cannot outvote its own record. The guess could not simply go, since the manual promises files of semicolons with titles and footers.
+
+The first version also took a delimiter that fitted half of the text, in however few lines. One long review with a semicolon then parted a
+column of short ones (`CsvShapeTest.oneLongLineDoesNotChooseTheDelimiterOfAColumnOfText`).

@@ -117,4 +117,11 @@ class CsvShapeTest extends FileReading {
   void aWordIsNotTakenForTheMarkOfATarArchive() {
     assertThat(copyCsv("x".repeat(255) + "ajustar el pedido\n", 1)).hasSize(1);
   }
+
+  @Test
+  void oneLongLineDoesNotChooseTheDelimiterOfAColumnOfText() {
+    String review = "It came late; the box was open and the cable was missing";
+
+    assertThat(csv("body\nok\nfine\n" + review)).containsExactly("body", "ok", "fine", review);
+  }
 }

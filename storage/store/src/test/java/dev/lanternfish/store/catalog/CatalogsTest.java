@@ -120,6 +120,7 @@ class CatalogsTest {
     Catalogs.openAndUpgrade(at("store"), DOUBLING);
 
     assertThat(at("store").get(CatalogLog.checkpointKey(2)))
-        .hasValueSatisfying(file -> assertThat(new String(file, UTF_8)).startsWith("{\"format\":2"));
+        .hasValueSatisfying(
+            file -> assertThat(new String(file, UTF_8)).startsWith("{\"format\":2"));
   }
 }

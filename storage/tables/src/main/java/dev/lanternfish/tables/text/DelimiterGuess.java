@@ -79,9 +79,9 @@ final class DelimiterGuess {
     return best.delimiter;
   }
 
-  private boolean partsMost(Fit fit) {
+  private static boolean partsMost(Fit fit) {
     long fitting = fit.lines.stream().filter(line -> line.fields().size() == fit.width).count();
-    return 2 * fitting >= fit.lines.size() || 2 * fit.share >= head.text().length();
+    return 2 * fitting >= fit.lines.size();
   }
 
   private Fit fit(char delimiter) {
