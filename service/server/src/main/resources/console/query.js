@@ -1,6 +1,6 @@
 // The query box. Its runs share one session, as the lines typed into psql do.
 
-import { Unanswered, call } from "./api.js";
+import { UNKNOWN_OUTCOME, Unanswered, call, pending } from "./api.js";
 import { element, find, note, show, sleep, table } from "./elements.js";
 
 const STATUS = { IDLE: "", IN_TRANSACTION: "In a transaction: COMMIT or ROLLBACK", FAILED: "In a failed transaction: ROLLBACK" };
@@ -18,16 +18,21 @@ function result({ columns, rows, messages }) {
   return [note(messages.join(" \u00b7 ")), ...(columns.length ? [element("div", { className: "rows" }, table(rows, shown, "No rows."))] : [])];
 }
 
-/** The coordinator knows a run by its id, so asking again is always safe. */
-async function outcome(id, sql) {
-  for (let started = false; ; ) {
+/** The coordinator knows a run by its id, so asking again is always safe. A stop is repeated too. */
+async function outcome(run, sql) {
+  const { id } = run;
+  for (let known = false; ; ) {
     try {
-      const reply = await (started ? call("result", { id }) : call("query", { id, sql }));
+      if (run.stopped) {
+        await call("stop", { id });
+        known = true;
+      }
+      const reply = await (known ? call("result", { id }) : call("query", { id, sql }));
       if (!reply.running) return reply;
-      started = true;
+      known = true;
     } catch (error) {
       if (!(error instanceof Unanswered)) throw error;
-      show("#result", note(`${error.message} Asking again.`));
+      show("#result", note(`${error.message} Asking again.`), ...(run.stopped ? [note(UNKNOWN_OUTCOME)] : []));
       await sleep(1000);
     }
   }
@@ -36,8 +41,11 @@ async function outcome(id, sql) {
 export function startQueryBox(report) {
   const form = find("#query");
   const { sql, run, stop } = form.elements;
-  let id = null;
-  const stopRun = () => id && call("stop", { id }, { keepalive: true }).catch(report);
+  const stopRun = () => {
+    if (!pending.run) return;
+    pending.run.stopped = true;
+    call("stop", { id: pending.run.id }, { keepalive: true }).catch((error) => error instanceof Unanswered || report(error));
+  };
   stop.onclick = stopRun;
   addEventListener("pagehide", stopRun);
   sql.onkeydown = (event) => {
@@ -45,20 +53,20 @@ export function startQueryBox(report) {
   };
   form.onsubmit = async (event) => {
     event.preventDefault();
-    if (id) return;
-    id = crypto.randomUUID();
+    if (pending.run) return;
+    pending.run = { id: crypto.randomUUID(), stopped: false };
     [run.disabled, stop.disabled] = [true, false];
     show("#result", note("Running."));
     const failure = (message) => element("pre", { className: "failed" }, message);
     try {
-      const { results, error, status } = await outcome(id, sql.value);
+      const { results, error, status } = await outcome(pending.run, sql.value);
       const undone = error && results.length && status === "IDLE" ? [note("What this run had not yet committed is rolled back.")] : [];
       show("#result", ...results.flatMap(result), ...(error ? [failure(error)] : []), ...undone);
       showStatus(status);
     } catch (error) {
       show("#result", failure(error.message));
     }
-    id = null;
+    pending.run = null;
     [run.disabled, stop.disabled] = [false, true];
   };
 }

@@ -46,7 +46,7 @@ async function showDetails(id) {
   show(
     "#details div",
     element("h2", {}, statement.job ? `Job ${statement.job}` : `Statement ${id}`),
-    note(`${count(statement.calls)} model calls, cost ${money(statement.cost)}`),
+    note(`${count(statement.calls)} model calls, cost ${money(statement.cost)}, as of ${new Date().toLocaleTimeString("en-GB")}`),
     ...sites.flatMap(proxyNote),
     ...part("SQL", statement.sql),
     ...part("Error", statement.error),

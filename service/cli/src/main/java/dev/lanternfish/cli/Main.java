@@ -1,5 +1,6 @@
 package dev.lanternfish.cli;
 
+import java.util.Locale;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
@@ -38,6 +39,8 @@ public final class Main {
   public static final String ERROR_PREFIX = "lanternfish: ";
 
   public static void main(String[] arguments) {
+    // Numbers go into command tags, keys and SQL, and some locales have digits of their own.
+    Locale.setDefault(Locale.ROOT);
     System.exit(commandLine(new Main()).execute(arguments));
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.pgwire;
 
+import java.util.Collection;
 import dev.lanternfish.core.SqlException;
 import io.trino.spi.Page;
 import java.io.InputStream;
@@ -16,6 +17,9 @@ public interface Client {
   void describe(RowShape shape);
 
   void rows(RowShape shape, Page page, ZoneId timeZone);
+
+  /** Sends nothing, and throws what sending these rows would, unless the connection fails. */
+  void checkRows(RowShape shape, Collection<Page> pages, ZoneId timeZone);
 
   /** Ends a statement with its tag, such as {@code INSERT 0 5}. */
   void complete(String tag);
@@ -46,6 +50,6 @@ public interface Client {
   /** Whether the client's next message has arrived, and is a Sync. */
   boolean syncFollows();
 
-  /** Whether the session is waiting for a message, and no part of one has arrived. */
+  /** Whether every message that has begun to arrive is answered. */
   boolean isQuiet();
 }

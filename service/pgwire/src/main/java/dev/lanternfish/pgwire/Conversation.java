@@ -66,11 +66,11 @@ final class Conversation {
       case 'E' -> attempt(() -> session.execute(message.string(), Math.max(0, message.integer())));
       case 'C' -> attempt(() -> close(message));
       case 'H' -> {
-        session.requestAnswered();
+        answered();
         out.flush();
       }
       // The rest of a COPY that has already failed.
-      case 'd', 'c', 'f' -> {}
+      case 'd', 'c', 'f' -> answered();
       default ->
           throw new SqlException(
               SqlState.PROTOCOL_VIOLATION, "invalid message type " + (int) message.type());
@@ -92,8 +92,14 @@ final class Conversation {
     }
   }
 
-  private void ready() {
+  /** In this order, so that a cancel which finds the inbox busy is still the request's. */
+  private void answered() {
+    in.markAnswered();
     session.requestAnswered();
+  }
+
+  private void ready() {
+    answered();
     skipUntilSync = false;
     session
         .reportedSettings()

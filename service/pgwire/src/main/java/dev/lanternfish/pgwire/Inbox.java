@@ -1,5 +1,6 @@
 package dev.lanternfish.pgwire;
 
+import java.util.concurrent.locks.LockSupport;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.io.DataInputStream;
@@ -21,18 +22,40 @@ final class Inbox implements AutoCloseable {
   private static final int MESSAGE_OVERHEAD_BYTES = 100;
   private static final Message TERMINATE = new Message('X', ByteBuffer.allocate(0));
 
+  /** The second probe of a closed connection fails, so its calls stop well within 2 s. */
+  private static final long PROBE_MILLIS = 400;
+
+  private static final long SETTLE_NANOS = 100_000;
+
+  /** The connection under the stream. */
+  interface Peer {
+    /** Whether the kernel holds bytes that the reader has not taken. */
+    boolean hasUnreadBytes();
+
+    /** Writes something harmless, which a client that has gone answers with a reset. */
+    void probe() throws IOException;
+  }
+
   private final Queue<Message> messages = new ArrayDeque<>();
   private final MessageMemory.Share memory;
+  private final Peer peer;
+  private final Thread reader;
   private long bytes;
+
+  // How many messages have begun to arrive, have been taken, and have been answered.
+  private long begun;
+  private long taken;
+  private long answered;
+
   private boolean reading;
-  private boolean awaited;
   private boolean closed;
   private boolean ended;
   private volatile @Nullable SqlException refusal;
 
-  Inbox(DataInputStream in, MessageMemory.Share memory, Runnable onGone) {
+  Inbox(DataInputStream in, Peer peer, MessageMemory.Share memory, Runnable onGone) {
     this.memory = memory;
-    Thread.ofVirtual().name("pgwire-reader").start(() -> readAll(in, onGone));
+    this.peer = peer;
+    reader = Thread.ofVirtual().name("pgwire-reader").start(() -> readAll(in, onGone));
   }
 
   /** The next message. Once the client is gone, that is a Terminate. */
@@ -47,13 +70,12 @@ final class Inbox implements AutoCloseable {
     if (messages.isEmpty() && !reading) {
       memory.release();
     }
-    awaited = true;
     awaitUntil(() -> ended || !messages.isEmpty() || withdrawn.getAsBoolean());
-    awaited = false;
     Message message = withdrawn.getAsBoolean() ? null : messages.poll();
     if (message == null) {
       return TERMINATE;
     }
+    taken++;
     bytes -= weight(message);
     // The reader is let go with room for many messages, not woken for each.
     if (bytes < READ_AHEAD_BYTES / 2) {
@@ -62,13 +84,43 @@ final class Inbox implements AutoCloseable {
     return message;
   }
 
-  synchronized boolean isNext(char type) {
-    return messages.peek() instanceof Message next && next.type() == type;
+  /** Whether the next message has arrived, and is of this type. */
+  boolean isNext(char type) {
+    settleUnless(() -> !messages.isEmpty());
+    synchronized (this) {
+      return messages.peek() instanceof Message next && next.type() == type;
+    }
   }
 
-  /** Whether the session is waiting for a message that has not begun to be read. */
-  synchronized boolean isAwaited() {
-    return awaited && messages.isEmpty() && !reading;
+  /** The client needs nothing more for the messages that were taken. */
+  synchronized void markAnswered() {
+    answered = taken;
+  }
+
+  /** Whether every message that has begun to arrive is answered. */
+  boolean isQuiet() {
+    settleUnless(() -> begun > answered);
+    synchronized (this) {
+      return begun == answered;
+    }
+  }
+
+  /**
+   * Waits until the reader has accounted for all that has arrived. No count can be exact between a
+   * read's return and the next line, but a reader that is parked is not there.
+   */
+  private void settleUnless(BooleanSupplier known) {
+    while (true) {
+      boolean drained = !peer.hasUnreadBytes();
+      Thread.State state = reader.getState();
+      boolean parked = state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
+      synchronized (this) {
+        if (ended || known.getAsBoolean() || (parked && (drained || reading))) {
+          return;
+        }
+      }
+      LockSupport.parkNanos(SETTLE_NANOS);
+    }
   }
 
   /** Ends the conversation once the messages that have arrived are answered. */
@@ -103,6 +155,7 @@ final class Inbox implements AutoCloseable {
 
   private synchronized void setReading(boolean now) {
     reading = now;
+    begun += now ? 1 : 0;
   }
 
   private void readAll(DataInputStream in, Runnable onGone) {
@@ -110,16 +163,21 @@ final class Inbox implements AutoCloseable {
       boolean open = true;
       while (open) {
         char type = (char) in.readUnsignedByte();
-        int length = Message.readLength(in, MAX_MESSAGE_BYTES);
         setReading(true);
+        int length = Message.readLength(in, MAX_MESSAGE_BYTES);
         memory.cover(type, length);
-        open = add(Message.readBody(type, in, length));
+        Message message = Message.readBody(type, in, length);
+        // A close comes behind all that is unread, so only a write can show it meanwhile.
+        while (!awaitRoom()) {
+          peer.probe();
+        }
+        open = add(message);
       }
     } catch (SqlException e) {
       refusal = e;
     } catch (OutOfMemoryError e) {
       refusal = SqlException.from(e);
-    } catch (IOException _) {
+    } catch (IOException | InterruptedException _) {
       // The connection has closed, at one end or the other.
     } finally {
       onGone.run();
@@ -128,9 +186,16 @@ final class Inbox implements AutoCloseable {
     }
   }
 
+  /** Waits a while, and says whether a message may be added. */
+  private synchronized boolean awaitRoom() throws InterruptedException {
+    if (!ended && bytes >= READ_AHEAD_BYTES) {
+      wait(PROBE_MILLIS);
+    }
+    return ended || bytes < READ_AHEAD_BYTES;
+  }
+
   /** Returns false if no more messages are wanted. */
   private synchronized boolean add(Message message) {
-    awaitUntil(() -> ended || bytes < READ_AHEAD_BYTES);
     messages.add(message);
     reading = false;
     bytes += weight(message);

@@ -1,5 +1,7 @@
 package dev.lanternfish.pgwire;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.core.SqlException;
@@ -17,6 +19,7 @@ final class Outbox {
   private static final int INITIAL_BYTES = 8 << 10;
 
   private final OutputStream out;
+  private final Lock writing = new ReentrantLock();
   private ByteBuf buffer = newBuffer();
   private int messageStart = -1;
 
@@ -85,12 +88,30 @@ final class Outbox {
     end();
   }
 
+  /**
+   * Repeats a setting that never changes, which may come between any two messages. Any thread may
+   * call this. It does nothing during a flush, which shows as well whether the client is there.
+   */
+  void probe() throws IOException {
+    if (writing.tryLock()) {
+      try {
+        var apart = new Outbox(out);
+        apart.send('S', "server_encoding", "UTF8");
+        apart.buffer.readBytes(out, apart.buffer.readableBytes());
+      } finally {
+        writing.unlock();
+      }
+    }
+  }
+
   void flush() {
+    writing.lock();
     try {
       buffer.readBytes(out, buffer.readableBytes());
     } catch (IOException e) {
       throw new SqlException(SqlState.CONNECTION_FAILURE, "the client's connection is lost", e);
     } finally {
+      writing.unlock();
       // One wide row must not enlarge an idle connection for good.
       buffer = buffer.capacity() > 4 * FLUSH_BYTES ? newBuffer() : buffer.clear();
     }

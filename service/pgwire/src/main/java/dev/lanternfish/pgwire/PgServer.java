@@ -173,7 +173,7 @@ public final class PgServer implements AutoCloseable {
       return;
     }
     var gone = new CompletableFuture<Boolean>();
-    try (var inbox = new Inbox(login.in(), memory.new Share(), () -> gone.complete(true))) {
+    try (var inbox = new Inbox(login.in(), new SocketPeer(socket, login.out()), memory.new Share(), () -> gone.complete(true))) {
       var client = new WireClient(inbox, login.out(), socket);
       try (Session session =
           backend.open(login.user(), login.database(), login.settings(), client)) {
@@ -184,6 +184,22 @@ public final class PgServer implements AutoCloseable {
       }
     } finally {
       sessions.release();
+    }
+  }
+
+  private record SocketPeer(Socket socket, Outbox out) implements Inbox.Peer {
+    @Override
+    public boolean hasUnreadBytes() {
+      try {
+        return socket.getInputStream().available() > 0;
+      } catch (IOException _) {
+        return false;
+      }
+    }
+
+    @Override
+    public void probe() throws IOException {
+      out.probe();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.pgwire;
 
+import java.util.Collection;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import io.netty.buffer.ByteBuf;
@@ -55,6 +56,12 @@ final class WireClient implements Client {
   }
 
   @Override
+  public void checkRows(RowShape shape, Collection<Page> pages, ZoneId timeZone) {
+    var nowhere = new WireClient(in, new Outbox(OutputStream.nullOutputStream()), socket);
+    pages.forEach(page -> nowhere.rows(shape, page, timeZone));
+  }
+
+  @Override
   public synchronized void complete(String tag) {
     out.send('C', tag);
   }
@@ -81,6 +88,10 @@ final class WireClient implements Client {
 
   @Override
   public synchronized InputStream copyIn(int columns, Format format) {
+    // Clients send these before they know that the statement is a COPY, and await no reply.
+    while (in.isNext('S') || in.isNext('H')) {
+      in.take();
+    }
     startCopy('G', columns, format);
     out.flush();
     return new CopyInStream(in);
@@ -131,11 +142,7 @@ final class WireClient implements Client {
 
   @Override
   public boolean isQuiet() {
-    try {
-      return socket.getInputStream().available() == 0 && in.isAwaited();
-    } catch (IOException _) {
-      return true;
-    }
+    return in.isQuiet();
   }
 
   private void startCopy(char type, int columns, Format format) {

@@ -101,14 +101,10 @@ final class Driver {
    * @param wake called when something that the driver waits for has happened
    */
   Turn run(long deadlineNanos, Runnable wake) {
-    try (var _ = Effort.begin(stopped)) {
-      while (!stopped.isDone() && !links.getLast().operator.isFinished()) {
-        if (!movePages() && !pace() && mustWait(wake)) {
-          return Turn.BLOCKED;
-        }
-        if (System.nanoTime() - deadlineNanos >= 0) {
-          return Turn.RUNNABLE;
-        }
+    try {
+      Turn turn = work(deadlineNanos, wake);
+      if (turn != Turn.FINISHED) {
+        return turn;
       }
       closeBefore(links.size());
       done.complete(null);
@@ -121,6 +117,21 @@ final class Driver {
     // An idle thread may still refer to this driver, and must not keep its values alive.
     links.clear();
     return Turn.FINISHED;
+  }
+
+  /** What waits for the driver's end runs after this, and so is not stopped with it. */
+  private Turn work(long deadlineNanos, Runnable wake) {
+    try (var _ = Effort.begin(stopped)) {
+      while (!stopped.isDone() && !links.getLast().operator.isFinished()) {
+        if (!movePages() && !pace() && mustWait(wake)) {
+          return Turn.BLOCKED;
+        }
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          return Turn.RUNNABLE;
+        }
+      }
+      return Turn.FINISHED;
+    }
   }
 
   private boolean movePages() {

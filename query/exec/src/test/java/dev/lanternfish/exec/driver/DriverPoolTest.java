@@ -118,7 +118,6 @@ class DriverPoolTest {
 
   /** A task that ends stops its drivers, and may go on to encode its report on the same thread. */
   @Test
-  @KnownBug("J11")
   void whatFollowsADriversEndIsNotStoppedWithIt() {
     Pipeline empty = new Pipeline(1).then(_ -> new PagesSource(Collections.emptyIterator()));
     Driver driver = new Driver(empty, 0, task("job"), new AtomicLongArray(0));

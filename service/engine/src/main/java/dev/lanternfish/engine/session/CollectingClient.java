@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import java.util.Collection;
 import com.google.common.collect.EvictingQueue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -88,6 +89,14 @@ public class CollectingClient implements Client {
             "the result is too large to show here: use a SQL client");
       }
     }
+  }
+
+  @Override
+  public void checkRows(RowShape shape, Collection<Page> pages, ZoneId timeZone) {
+    var trial = new CollectingClient(address);
+    trial.characters = characters;
+    trial.describe(shape);
+    pages.forEach(page -> trial.rows(shape, page, timeZone));
   }
 
   @Override

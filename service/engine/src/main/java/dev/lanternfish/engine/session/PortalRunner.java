@@ -54,6 +54,7 @@ final class PortalRunner {
   private final Dispatcher dispatcher;
   private volatile boolean listing = true;
   private volatile long requestNanos;
+  private volatile long answeredRequests;
   private volatile @Nullable Activity current;
   private volatile @Nullable SqlException abandoned;
 
@@ -300,15 +301,34 @@ final class PortalRunner {
     listing = false;
   }
 
-  void requestBegun() {
+  synchronized void requestBegun() {
     if (request == null) {
       requestNanos = System.nanoTime();
       request = new CompletableFuture<>();
     }
   }
 
-  void requestAnswered() {
+  synchronized void requestAnswered() {
     request = null;
+    answeredRequests++;
+  }
+
+  /**
+   * Cancels the request that has begun to arrive, even if it is not yet read. A cancel that finds
+   * the connection quiet came too late, and must spare the next request.
+   */
+  void cancelRequest(SqlException reason) {
+    long answeredBefore = answeredRequests;
+    if (!hasRequest() && client.isQuiet()) {
+      return;
+    }
+    synchronized (this) {
+      if (answeredRequests != answeredBefore) {
+        return;
+      }
+      requestBegun();
+      cancel(reason);
+    }
   }
 
   boolean hasRequest() {
@@ -407,7 +427,7 @@ final class PortalRunner {
     RowStream rows = cursor.take(maxRows);
     boolean returning = portal.statement() instanceof DataStatement.Changing;
     if (returning) {
-      rows = afterCommit(rows, () -> cursor.ended() && isLast.getAsBoolean());
+      rows = afterCommit(rows, shape, isLast);
     }
     long sent = 0;
     for (Page page = rows.next(); page != null; page = rows.next()) {
@@ -422,14 +442,18 @@ final class PortalRunner {
 
   /**
    * Holds back the rows of RETURNING, if they are few, so that a conflict can still be run again.
+   * The write is whole before its first row, so rows beyond the client's limit do not matter.
    */
-  private RowStream afterCommit(RowStream rows, BooleanSupplier mayCommit) {
+  private RowStream afterCommit(RowStream rows, RowShape shape, BooleanSupplier isLast) {
     Deque<Page> held = new ArrayDeque<>();
-    for (long bytes = 0; bytes < MAX_HELD_BYTES && rows.next() instanceof Page page; ) {
+    long bytes = 0;
+    while (bytes < MAX_HELD_BYTES && rows.next() instanceof Page page) {
       held.add(page);
       bytes += page.getSizeInBytes();
     }
-    if (mayCommit.getAsBoolean()) {
+    if (bytes < MAX_HELD_BYTES && isLast.getAsBoolean()) {
+      // A client takes an error to mean that nothing changed, so none may follow the commit.
+      client.checkRows(shape, held, session.timeZone());
       transaction.commitIfImplicit();
     } else {
       transaction.rerun().giveUp();

@@ -41,8 +41,6 @@ public final class Sessions {
   /** Others leave these connections to administrators, and one user takes at most half. */
   private static final int RESERVED_CONNECTIONS = 20;
 
-  private static final int CANCEL_POLLS = 200;
-  private static final Duration CANCEL_POLL = Duration.ofMillis(10);
   private static final Method<CancelKey, Boolean> CANCEL =
       new Method<>("sessions.cancel", CancelKey.class, Boolean.class, Coordinators.TIMEOUT);
 
@@ -196,15 +194,7 @@ public final class Sessions {
     if (session == null || !session.cancelKey().equals(key)) {
       return false;
     }
-    // On a busy node a cancel can overtake a statement that has arrived and is not yet read.
-    // One that finds the connection quiet came too late, and must spare the next statement.
-    for (int i = 0; i < CANCEL_POLLS && !session.runner().hasRequest(); i++) {
-      if (session.client().isQuiet()) {
-        return true;
-      }
-      Uninterruptibles.sleepUninterruptibly(CANCEL_POLL);
-    }
-    session.runner().cancel(Activity.cancelledByUser());
+    session.runner().cancelRequest(Activity.cancelledByUser());
     return true;
   }
 

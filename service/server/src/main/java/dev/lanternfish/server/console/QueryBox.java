@@ -1,5 +1,11 @@
 package dev.lanternfish.server.console;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.lanternfish.engine.session.QueryResult;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashCode;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -22,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryBox implements AutoCloseable {
   private static final int MAX_ROWS = 500;
+  private static final int MAX_RUNS = 1000;
   private static final Duration POLL = Duration.ofSeconds(3);
 
   /** A run that nobody asks after for this long has lost its page, and is cancelled. */
@@ -32,10 +39,11 @@ final class QueryBox implements AutoCloseable {
       boolean running, List<Rows> results, @Nullable String error, Session.Status status) {}
 
   private final LocalSession session;
-  private String runId = "";
-  private String stoppedId = "";
-  private CompletableFuture<LocalSession.Outcome> run =
-      CompletableFuture.completedFuture(new LocalSession.Outcome(List.of(), null));
+  /** The latest run has its rows, and the others only how they ended. Tabs can share a sign-in. */
+  private final SequencedMap<HashCode, CompletableFuture<LocalSession.Outcome>> runs =
+      new LinkedHashMap<>();
+
+  private @Nullable HashCode latest;
   private long polls;
 
   QueryBox(LocalSession session) {
@@ -47,7 +55,7 @@ final class QueryBox implements AutoCloseable {
   }
 
   Reply run(String id, String sql) {
-    start(id, sql);
+    start(keyOf(id), sql);
     return poll(id);
   }
 
@@ -55,7 +63,7 @@ final class QueryBox implements AutoCloseable {
   Reply poll(String id) {
     try {
       LocalSession.Outcome outcome =
-          requireNonNull(Uninterruptibles.getUninterruptibly(attend(id), POLL));
+          requireNonNull(Uninterruptibles.getUninterruptibly(attend(keyOf(id)), POLL));
       return new Reply(
           false,
           outcome.results().stream().map(Rows::of).toList(),
@@ -70,9 +78,11 @@ final class QueryBox implements AutoCloseable {
 
   /** It may overtake the request that starts the run, which then does not start. */
   synchronized void stop(String id) {
-    stoppedId = id;
-    if (id.equals(runId)) {
+    HashCode key = keyOf(id);
+    if (key.equals(latest)) {
       session.cancel();
+    } else if (!runs.containsKey(key)) {
+      remember(key, completedFuture(new LocalSession.Outcome(List.of(), Activity.cancelledByUser())));
     }
   }
 
@@ -81,24 +91,50 @@ final class QueryBox implements AutoCloseable {
     session.close();
   }
 
-  private synchronized void start(String id, String sql) {
-    if (id.equals(runId)) {
+  private synchronized void start(HashCode key, String sql) {
+    if (runs.containsKey(key)) {
       return;
     }
-    if (id.equals(stoppedId)) {
-      throw Activity.cancelledByUser();
+    if (runs.get(latest) instanceof CompletableFuture<LocalSession.Outcome> last) {
+      if (!last.isDone()) {
+        throw new SqlException(
+            SqlState.OBJECT_IN_USE, "this session is still running a statement: cancel it below");
+      }
+      runs.put(latest, last.thenApply(QueryBox::withoutRows));
     }
-    if (!run.isDone()) {
-      throw new SqlException(
-          SqlState.OBJECT_IN_USE, "this session is still running a statement: cancel it below");
-    }
-    run = session.run(sql, MAX_ROWS);
-    runId = id;
+    remember(key, session.run(sql, MAX_ROWS));
+    latest = key;
   }
 
-  private synchronized CompletableFuture<LocalSession.Outcome> attend(String id) {
-    if (!id.equals(runId)) {
+  private void remember(HashCode key, CompletableFuture<LocalSession.Outcome> run) {
+    runs.put(key, run);
+    if (runs.size() > MAX_RUNS) {
+      runs.pollFirstEntry();
+    }
+  }
+
+  private static LocalSession.Outcome withoutRows(LocalSession.Outcome outcome) {
+    List<String> notices = List.of("Another tab has run since, so only the end is kept.");
+    return new LocalSession.Outcome(
+        outcome.results().reversed().stream()
+            .limit(1)
+            .map(last -> new QueryResult(List.of(), List.of(), false, last.tag(), notices, last.used()))
+            .toList(),
+        outcome.error());
+  }
+
+  /** An id is the client's text, of any length. */
+  private static HashCode keyOf(String id) {
+    return Hashing.sha256().hashUnencodedChars(id);
+  }
+
+  private synchronized CompletableFuture<LocalSession.Outcome> attend(HashCode key) {
+    CompletableFuture<LocalSession.Outcome> run = runs.get(key);
+    if (run == null) {
       throw new SqlException(SqlState.UNDEFINED_OBJECT, "that run's result is no longer kept");
+    }
+    if (run.isDone()) {
+      return run;
     }
     long poll = ++polls;
     CompletableFuture.delayedExecutor(ABANDONED.toSeconds(), TimeUnit.SECONDS)

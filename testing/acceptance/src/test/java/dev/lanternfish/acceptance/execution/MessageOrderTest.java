@@ -1,5 +1,8 @@
 package dev.lanternfish.acceptance.execution;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Arrays;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -131,5 +134,107 @@ class MessageOrderTest {
     } finally {
       client.destroyForcibly();
     }
+  }
+
+  @Test
+  void aWriteWithARowLimitRunsAgainAfterAConflict() throws Exception {
+    sql.run("CREATE TABLE counters AS SELECT 0 AS n, '' AS note");
+    cluster.gateway().configure(Map.of("stalled", true));
+    wire.send(
+        Wire.parse("", "UPDATE counters SET n = n + 1, note = ai_complete(note || 'x') RETURNING n"),
+        Wire.bind("", ""),
+        Wire.execute("", 1),
+        Wire.sync());
+    Rig.eventually()
+        .until(() -> sql.number("SELECT sum(calls) FROM system.queries WHERE sql LIKE 'UPDATE counters%'") > 0);
+    sql.run("UPDATE counters SET n = 10");
+    cluster.gateway().configure(Map.of("stalled", false));
+
+    assertThat(wire.readUntil('Z')).startsWith("11").noneMatch(reply -> reply.startsWith("ERROR"));
+  }
+
+  @Test
+  void aCancelStopsAStatementWhoseFirstByteHasArrived() throws Exception {
+    assertCancelledAfter(1);
+  }
+
+  @Test
+  void aCancelStopsAStatementThatIsStillBeingRead() throws Exception {
+    assertCancelledAfter(20);
+  }
+
+  /** The rest comes only after the cancel, which holds the server where a busy one can be. */
+  private void assertCancelledAfter(int bytes) throws Exception {
+    byte[] write = Wire.query("CREATE TABLE cancelled_%d AS SELECT ai_complete('late')".formatted(bytes));
+    wire.send(Arrays.copyOf(write, bytes));
+    wire.cancel();
+
+    assertThat(wire.ask(Arrays.copyOfRange(write, bytes, write.length))).containsExactly("ERROR 57014");
+  }
+
+  @Test
+  void aCloseIsSeenBehindALongPipeline() throws Exception {
+    wire.send(Wire.query(NEVER_ANSWERED.formatted("pipeline")));
+    Rig.eventually().until(() -> traffic("pipeline").inFlight > 0);
+    AtomicLong sent = new AtomicLong();
+    var _ =
+        Rig.inBackground(
+            () -> {
+              while (sent.incrementAndGet() < 500) {
+                wire.send(Wire.query("SELECT 1 -- " + "x".repeat(10_000)));
+              }
+              return null;
+            });
+    Rig.settled(sent::get);
+
+    wire.close();
+
+    try {
+      await().atMost(Duration.ofSeconds(8)).untilAsserted(() -> assertThat(traffic("pipeline").inFlight).as("open calls").isZero());
+    } finally {
+      sql.run("SELECT pg_terminate_backend(%d)".formatted(wire.processId()));
+    }
+  }
+
+  @Test
+  @KnownBug("R4")
+  void aPortalReadsTheRowsOfItsBind() throws Exception {
+    sql.run("CREATE TABLE queue AS SELECT generate_series(1, 3) AS id");
+    wire.ask("BEGIN");
+    wire.ask(Wire.parse("all", "SELECT id FROM queue ORDER BY id"), Wire.bind("rows", "all"), Wire.sync());
+    wire.ask("DELETE FROM queue");
+
+    assertThat(wire.ask(Wire.execute("rows", 0), Wire.sync())).containsExactly("1", "2", "3", "SELECT 3");
+  }
+
+  @Test
+  void aCancelOfAQuietConnectionSparesItsNextStatement() throws Exception {
+    for (int i = 0; i < 50; i++) {
+      wire.cancel();
+      assertThat(wire.ask("SELECT 7")).startsWith("7");
+    }
+  }
+
+  @Test
+  void aRowThatCannotBeSentFailsItsWriteBeforeTheCommit() throws Exception {
+    sql.run("CREATE TABLE far (t timestamptz)");
+    wire.ask("SET TimeZone = 'Pacific/Kiritimati'");
+    List<String> replies = wire.ask("INSERT INTO far VALUES ('294247-01-10 04:00+00') RETURNING t");
+    boolean failed = replies.getLast().startsWith("ERROR");
+    assertThat(sql.number("SELECT count(*) FROM far")).isEqualTo(failed ? 0 : 1);
+  }
+
+  /** This option is refused after the server has asked for the data, and before it reads any. */
+  @Test
+  void aCopyThatFailsBeforeItsFirstReadIsAnsweredOnce() throws Exception {
+    sql.run("CREATE TABLE unread (n int)");
+    wire.send(
+        Wire.parse("", "COPY unread FROM STDIN (FORMAT csv, FORCE_QUOTE (n))"),
+        Wire.bind("", ""),
+        Wire.execute("", 0),
+        Wire.sync());
+    wire.readUntil('G');
+    assertThat(wire.ask(Wire.message('c'), Wire.sync())).singleElement().asString().startsWith("ERROR");
+    assertThat(wire.ask("SELECT 7")).startsWith("7");
   }
 }

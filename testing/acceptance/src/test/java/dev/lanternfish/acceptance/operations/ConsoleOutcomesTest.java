@@ -64,7 +64,6 @@ class ConsoleOutcomesTest extends InBrowser {
   }
 
   @Test
-  @KnownBug("V1")
   void aWriteWhoseCoordinatorPausesIsNotCalledEnded() throws Exception {
     LocalNode home = startAWriteThatWaits("paused");
 
@@ -90,7 +89,6 @@ class ConsoleOutcomesTest extends InBrowser {
   }
 
   @Test
-  @KnownBug("V2")
   void aWriteWhoseCoordinatorDiesMayHaveCommitted() throws Exception {
     startAWriteThatWaits("killed").kill();
     cluster.nodes().up();
@@ -99,7 +97,6 @@ class ConsoleOutcomesTest extends InBrowser {
   }
 
   @Test
-  @KnownBug("V4")
   void aWriteThatIsStoppedWhileOfflineIsNeverSent() throws Exception {
     browser.executeScript(
         "window.online = fetch; window.fetch = () => Promise.reject(new TypeError())");
@@ -114,7 +111,6 @@ class ConsoleOutcomesTest extends InBrowser {
 
   /** A duplicated tab has the same sign-in. */
   @Test
-  @KnownBug("V7")
   void aRunThatIsRepeatedAfterAnotherTabsRunsOnce() throws Exception {
     String token = token(0);
     Map<String, String> write = Map.of("id", "first", "sql", "INSERT INTO notes VALUES ('once')");
@@ -127,7 +123,6 @@ class ConsoleOutcomesTest extends InBrowser {
   }
 
   @Test
-  @KnownBug("V8")
   void aBalancersTimeoutIsNotTakenForTheWritesError() {
     browser.executeScript(
         """
@@ -146,7 +141,6 @@ class ConsoleOutcomesTest extends InBrowser {
   }
 
   @Test
-  @KnownBug("V10")
   void theDetailsOfARunningJobAreFreshOrSayTheirTime() throws Exception {
     sql.run(
         "SUBMIT JOB long AS CREATE TABLE answers AS SELECT ai_complete('row ' || generate_series(1, 100000))");
