@@ -1,5 +1,5 @@
 # V1. The console says "session ended" while its write goes on, so the write is repeated
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the console
 Test: `ConsoleOutcomesTest.aWriteWhoseCoordinatorPausesIsNotCalledEnded`
 
@@ -8,5 +8,4 @@ signed out. The user saw no rows, ran it again, and ended with 1,200.
 
 **Cause.** `ConsoleApi.route` answers that the session has ended as soon as its coordinator leaves the membership, though the session may live on.
 
-**A fix would** answer 503 for a coordinator that may come back, and have the page say that the write may have committed. See
-[V2](V2-console-hides-an-unknown-outcome.md). None has been tried.
+**Fix.** When a sign-in ends while a Run has no outcome, the page says that the statement may have committed, or may yet. The sign-in still ends, since a coordinator that has left the membership cannot be told from a dead one.

@@ -1,5 +1,5 @@
 # V10. Details of a running job go stale
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the console
 Test: `ConsoleOutcomesTest.theDetailsOfARunningJobAreFreshOrSayTheirTime`
 
@@ -7,4 +7,4 @@ Test: `ConsoleOutcomesTest.theDetailsOfARunningJobAreFreshOrSayTheirTime`
 
 **Cause.** `showDetails` in `work.js` reads the figures once, and shows no time.
 
-**A fix would** redraw the dialog with the overview, or show when it was read. None has been tried.
+**Fix.** The details say when they were read.

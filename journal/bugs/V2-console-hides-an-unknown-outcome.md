@@ -1,5 +1,5 @@
 # V2. The console does not say that a write may have committed
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the console
 Test: `ConsoleOutcomesTest.aWriteWhoseCoordinatorDiesMayHaveCommitted`
 
@@ -8,4 +8,4 @@ committed.
 
 **Cause.** On a 401, `api.js` calls `forgetUser` without regard to a run that is open.
 
-**A fix would** keep the open run's id across the sign-out, and say that its statement may have committed. None has been tried.
+**Fix.** When a sign-in ends while a Run has no outcome, the page says that the statement may have committed, or may yet. It says the same after Stop while nobody answers.

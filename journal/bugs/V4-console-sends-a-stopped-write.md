@@ -1,5 +1,5 @@
 # V4. The console sends a stopped statement, and it commits
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the console
 Test: `ConsoleOutcomesTest.aWriteThatIsStoppedWhileOfflineIsNeverSent`
 
@@ -7,4 +7,4 @@ Test: `ConsoleOutcomesTest.aWriteThatIsStoppedWhileOfflineIsNeverSent`
 
 **Cause.** `query.js` repeats `query` and `result` until they are answered, but sends `stop` only once.
 
-**A fix would** remember the Stop, send no `query` after it, and repeat `stop` until it is answered. None has been tried.
+**Fix.** After Stop the page never sends the statement, and repeats the stop until it is answered. The coordinator records a run that was stopped before it came as cancelled.

@@ -1,5 +1,5 @@
 # V7. A duplicated console tab runs a write twice
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the console
 Test: `ConsoleOutcomesTest.aRunThatIsRepeatedAfterAnotherTabsRunsOnce`
 
@@ -8,4 +8,4 @@ twice.
 
 **Cause.** The two tabs have one sign-in, and `QueryBox` knows only the id of its last run.
 
-**A fix would** keep the ids and outcomes of a sign-in's recent runs. None has been tried.
+**Fix.** A sign-in remembers its last 1,000 runs. The latest keeps its rows, and the others their last tag and their error.

@@ -1,5 +1,5 @@
 # V8. The console takes a balancer's 504 for the write's error
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the console
 Test: `ConsoleOutcomesTest.aBalancersTimeoutIsNotTakenForTheWritesError`
 
@@ -7,4 +7,4 @@ Test: `ConsoleOutcomesTest.aBalancersTimeoutIsNotTakenForTheWritesError`
 
 **Cause.** `api.js` takes any reply that parses as JSON for the coordinator's.
 
-**A fix would** mark the coordinator's own replies, and ask again after any other. None has been tried.
+**Fix.** A 5xx, or an error without our own field, counts as no answer, so the page asks again by the run's id.

@@ -1,12 +1,12 @@
 package dev.lanternfish.cli;
 
-import java.util.Locale;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
+import java.util.Locale;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

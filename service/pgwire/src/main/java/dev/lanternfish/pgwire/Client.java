@@ -1,11 +1,11 @@
 package dev.lanternfish.pgwire;
 
-import java.util.Collection;
 import dev.lanternfish.core.SqlException;
 import io.trino.spi.Page;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.ZoneId;
+import java.util.Collection;
 
 /**
  * Where a session sends its results. A method blocks while the client is not reading, which is how

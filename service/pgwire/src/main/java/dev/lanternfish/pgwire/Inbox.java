@@ -1,6 +1,5 @@
 package dev.lanternfish.pgwire;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.io.DataInputStream;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.lanternfish.pgwire;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.core.SqlException;
@@ -12,6 +10,8 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Builds messages for the client in a buffer, which goes out when it is full or flushed. */
 final class Outbox {

@@ -173,7 +173,12 @@ public final class PgServer implements AutoCloseable {
       return;
     }
     var gone = new CompletableFuture<Boolean>();
-    try (var inbox = new Inbox(login.in(), new SocketPeer(socket, login.out()), memory.new Share(), () -> gone.complete(true))) {
+    try (var inbox =
+        new Inbox(
+            login.in(),
+            new SocketPeer(socket, login.out()),
+            memory.new Share(),
+            () -> gone.complete(true))) {
       var client = new WireClient(inbox, login.out(), socket);
       try (Session session =
           backend.open(login.user(), login.database(), login.settings(), client)) {

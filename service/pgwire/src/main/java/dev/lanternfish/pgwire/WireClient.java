@@ -1,16 +1,15 @@
 package dev.lanternfish.pgwire;
 
-import java.util.Collection;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import io.netty.buffer.ByteBuf;
 import io.trino.spi.Page;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 

@@ -13,7 +13,6 @@ import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.stream.PagesSource;
-import dev.lanternfish.knownbugs.KnownBug;
 import io.trino.spi.Page;
 import java.nio.file.Path;
 import java.time.Duration;

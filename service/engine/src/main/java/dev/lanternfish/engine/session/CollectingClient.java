@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import java.util.Collection;
 import com.google.common.collect.EvictingQueue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -17,6 +16,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

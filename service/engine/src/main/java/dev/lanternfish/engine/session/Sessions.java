@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.cluster.protocol.Timing;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -21,7 +20,6 @@ import dev.lanternfish.pgwire.PgServer;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

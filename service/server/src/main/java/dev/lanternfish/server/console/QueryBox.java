@@ -1,21 +1,21 @@
 package dev.lanternfish.server.console;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import dev.lanternfish.engine.session.QueryResult;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashCode;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.session.LocalSession;
+import dev.lanternfish.engine.session.QueryResult;
 import dev.lanternfish.pgwire.Session;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +39,7 @@ final class QueryBox implements AutoCloseable {
       boolean running, List<Rows> results, @Nullable String error, Session.Status status) {}
 
   private final LocalSession session;
+
   /** The latest run has its rows, and the others only how they ended. Tabs can share a sign-in. */
   private final SequencedMap<HashCode, CompletableFuture<LocalSession.Outcome>> runs =
       new LinkedHashMap<>();
@@ -82,7 +83,8 @@ final class QueryBox implements AutoCloseable {
     if (key.equals(latest)) {
       session.cancel();
     } else if (!runs.containsKey(key)) {
-      remember(key, completedFuture(new LocalSession.Outcome(List.of(), Activity.cancelledByUser())));
+      remember(
+          key, completedFuture(new LocalSession.Outcome(List.of(), Activity.cancelledByUser())));
     }
   }
 
@@ -118,7 +120,9 @@ final class QueryBox implements AutoCloseable {
     return new LocalSession.Outcome(
         outcome.results().reversed().stream()
             .limit(1)
-            .map(last -> new QueryResult(List.of(), List.of(), false, last.tag(), notices, last.used()))
+            .map(
+                last ->
+                    new QueryResult(List.of(), List.of(), false, last.tag(), notices, last.used()))
             .toList(),
         outcome.error());
   }

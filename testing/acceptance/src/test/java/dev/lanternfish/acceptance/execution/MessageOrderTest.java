@@ -1,8 +1,5 @@
 package dev.lanternfish.acceptance.execution;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Arrays;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +12,10 @@ import dev.lanternfish.fakemodel.Traffic;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,12 +141,17 @@ class MessageOrderTest {
     sql.run("CREATE TABLE counters AS SELECT 0 AS n, '' AS note");
     cluster.gateway().configure(Map.of("stalled", true));
     wire.send(
-        Wire.parse("", "UPDATE counters SET n = n + 1, note = ai_complete(note || 'x') RETURNING n"),
+        Wire.parse(
+            "", "UPDATE counters SET n = n + 1, note = ai_complete(note || 'x') RETURNING n"),
         Wire.bind("", ""),
         Wire.execute("", 1),
         Wire.sync());
     Rig.eventually()
-        .until(() -> sql.number("SELECT sum(calls) FROM system.queries WHERE sql LIKE 'UPDATE counters%'") > 0);
+        .until(
+            () ->
+                sql.number(
+                        "SELECT sum(calls) FROM system.queries WHERE sql LIKE 'UPDATE counters%'")
+                    > 0);
     sql.run("UPDATE counters SET n = 10");
     cluster.gateway().configure(Map.of("stalled", false));
 
@@ -165,11 +170,13 @@ class MessageOrderTest {
 
   /** The rest comes only after the cancel, which holds the server where a busy one can be. */
   private void assertCancelledAfter(int bytes) throws Exception {
-    byte[] write = Wire.query("CREATE TABLE cancelled_%d AS SELECT ai_complete('late')".formatted(bytes));
+    byte[] write =
+        Wire.query("CREATE TABLE cancelled_%d AS SELECT ai_complete('late')".formatted(bytes));
     wire.send(Arrays.copyOf(write, bytes));
     wire.cancel();
 
-    assertThat(wire.ask(Arrays.copyOfRange(write, bytes, write.length))).containsExactly("ERROR 57014");
+    assertThat(wire.ask(Arrays.copyOfRange(write, bytes, write.length)))
+        .containsExactly("ERROR 57014");
   }
 
   @Test
@@ -190,7 +197,9 @@ class MessageOrderTest {
     wire.close();
 
     try {
-      await().atMost(Duration.ofSeconds(8)).untilAsserted(() -> assertThat(traffic("pipeline").inFlight).as("open calls").isZero());
+      await()
+          .atMost(Duration.ofSeconds(8))
+          .untilAsserted(() -> assertThat(traffic("pipeline").inFlight).as("open calls").isZero());
     } finally {
       sql.run("SELECT pg_terminate_backend(%d)".formatted(wire.processId()));
     }
@@ -201,10 +210,14 @@ class MessageOrderTest {
   void aPortalReadsTheRowsOfItsBind() throws Exception {
     sql.run("CREATE TABLE queue AS SELECT generate_series(1, 3) AS id");
     wire.ask("BEGIN");
-    wire.ask(Wire.parse("all", "SELECT id FROM queue ORDER BY id"), Wire.bind("rows", "all"), Wire.sync());
+    wire.ask(
+        Wire.parse("all", "SELECT id FROM queue ORDER BY id"),
+        Wire.bind("rows", "all"),
+        Wire.sync());
     wire.ask("DELETE FROM queue");
 
-    assertThat(wire.ask(Wire.execute("rows", 0), Wire.sync())).containsExactly("1", "2", "3", "SELECT 3");
+    assertThat(wire.ask(Wire.execute("rows", 0), Wire.sync()))
+        .containsExactly("1", "2", "3", "SELECT 3");
   }
 
   @Test
@@ -234,7 +247,10 @@ class MessageOrderTest {
         Wire.execute("", 0),
         Wire.sync());
     wire.readUntil('G');
-    assertThat(wire.ask(Wire.message('c'), Wire.sync())).singleElement().asString().startsWith("ERROR");
+    assertThat(wire.ask(Wire.message('c'), Wire.sync()))
+        .singleElement()
+        .asString()
+        .startsWith("ERROR");
     assertThat(wire.ask("SELECT 7")).startsWith("7");
   }
 }
