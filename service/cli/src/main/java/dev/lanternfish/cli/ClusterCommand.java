@@ -112,6 +112,10 @@ final class ClusterCommand {
   static final class Status extends InDirectory {
     private static final String ROW = "%-16s %-5s %8s %9s %9s%n";
 
+    /**
+     * Gives scripts a stable form. It is off, since people read the table. Its gain was not
+     * measured, and it has no journal entry.
+     */
     @Option(names = "--json", description = "Print JSON.")
     boolean json;
 

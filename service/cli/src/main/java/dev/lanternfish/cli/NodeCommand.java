@@ -79,6 +79,11 @@ final class NodeCommand extends ServerCommand {
       description = "Unique in the cluster. By default made from the role, address and directory.")
   @Nullable String name;
 
+  /**
+   * With {@code --tls-key}, this lets clients verify the node. It is off, since it needs a
+   * certificate from the operator. Give it wherever clients come from other machines. Its gain was
+   * not measured, and it has no journal entry.
+   */
   @Option(
       names = "--tls-cert",
       description = "A PEM certificate chain for clients. By default a self-signed one is made.")

@@ -7,6 +7,11 @@ import picocli.CommandLine.Option;
 
 /** A command that runs until it is stopped. The launcher first asks it how to size its JVM. */
 abstract class ServerCommand implements Callable<Integer> {
+
+  /**
+   * Only the launcher gives this, to size the JVM. It is off, since the command then serves
+   * nothing. Its gain was not measured, and it has no journal entry.
+   */
   @Option(names = "--print-jvm-options", hidden = true)
   boolean printJvmOptions;
 

@@ -41,6 +41,11 @@ final class TicketsCommand implements Runnable {
       description = "Where the open tickets lie: ${COMPLETION-CANDIDATES}.")
   Tickets.Placement placement = Tickets.Placement.NATURAL;
 
+  /**
+   * Saves disk and time for a very large table. It is off, since scans of old months are then
+   * unlike real ones. Turn it on for billions of rows. Its gain was not measured, and it has no
+   * journal entry.
+   */
   @Option(
       names = "--short-history",
       description = "Give tickets before the last month only a few words.")

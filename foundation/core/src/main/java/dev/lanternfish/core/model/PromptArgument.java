@@ -13,6 +13,12 @@ public enum PromptArgument {
   DESCRIPTIONS,
   MAX_TOKENS,
   SCHEMA,
+
+  /**
+   * 'split' summarizes a text that is too long for the model, in parts. It is off, since it makes
+   * more calls and gives a summary of summaries. Turn it on for long threads. Its gain was not
+   * measured, and it has no journal entry.
+   */
   ON_OVERFLOW;
 
   public String sqlName() {

@@ -13,8 +13,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The arguments that let a learned proxy answer for the model. */
 final class AgreementBinder {
+
+  /**
+   * At 0.98, this halved the calls and the bill of the reference job, on made-up text. It is off,
+   * since some answers then differ from the model's. Give it for large tables where that share of
+   * differences will do. See journal/learned-proxy.md.
+   */
   private static final String ALL_ROWS = "agreement";
+
+  /**
+   * Holds each label to a share of its own. It is off but for a filter, since it leaves the proxy
+   * fewer rows. Give it where a rare label matters. Its gain was not measured, and it has no
+   * journal entry.
+   */
   private static final String EACH_LABEL = "label_agreement";
+
   private static final Set<ModelFunction> WITH_LABELS =
       Set.of(ModelFunction.CLASSIFY, ModelFunction.FILTER, ModelFunction.SENTIMENT);
 

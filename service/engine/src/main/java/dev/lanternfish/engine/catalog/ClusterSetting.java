@@ -13,8 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@code ALTER SYSTEM} sets for the whole cluster. */
 public enum ClusterSetting {
+
+  /**
+   * 'off' leaves it to administrators to give others access. That restriction is not the default,
+   * since analysts share their results. Choose it where data must not spread. Its gain was not
+   * measured; see journal/access.md.
+   */
   USERS_MAY_SHARE("on", value -> Quantities.choice(value, "on", "off")),
   AUDIT_RETENTION("90d", value -> Quantities.print(Quantities.duration(value, ChronoUnit.DAYS))),
+
+  /**
+   * This and the other ldap settings take passwords and groups from a directory. They are off,
+   * since they need its address. Set them where the company has one. Their gain was not measured,
+   * and they have no journal entry.
+   */
   LDAP_URL("", ClusterSetting::ldapUrl),
   LDAP_USER_DN("", ClusterSetting::userDn),
   LDAP_GROUP_BASE("", UnaryOperator.identity()),

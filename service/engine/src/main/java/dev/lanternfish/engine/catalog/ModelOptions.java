@@ -36,6 +36,27 @@ final class ModelOptions {
 
   private ModelOptions() {}
 
+  /**
+   * These options are off by default. Only the first has a measured gain, or a journal entry.
+   *
+   * <ul>
+   *   <li>{@code pack_rows} gives up to that many times the rows on a quota of requests. With 16,
+   *       and a proxy, a job made 0.025 calls a row. It is off, since a model can swap the answers
+   *       in a pack. Turn it on for short texts where requests are the limit. See
+   *       journal/checked-packing.md and journal/learned-proxy.md.
+   *   <li>{@code fallback_gateway} keeps work going in an outage. It is off, since it needs a
+   *       second gateway that serves the same model. Set it where there is one.
+   *   <li>{@code share_answers = 'user'} hides from each user what others have asked. It is off,
+   *       since each then pays for the same answer. Turn it on where that is secret.
+   *   <li>{@code structured_output = 'prompt'} reaches a model that mishandles schemas. It is off,
+   *       since more answers then miss their shape. Turn it on for such a model.
+   *   <li>{@code parameters} and {@code max_output_tokens} pass a provider's own options and
+   *       replace the functions' caps. They are off, since those suit most models. Set them for one
+   *       that needs more, or whose answers are cut off.
+   *   <li>A {@code temperature} above 0 gives each row a sample of its own. It is off, since no
+   *       answer is then reused. Raise it where answers should vary.
+   * </ul>
+   */
   static Model parse(ModelEntry entry, Draft catalog) {
     var given = new Options("model", entry.options());
     Function<String, Gateway> gateways = name -> catalog.require(Keyspace.GATEWAYS, name);

@@ -23,7 +23,12 @@ public record RoleEntry(
     Set<String> memberOf,
     @Nullable Double dailyModelCost,
     Settings settings) {
-  /** The one option of {@code ALTER USER ... SET} that is a limit, and not a default. */
+  /**
+   * The one option of {@code ALTER USER ... SET} that is a limit, and not a default. It bounds a
+   * user's bill over all statements of a day. It is off, since no figure fits all users, and it
+   * needs prices on every model. Set it for analysts who share a budget. What it saves was not
+   * measured; see journal/daily-limits.md.
+   */
   public static final String DAILY_MODEL_COST = "daily_model_cost";
 
   /** The id of the role that now has this name, or else one that no role has. */

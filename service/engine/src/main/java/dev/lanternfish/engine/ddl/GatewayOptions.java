@@ -28,6 +28,31 @@ public final class GatewayOptions {
 
   private GatewayOptions() {}
 
+  /**
+   * These options are off by default.
+   *
+   * <ul>
+   *   <li>{@code requests_per_second} and {@code requests_per_minute} keep the cluster within a
+   *       quota with no 429s, using 98.8% of it at a round trip of 5 to 10 ms. Only the
+   *       administrator knows the quota, so set them whenever the gateway has one. See
+   *       journal/quota-scheme.md.
+   *   <li>{@code tokens_per_minute} does so for tokens, and is off and to be set for the same
+   *       reason. A {@code token_counting} of 'usage' used 95% of such a limit, where the default
+   *       used 86%. The default counts most, so change it only to the gateway's own rule. See
+   *       journal/token-limits.md.
+   *   <li>{@code max_in_flight} keeps a server with fixed slots from queueing. It is off, since it
+   *       caps the rate: 512 slots gave 1,485 requests a second. Set it for vLLM or llama.cpp. See
+   *       journal/hedging.md and journal/quota-scheme.md.
+   *   <li>{@code min_round_trip} raised the use of a quota 80 ms away from 91.3% to 98.8%. It is
+   *       off, since too high a figure can pass the quota. Set it for a distant gateway. See
+   *       journal/gateway-client.md and journal/moving-shares.md.
+   *   <li>{@code http = '2'} on a plain URL saves a connection for each open request. It is off,
+   *       since many servers do not take it. Turn it on for one that does.
+   *   <li>{@code ca_file} and {@code headers_env} reach a gateway that has a private certificate or
+   *       wants more headers. Most need neither, so set them only for one that does. The gains of
+   *       these last three were not measured, and they have no journal entry.
+   * </ul>
+   */
   static Gateway parse(String name, Map<String, String> options) {
     var given = new Options("gateway", options);
     var gateway =

@@ -13,26 +13,62 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings that SET and SHOW know. A setting without a parser cannot be changed. */
 public enum Setting {
+
+  /**
+   * 'null' lets a statement finish though some rows fail. It is off, since those NULLs are easy to
+   * miss. Turn it on for large jobs over texts that may be bad. Its gain was not measured, and it
+   * has no journal entry.
+   */
   MODEL_ERROR_POLICY("model_error_policy", "error", SettingValues.oneOf("error", "null")),
+
+  /**
+   * 'only' reads stored answers and buys none. It is off, since every other row is NULL. Turn it on
+   * to look at answers at no cost. Its gain was not measured; see
+   * journal/explain-stored-answers.md.
+   */
   MODEL_CACHE("model_cache", "on", SettingValues::onOffOrOnly),
   MODEL_HEDGING("model_hedging", "on", SettingValues::onOff),
   MODEL_SUB_BATCH("model_sub_batch", "16", SettingValues.integer(1, 65_536)),
+
+  /**
+   * This and the next two bound one statement's bill. They are off, since no figure fits all
+   * statements. Set them for new queries and unattended jobs. What they save was not measured, and
+   * requests slow down near a budget's end: see journal/hedging.md.
+   */
   MAX_MODEL_CALLS("max_model_calls", "none", SettingValues.orNone(SettingValues.count())),
   MAX_MODEL_TOKENS("max_model_tokens", "none", SettingValues.orNone(SettingValues.count())),
   MAX_MODEL_COST("max_model_cost", "none", SettingValues.orNone(SettingValues::amount)),
+
+  /**
+   * Fails a statement that would keep too many NULLs. It is off, since the share to expect depends
+   * on the texts. Set it wherever the 'null' policy runs unattended. Its gain was not measured, and
+   * it has no journal entry.
+   */
   MAX_MODEL_FAILURE_RATE(
       "max_model_failure_rate", "none", SettingValues.orNone(SettingValues::share)),
   SMALL_TABLE_ROWS(
       "small_table_rows",
       String.valueOf(Planner.SMALL_TABLE_ROWS),
       SettingValues.integer(0, 1_000_000)),
+
+  /**
+   * Ends a statement that runs too long. It is off, as in PostgreSQL, since model calls can rightly
+   * take hours. Set it for dashboards. Its gain was not measured, and it has no journal entry.
+   */
   STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::duration),
   PROGRESS_INTERVAL("progress_interval", "10s", SettingValues::duration),
-  // Nothing takes a lock, so no lock wait can pass this limit.
+
+  /**
+   * Gains nothing, since nothing takes a lock. There is no reason to set it, and no journal entry.
+   */
   LOCK_TIMEOUT("lock_timeout", "0", SettingValues::duration),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
       "idle_in_transaction_session_timeout", "10min", SettingValues::duration),
-  // There is no compiler to turn off, but asyncpg does so before it looks up a type.
+
+  /**
+   * Gains nothing, since there is no compiler, but asyncpg turns it off before it looks up a type.
+   * There is no reason to turn it on, and no journal entry.
+   */
   JIT("jit", "off", SettingValues::onOff),
   PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", SettingValues.only("scram-sha-256")),
   SEARCH_PATH("search_path", "\"$user\", public", SearchPath::parse),
@@ -52,6 +88,11 @@ public enum Setting {
           "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error")),
   DEFAULT_TRANSACTION_ISOLATION(
       "default_transaction_isolation", "read committed", SettingValues::isolation),
+
+  /**
+   * Guards a session against writing by mistake. It is off, since analysts write tables. Turn it on
+   * for reporting tools. Its gain was not measured, and it has no journal entry.
+   */
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SettingValues::onOff),
   TRANSACTION_ISOLATION("transaction_isolation", "read committed", null),
   TRANSACTION_READ_ONLY("transaction_read_only", "off", null),

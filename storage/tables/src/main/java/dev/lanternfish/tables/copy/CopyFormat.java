@@ -45,7 +45,14 @@ public final class CopyFormat {
     this.rejected = RejectedRows.of(options);
   }
 
-  /** Checks COPY's options, whose names are in lower case. A bare option's value is "true". */
+  /**
+   * Checks COPY's options, whose names are in lower case. A bare option's value is "true".
+   *
+   * <p>{@code header}, {@code empty_rows} and {@code spaces} read past a line of names, a
+   * spreadsheet's empty rows and spaces after delimiters. They are off, since each of those can be
+   * data. Give them for a file that has such layout. They gain no speed that was measured, and have
+   * no journal entry.
+   */
   public static CopyFormat of(Map<String, String> values, ZoneId zone) {
     TextOptions options = new TextOptions(values, zone);
     refuse(options, "COPY", "default");

@@ -8,7 +8,11 @@ public interface Lines {
   /** Null at the end, and ever after. */
   @Nullable Line next();
 
-  /** Reports end with notes in the first cell. The option {@code footer} leaves them out. */
+  /**
+   * Reports end with notes in the first cell. The option {@code footer} leaves them out. It is off,
+   * since such lines can be data. Give it for a report that has them. Its gain was not measured,
+   * and it has no journal entry.
+   */
   default Lines withoutFooter(TextOptions options) {
     boolean skips = options.skips("footer");
     return () -> {

@@ -20,6 +20,11 @@ public final class RejectedRows {
     this.silent = silent;
   }
 
+  /**
+   * {@code on_error = 'ignore'} loads a file despite bad values. It is off, since it leaves rows
+   * out. Turn it on for a dirty file, with a {@code reject_limit}. Its gain was not measured, and
+   * it has no journal entry.
+   */
   public static RejectedRows of(TextOptions options) {
     boolean ignores =
         switch (options.text("on_error", "stop").toLowerCase(Locale.ROOT)) {
