@@ -16,12 +16,12 @@ pin in one commit under the job's epoch. Earlier pins stay, since they keep the 
 move if the target is unchanged, as when it only gave way to another job's claim. The target must be the table of the last try,
 with the same first columns.
 
-`JobSnapshots` follows a renamed source, and reads from the first pin a source whose name is gone. It does so for temporary tables
-too, since their session may have refilled them for its next job. A permanent table that was emptied or made anew is read as it
-now is. `StageKey` gains the time where a fragment reads it unfolded, which includes a cast of text to a time.
+The first version bound the text anew on the later snapshot, which [caused new bugs](Z71-moved-job-binds-other-columns.md). `JobSnapshots` now keeps the sources'
+first definitions, and takes only their rows from the later one. It reads from the first pin a source that was dropped or
+[truncated](Z78-moved-job-reads-emptied-source.md), and a temporary table, which its session may have refilled for its next job. `StageKey` gains the time where a
+fragment reads it unfolded, which includes a cast of text to a time.
 
-Cost: a commit and a bookmark for each lost race. Pieces over a changed source are redone, and prompts that hold the time are paid
-for again. A job fails if its statement no longer binds on the new snapshot. A source that was changed and then dropped is still
-read as at `SUBMIT`.
+Cost: a commit and a bookmark for each lost race. Pieces over a changed source are redone, and prompts that hold the time are paid for again. A
+source that was changed and then dropped is still read as at `SUBMIT`.
 
 `CommitRulesTest` tested `catchUp` with a replaced table. That case is now the last test above, on a real job.

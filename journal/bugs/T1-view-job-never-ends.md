@@ -8,4 +8,4 @@ With two sources altered, each try caught up with one and lost to the other, and
 view mixed two snapshots.
 
 The job now [moves as a whole](J1-job-reads-two-snapshots.md), so one more try is enough. A new view has no target to race for,
-and claims nothing. Any other run sets its claim's end once, 15 minutes after it first claims.
+and claims nothing. 

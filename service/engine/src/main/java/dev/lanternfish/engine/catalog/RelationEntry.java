@@ -38,8 +38,16 @@ public record RelationEntry(
   })
   public sealed interface Body {}
 
-  /** An Iceberg table in our store, whose columns and files the tables module keeps. */
-  public record Stored(@Nullable Materialized view) implements Body {}
+  /**
+   * An Iceberg table in our store, whose columns and files the tables module keeps.
+   *
+   * @param truncations tells a job that the table has been emptied since its snapshot
+   */
+  public record Stored(@Nullable Materialized view, long truncations) implements Body {
+    public Stored(@Nullable Materialized view) {
+      this(view, 0);
+    }
+  }
 
   /**
    * What makes a stored table a materialized view.
@@ -196,6 +204,12 @@ public record RelationEntry(
       case View _, Routine _ ->
           throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
     };
+  }
+
+  public RelationEntry truncated() {
+    return body instanceof Stored(Materialized view, long count)
+        ? withBody(new Stored(view, count + 1))
+        : this;
   }
 
   public RelationEntry withName(String newName) {

@@ -16,7 +16,6 @@ import io.trino.spi.Page;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +46,8 @@ public final class Work implements AutoCloseable {
 
   private final SequencedSet<UserNeed> commitNeeds = new LinkedHashSet<>();
   private final Storage storage;
-  private final Map<String, RelationEntry> formerNames = new HashMap<>();
-  private final Set<TableName> earlierTables = new HashSet<>();
+  private final Map<String, RelationEntry> shown = new HashMap<>();
+  private final Map<TableName, Table> shownTables = new HashMap<>();
   private @Nullable Transaction earlier;
   private @Nullable HeldRows held;
   private boolean changed;
@@ -61,30 +60,24 @@ public final class Work implements AutoCloseable {
   /** The catalog with this transaction's own changes. */
   public Draft catalog() {
     var catalog = new Draft(staged.catalog());
-    formerNames.forEach((key, relation) -> catalog.put(Keyspace.RELATIONS, key, relation));
+    shown.forEach((key, relation) -> catalog.put(Keyspace.RELATIONS, key, relation));
     return catalog;
   }
 
-  /** Takes over a transaction on an earlier snapshot, for {@link #readEarlier}. */
+  /** Takes over a transaction on an earlier snapshot, from which {@link #show} takes relations. */
   public void readEarlierFrom(Work other) {
     earlier = other.staged;
   }
 
-  /** Lets statements read a relation as the earlier snapshot has it. */
-  public void readEarlier(RelationEntry relation) {
-    alias(relation.key(), relation);
-    if (relation.body() instanceof RelationEntry.Stored) {
-      earlierTables.add(relation.tableName());
-    }
+  /** Lets statements read a relation as the earlier snapshot defines it, in place of any other. */
+  public void show(RelationEntry relation) {
+    shown.put(relation.key(), relation);
   }
 
-  /** Lets statements read a relation under a name that it no longer has. */
-  public void alias(String key, RelationEntry relation) {
-    formerNames.put(key, relation);
-  }
-
-  private Transaction readerOf(RelationEntry relation) {
-    return earlierTables.contains(relation.tableName()) ? requireNonNull(earlier) : staged;
+  /** The same, for a table with these rows. */
+  public void show(RelationEntry relation, Table rows) {
+    show(relation);
+    shownTables.put(relation.tableName(), rows);
   }
 
   /** A newer catalog with this transaction's own definitions, for checking privileges. */
@@ -107,7 +100,7 @@ public final class Work implements AutoCloseable {
 
   /** See {@link Transaction#noteRead}. */
   public void noteRead(TableName table) {
-    if (!earlierTables.contains(table)) {
+    if (!shownTables.containsKey(table)) {
       staged.noteRead(table);
     }
   }
@@ -127,13 +120,14 @@ public final class Work implements AutoCloseable {
   }
 
   public Table table(RelationEntry relation) {
-    return readerOf(relation)
-        .table(relation.tableName())
+    return Optional.ofNullable(shownTables.get(relation.tableName()))
+        .or(() -> staged.table(relation.tableName()))
         .orElseThrow(() -> Keyspace.RELATIONS.missing(relation.name()));
   }
 
   public Table tableAsOf(RelationEntry relation, Instant time) {
-    return readerOf(relation).tableAsOf(relation.tableName(), time);
+    TableName name = relation.tableName();
+    return (shownTables.containsKey(name) ? requireNonNull(earlier) : staged).tableAsOf(name, time);
   }
 
   /** See {@link Transaction#latest}. */

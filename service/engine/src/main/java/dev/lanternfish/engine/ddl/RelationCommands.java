@@ -26,7 +26,6 @@ import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -261,9 +260,10 @@ public final class RelationCommands {
 
   void truncate(SchemaStatement.Truncate truncate) {
     for (QualifiedName name : truncate.names()) {
-      scope.names().require(name).refuseIfMaterialized();
-      TableName table = scope.names().require(name).tableName();
-      scope.transaction().changeTables().truncate(table);
+      RelationEntry table = scope.names().require(name);
+      table.refuseIfMaterialized();
+      scope.transaction().changeTables().truncate(table.tableName());
+      scope.changeRelation(table, RelationEntry::truncated);
     }
   }
 

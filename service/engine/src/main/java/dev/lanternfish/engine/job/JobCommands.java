@@ -177,10 +177,25 @@ public final class JobCommands {
       throw new SqlException(failure.state(), "job \"" + name + "\": " + failure.message());
     }
     job.progress().remarks().forEach(scope.caller()::notice);
+    noticeOfMove(job).ifPresent(scope.caller()::notice);
     return Result.Rows.of(
         RESULT_COLUMNS,
         List.of(List.of(name, "committed", job.progress().rowsDone())),
         "SELECT %d");
+  }
+
+  private Optional<Notice> noticeOfMove(JobEntry job) {
+    var catalog = new Draft(store.cached());
+    return catalog
+        .get(JobEntry.KEYSPACE, job.name())
+        .filter(latest -> latest.queryId().equals(job.queryId()))
+        .flatMap(_ -> catalog.get(JobDefinition.KEYSPACE, job.name()))
+        .filter(definition -> definition.moves() != null)
+        .map(
+            definition ->
+                Notice.of(
+                    "job \"%s\" met another writer, so it read its tables' rows, and now(), as of %s"
+                        .formatted(job.name(), definition.now())));
   }
 
   private Result cancel(String name) {

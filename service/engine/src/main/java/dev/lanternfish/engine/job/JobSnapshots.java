@@ -7,20 +7,23 @@ import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.tables.ConflictException;
+import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /**
- * What a job reads: its latest snapshot, and from its first the relations that have since been
- * dropped. Its session's temporary relations count as dropped, since they may hold the next job's
- * input by now.
+ * What a job reads once it has moved: its sources as they were defined at its first snapshot, with
+ * the rows of its latest. A table that has been dropped or truncated gives its first rows, and so
+ * does a temporary one, since it may hold the next job's input by now.
  */
 final class JobSnapshots {
   private JobSnapshots() {}
@@ -31,7 +34,7 @@ final class JobSnapshots {
     }
     Work work = services.beginAt(job.laterVersions().getLast());
     try {
-      addDropped(services, job, work);
+      showSources(services, job, work);
       return work;
     } catch (RuntimeException e) {
       work.close();
@@ -40,47 +43,67 @@ final class JobSnapshots {
   }
 
   /** Completes a transaction on a later snapshot of the job. */
-  static void addDropped(Services services, JobDefinition job, Work work) {
+  static void showSources(Services services, JobDefinition job, Work work) {
+    // What a materialized view stores must name the relations as they now are.
+    if (job.statement() instanceof DataStatement.Materializing) {
+      return;
+    }
     Work first = services.beginAt(job.catalogVersion());
     work.readEarlierFrom(first);
-    Draft later = work.catalog();
-    TableName target = requireNonNull(job.moves()).table();
-    Deque<RelationEntry> used =
-        new ArrayDeque<>(requireNonNull(job.meanings()).entriesIn(first.catalog()));
-    Set<String> seen = new HashSet<>();
-    while (used.poll() instanceof RelationEntry relation) {
-      boolean setAside = relation.temporary() && !relation.key().equals(key(target));
-      if (!seen.add(relation.key())
-          || (!setAside && later.contains(Keyspace.RELATIONS, relation.key()))) {
-        continue;
-      }
-      Optional<RelationEntry> renamed = setAside ? Optional.empty() : successor(later, relation);
-      if (renamed.isPresent()) {
-        work.alias(relation.key(), renamed.get());
-        continue;
-      }
-      work.readEarlier(relation);
-      if (relation.materialized().isEmpty()) {
-        for (RelationEntry inner :
-            relation.query().map(query -> query.reads(first.catalog())).orElse(List.of())) {
-          // A dropped view has not followed the changes of its tables' columns.
-          if (inner.body() instanceof RelationEntry.Stored && !inner.temporary()) {
-            later
-                .get(Keyspace.RELATIONS, inner.key())
-                .or(() -> successor(later, inner))
-                .filter(
-                    now ->
-                        !(now.body() instanceof RelationEntry.Stored
-                            && work.table(now).continues(first.table(inner))))
-                .ifPresent(
-                    _ -> {
-                      throw changed(inner.tableName());
-                    });
-          }
-          used.add(inner);
-        }
+    Map<RelationEntry, Table> rows = new HashMap<>();
+    Set<RelationEntry> sources = sources(job, first.catalog());
+    for (RelationEntry source : sources) {
+      if (source.body() instanceof RelationEntry.Stored) {
+        rows.put(source, rowsOf(source, first, work, job.statement()));
       }
     }
+    sources.forEach(work::show);
+    rows.forEach(work::show);
+  }
+
+  /** All that it reads, through views and functions too, but for its target. */
+  private static Set<RelationEntry> sources(JobDefinition job, Draft first) {
+    String target = key(requireNonNull(job.moves()).table());
+    Deque<RelationEntry> used = new ArrayDeque<>(requireNonNull(job.meanings()).entriesIn(first));
+    Set<RelationEntry> sources = new HashSet<>();
+    while (used.poll() instanceof RelationEntry relation) {
+      if (!relation.key().equals(target)
+          && sources.add(relation)
+          && relation.materialized().isEmpty()) {
+        relation.query().ifPresent(query -> used.addAll(query.reads(first)));
+      }
+    }
+    return sources;
+  }
+
+  private static Table rowsOf(RelationEntry source, Work first, Work later, DataStatement job) {
+    Table then = first.table(source);
+    if (source.temporary()) {
+      return then;
+    }
+    Draft catalog = later.catalog();
+    Optional<RelationEntry> same =
+        successor(catalog, source).filter(now -> truncations(now) == truncations(source));
+    if (same.isPresent()) {
+      return later.table(same.get()).shownAs(then).orElseThrow(() -> changed(then.name()));
+    }
+    // The old rows would delete what was added to the target with the new, and the new may be
+    // another job's input.
+    if (catalog.contains(Keyspace.RELATIONS, source.key()) && deletesRows(job)) {
+      throw new ConflictException(
+          "table \"%s\" was truncated or made anew while the job ran, and its target changed too"
+              .formatted(then.name()));
+    }
+    return then;
+  }
+
+  private static long truncations(RelationEntry table) {
+    return table.body() instanceof RelationEntry.Stored stored ? stored.truncations() : -1;
+  }
+
+  private static boolean deletesRows(DataStatement statement) {
+    return statement instanceof DataStatement.Delete
+        || (statement instanceof DataStatement.Merge merge && merge.deletesRows());
   }
 
   private static Optional<RelationEntry> successor(Draft later, RelationEntry relation) {

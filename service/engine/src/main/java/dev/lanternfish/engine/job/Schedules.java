@@ -127,7 +127,6 @@ public final class Schedules {
       }
       Start checked = check(due, trial, clock);
       JobDefinition definition = checked.definition();
-      Meanings meanings = definition.meaningsIn(trial.catalog(), due.user());
 
       Optional<JobEntry> last = trial.catalog().get(JobEntry.KEYSPACE, due.name());
       Edit start =
@@ -144,7 +143,11 @@ public final class Schedules {
             if (schedule.isPresent()
                 && previous.map(JobEntry::epoch).equals(last.map(JobEntry::epoch))) {
               previous.ifPresent(ended -> archive(catalog, due, ended));
-              schedule.get().with(meanings).dueAfter(clock.instant()).put(catalog);
+              Schedule named =
+                  definition.meanings() instanceof Meanings found
+                      ? schedule.get().with(found)
+                      : schedule.get();
+              named.dueAfter(clock.instant()).put(catalog);
               definition.submit(catalog, checked.run(), trial);
             }
           };
@@ -163,8 +166,7 @@ public final class Schedules {
   private Start check(Schedule due, Work trial, InstantSource clock) {
     JobEntry run =
         JobEntry.submitted(due.name(), due.user(), services.coordinators().self(), clock.instant());
-    JobDefinition template =
-        due.template().with(due.template().meaningsIn(trial.catalog(), due.user()));
+    JobDefinition template = due.template();
     try {
       JobDefinition definition = template.startingOn(trial, clock);
       return new Start(run, definition.with(definition.check(services, due.user(), trial)));

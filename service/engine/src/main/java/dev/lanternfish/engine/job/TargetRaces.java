@@ -35,7 +35,7 @@ final class TargetRaces {
 
   private JobDefinition definition;
   private @Nullable Loss pending;
-  private @Nullable Instant claimEnds;
+
   private boolean lostToInserts;
   private int lost;
 
@@ -65,10 +65,7 @@ final class TargetRaces {
   }
 
   private void claim(TableName table) {
-    if (claimEnds == null) {
-      claimEnds = Instant.now().plus(CLAIM);
-    }
-    var claim = new Claim(job.name(), claimEnds, lostToInserts);
+    var claim = new Claim(job.name(), Instant.now().plus(CLAIM), lostToInserts);
     commit(catalog -> catalog.apply(newest -> claim.on(table, newest)));
   }
 
@@ -81,7 +78,7 @@ final class TargetRaces {
         return;
       }
       JobDefinition unchecked = definition.with(loss.meanings()).movedTo(trial, loss.table());
-      JobSnapshots.addDropped(services, unchecked, trial);
+      JobSnapshots.showSources(services, unchecked, trial);
       JobDefinition moved = unchecked.with(unchecked.check(services, job.user(), trial));
       services.catalog().bookmark(trial.catalogVersion());
       commit(

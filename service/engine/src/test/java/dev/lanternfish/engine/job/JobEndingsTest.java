@@ -7,13 +7,19 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Services;
+import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.tables.Claim;
+import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.Tables;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -32,15 +38,16 @@ class JobEndingsTest {
               "stage", List.of(1L), 0, List.of(), List.of(), List.of(), 1, 1, Map.of(), false));
 
   private final InMemoryStore store = new InMemoryStore();
+  private final Storage storage = new Storage(store, S3Settings.NONE);
   @AutoClose private final ScriptedCoordinator node = new ScriptedCoordinator("only", store);
 
-  /** The two that a job's files use. */
+  /** Those that a job's files and races use. */
   private final Services services =
       new Services(
           null,
           node.catalog,
-          new Storage(store, S3Settings.NONE),
-          null,
+          storage,
+          new Tables(storage, node.catalog),
           null,
           null,
           null,
@@ -102,6 +109,30 @@ class JobEndingsTest {
     assertThat(Retention.pins(node.catalog.snapshot())).isEmpty();
     assertThatThrownBy(() -> node.run("RESUME JOB nightly"))
         .hasMessageContaining("has already committed");
+  }
+
+  @Test
+  void aJobThatLosesAgainAfterItsClaimHasLapsedClaimsAgain() {
+    node.run("CREATE TABLE busy (id int)");
+    node.run("SUBMIT JOB racing AS INSERT INTO busy SELECT generate_series(1, 9)");
+    JobDefinition definition =
+        new Draft(node.catalog.snapshot()).require(JobDefinition.KEYSPACE, "racing");
+    var races = new TargetRaces(services, node.job("racing"), definition);
+    var race = new ConflictException.Race(new TableName("public", "busy"), false);
+    for (int lost = 0; lost < 3; lost++) {
+      races.lost(race, definition.meanings());
+      races.next();
+    }
+    Instant firstEnd = claim().until();
+
+    races.lost(race, definition.meanings());
+    races.next();
+
+    assertThat(claim().until()).isAfter(firstEnd);
+  }
+
+  private Claim claim() {
+    return node.catalog.snapshot().list("claim/", Claim.class).firstEntry().getValue();
   }
 
   @Test

@@ -134,6 +134,18 @@ class JobNamesTest {
   }
 
   @Test
+  void anOldScheduleSurvivesATickAtWhichItsSchemaIsMissing() {
+    eve.query("SET search_path = eve");
+    eve.query(SCHEDULE);
+    forgetMeanings("schedule/j");
+    node.run("REVOKE USAGE ON SCHEMA eve FROM eve");
+    tick();
+    node.run("GRANT USAGE ON SCHEMA eve TO eve");
+    tick();
+    assertThat(pinnedTables()).containsExactly(new TableName("eve", "t"));
+  }
+
+  @Test
   void aScheduleDoesNotCallTheFunctionThatItsOwnHid() {
     node.run("CREATE FUNCTION public.f(n bigint) RETURNS int RETURN 2");
     eve.query("CREATE FUNCTION f(n int) RETURNS int RETURN 1");

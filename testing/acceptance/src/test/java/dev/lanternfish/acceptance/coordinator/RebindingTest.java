@@ -9,7 +9,9 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.FakeModel;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +23,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a job or a statement sees when it loses a race, and so is bound again. */
 @Timeout(120)
 class RebindingTest {
+  private static final String SYNC =
+      "MERGE INTO digest d USING tickets t ON t.id = d.id WHEN MATCHED AND $slow(d.id) THEN UPDATE SET body = 'synced' WHEN NOT MATCHED BY SOURCE THEN DELETE";
   private static final AtomicInteger CASES = new AtomicInteger();
 
   @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1).withModels(1000);
@@ -45,6 +50,7 @@ class RebindingTest {
       sql.run("SET search_path = " + name + ", public");
     }
     owner.run("CREATE TABLE tickets AS SELECT id, 'old' AS body FROM generate_series(1, 3) id");
+    owner.run("CREATE TABLE notes AS SELECT 2 AS n");
     owner.run("CREATE TABLE digest AS SELECT id, 'old' AS body FROM generate_series(2, 4) id");
   }
 
@@ -89,13 +95,57 @@ class RebindingTest {
           DELETE FROM digest d WHERE NOT EXISTS (SELECT FROM tickets WHERE id = d.id) AND $slow(d.id) | INSERT INTO tickets VALUES (9, 'new'); INSERT INTO digest VALUES (9, 'new'); UPDATE digest SET body = 'new' WHERE id = 2 | 2new 3old 9new
           INSERT INTO digest SELECT * FROM tickets WHERE id NOT IN (SELECT id FROM digest) AND $slow(id) | DELETE FROM tickets WHERE id = 3; DELETE FROM digest WHERE id = 3; INSERT INTO digest VALUES (1, 'new') | 1new 2old 4old
           UPDATE digest d SET body = t.body FROM tickets t WHERE t.id = d.id AND $slow(d.id) | UPDATE tickets SET body = 'new'; UPDATE digest SET body = 'new' | 2new 3new 4new
-          UPDATE digest d SET body = t.body FROM tickets t WHERE t.id = d.id AND $slow(d.id) | UPDATE tickets SET body = 'new'; UPDATE digest SET body = 'new'; ALTER TABLE tickets RENAME TO notes | 2new 3new 4new
+          UPDATE digest d SET body = t.body FROM tickets t WHERE t.id = d.id AND $slow(d.id) | UPDATE tickets SET body = 'new'; UPDATE digest SET body = 'new'; ALTER TABLE tickets RENAME TO older | 2new 3new 4new
           UPDATE digest d SET body = t.body FROM tickets t WHERE t.id = d.id AND $slow(d.id) | DROP TABLE tickets; UPDATE digest SET body = 'new' | 2old 3old 4new
+          UPDATE digest d SET body = t.body FROM tickets t WHERE t.id = d.id AND $slow(d.id) | TRUNCATE tickets; INSERT INTO tickets VALUES (4, 'next'); UPDATE digest SET body = 'new' | 2old 3old 4new
+          UPDATE digest d SET body = t.body FROM tickets t WHERE t.id = d.id AND $slow(d.id) | DROP TABLE tickets; CREATE TABLE tickets (x int); UPDATE digest SET body = 'new' | 2old 3old 4new
+          DELETE FROM digest WHERE id IN (SELECT id FROM tickets) AND $slow(id) | ALTER TABLE tickets RENAME id TO k; UPDATE digest SET body = 'new' | 4new
+          DELETE FROM digest WHERE id < 4 AND $slow(id) AND EXISTS (SELECT FROM notes WHERE body = 'old') | ALTER TABLE notes ADD body text; UPDATE digest SET body = 'old' WHERE id = 2 | 4old
+          UPDATE digest d SET body = t.body FROM tickets t, notes n WHERE t.id = n.n AND n.n = d.id AND $slow(d.id) | UPDATE tickets SET body = 'a'; ALTER TABLE tickets RENAME TO older; ALTER TABLE notes RENAME TO tickets; UPDATE digest SET body = 'new' | 2a 3new 4new
           """)
   void aJobThatLosesARaceReadsOneLaterSnapshot(String write, String meanwhile, String expected)
       throws Exception {
     assertThat(race(asJob(write), meanwhile)).isNull();
     assertThat(contents("digest")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE tickets",
+        "DROP TABLE tickets; CREATE TABLE tickets (id int)",
+        "ALTER TABLE tickets DROP id"
+      })
+  void aJobThatDeletesDoesNotGoOnWithASourceThatIsNoLongerItsOwn(String change) throws Exception {
+    assertThat(race(asJob(SYNC), change + "; UPDATE digest SET body = 'new'"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+    assertThat(contents("digest")).isEqualTo("2new 3new 4new");
+  }
+
+  @Test
+  @KnownBug("Z78")
+  void aJobWhoseSourceWasEmptiedByADeleteDoesNotEmptyItsTarget() throws Exception {
+    race(asJob(SYNC), "DELETE FROM tickets; UPDATE digest SET body = 'new'");
+    assertThat(contents("digest")).isNotNull();
+  }
+
+  @Test
+  void aNewViewDoesNotStoreANameThatIsGone() throws Exception {
+    owner.run("CREATE VIEW v AS SELECT 1 AS k");
+    assertThat(
+            race(
+                asJob("CREATE MATERIALIZED VIEW m AS SELECT id, k FROM tickets, v WHERE $slow(id)"),
+                "ALTER VIEW v RENAME TO v2; ALTER TABLE tickets RENAME body TO text"))
+        .hasFieldOrPropertyWithValue("SQLState", "42P01");
+  }
+
+  @Test
+  void waitingForAJobTellsThatItMoved() throws Exception {
+    race(asJob(SYNC), "UPDATE digest SET body = 'new'");
+    try (Statement wait = other.connection().createStatement()) {
+      wait.execute("WAIT FOR JOB " + name);
+      assertThat(String.valueOf(wait.getWarnings())).contains("met another writer");
+    }
   }
 
   @Test
