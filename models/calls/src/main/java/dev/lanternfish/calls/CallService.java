@@ -158,8 +158,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   @Override
-  public void erase(Model retired) {
-    Shelf shelf = Shelf.of(retired);
+  public void erase(Shelf shelf) {
     AnswerStore.retire(store, shelf, () -> eraseOnWorkers(shelf));
     VectorSpace.erase(store, shelf);
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls;
 
+import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.calls.spending.Pace;
 import dev.lanternfish.core.StatementContext;
@@ -28,7 +29,7 @@ public interface ModelCalls {
   void reportTo(DailySpending daily);
 
   /** Deletes the answers of a model's past generation from the store and the nodes. Blocks. */
-  void erase(Model retired);
+  void erase(Shelf retired);
 
   /** The requests that this node has open at gateways. */
   long callsInFlight();

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls;
 
+import dev.lanternfish.calls.answers.Shelf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -111,7 +112,7 @@ class SharingTest extends CallsFixture {
 
     assertThat(run(NO_HEDGING, expired.build(), TEXTS).calls()).isEqualTo(300);
     await().until(() -> !store.list("answers/").isEmpty());
-    coordinator.calls.erase(summarize().model());
+    coordinator.calls.erase(Shelf.of(summarize().model()));
 
     assertThat(store.list("answers/")).isEmpty();
     assertThat(run(NO_HEDGING, cleared.build(), TEXTS).calls()).isEqualTo(300);

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
@@ -274,12 +275,8 @@ public final class Coordinator implements Backend, AutoCloseable {
       services.catalog().commit(forget::changeOf);
       services.usage().expire();
       jobs.deleteUnusedFiles();
-      Instant now = Instant.now();
-      new ViewFiles(services)
-          .collect(
-              now,
-              JobOwners.oldestUnfinished(new Draft(services.catalog().cached())).orElse(now),
-              services.calls()::erase);
+      new ViewFiles(services).collect(Instant.now(), JobOwners::viewsBeingMade);
+      Erasures.finish(services.catalog(), services.calls()::erase);
       new ProxyStore(services.storage().store()).collect(services.catalog());
     }
     // On every coordinator, since it also renews the pin on what its own statements read.

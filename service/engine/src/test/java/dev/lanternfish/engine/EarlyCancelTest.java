@@ -1,5 +1,6 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.calls.answers.Shelf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -184,7 +185,7 @@ class EarlyCancelTest {
     public void reportTo(DailySpending daily) {}
 
     @Override
-    public void erase(Model retired) {}
+    public void erase(Shelf retired) {}
 
     @Override
     public long callsInFlight() {

@@ -132,7 +132,7 @@ public final class Node implements AutoCloseable {
                 cluster,
                 store,
                 new CallService.Config(
-                    directory.answers(),
+                    directory.answers(catalog.identity().id()),
                     config.memory().callQueueBytes(),
                     config.memory().answerStoreBytes(),
                     config.answerDiskBytes(),

@@ -1,5 +1,6 @@
 package dev.lanternfish.server;
 
+import java.util.UUID;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -30,8 +31,29 @@ final class NodeDirectory implements AutoCloseable {
     }
   }
 
-  Path answers() {
-    return root.resolve("answers");
+  /**
+   * Holds one store's answers, and adopts those that name none. Another store's are set aside until
+   * the node is started on that one again, since some may be nowhere else.
+   */
+  Path answers(UUID store) throws IOException {
+    Path answers = root.resolve("answers");
+    Path owner = answers.resolve("store-id");
+    if (Files.exists(owner) && !Files.readString(owner).equals(store.toString())) {
+      Files.move(answers, setAside(Files.readString(owner)));
+    }
+    if (!Files.exists(answers) && Files.exists(setAside(store.toString()))) {
+      Files.move(setAside(store.toString()), answers);
+    }
+    if (!Files.exists(owner)) {
+      Path written = Files.createDirectories(answers).resolve("store-id.new");
+      Files.writeString(written, store.toString(), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+      Files.move(written, owner);
+    }
+    return answers;
+  }
+
+  private Path setAside(String store) {
+    return root.resolve("answers-of-" + store);
   }
 
   Path data() {

@@ -87,7 +87,7 @@ final class Collector {
                     .filter(
                         file -> file.folder().startsWith(mark) || adopted.contains(file.folder()))
                     .filter(file -> !unreadable.contains(file.folder()))
-                    .filter(file -> !pinned.contains(file.catalogVersion()))
+                    .filter(file -> !pinned.contains(file.catalogVersion()) || !mayBeAJobs(file))
                     .filter(
                         file -> file.catalogVersion() < Retention.horizon(newest, file.folder()))
                     .isPresent();
@@ -104,6 +104,12 @@ final class Collector {
     catalog.pruneBefore(Math.min(formerHorizon, Math.max(0, Retention.horizon(newest) - 1)));
     Metrics.counter("lanternfish.collected.files").increment(keys.size());
     return keys.size();
+  }
+
+  /** A job writes to the tables in its pin, and to those that it has yet to commit. */
+  private boolean mayBeAJobs(FileNames.Parts file) {
+    return Retention.isPinned(newest, file.catalogVersion(), file.folder())
+        || (FileNames.isMadeByJob(file.folder()) && !kept.contains(file.folder()));
   }
 
   private static Set<String> adopted(CatalogSnapshot catalog) {

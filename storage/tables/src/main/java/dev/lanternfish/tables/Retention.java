@@ -51,7 +51,11 @@ public final class Retention {
     }
 
     public boolean holds(TableEntry table) {
-      return folders == null || folders.contains(table.folder());
+      return holds(table.folder());
+    }
+
+    boolean holds(String folder) {
+      return folders == null || folders.contains(folder);
     }
   }
 
@@ -122,6 +126,11 @@ public final class Retention {
 
   static boolean isPinned(CatalogSnapshot catalog, long version) {
     return pins(catalog).stream().anyMatch(pin -> pin.version() == version);
+  }
+
+  /** Whether a pin keeps a table's version in a catalog version, and the files written on that. */
+  static boolean isPinned(CatalogSnapshot catalog, long version, String folder) {
+    return pins(catalog).stream().anyMatch(pin -> pin.version() == version && pin.holds(folder));
   }
 
   static void requireKept(long version, long horizon) {

@@ -88,11 +88,14 @@ public final class Tables {
    */
   public Transaction beginAt(long version) {
     CatalogSnapshot newest = catalog.snapshot();
-    if (!Retention.isPinned(newest, version)) {
+    boolean pinned = Retention.isPinned(newest, version);
+    if (!pinned) {
       Retention.requireKept(version, Retention.horizon(newest));
     }
     CatalogSnapshot base = catalog.snapshotAt(version);
-    return open(new Transaction(this, storage, base, new FileNames(base, true)), newest);
+    var transaction = new Transaction(this, storage, base, new FileNames(base, true));
+    // The pin keeps just the job's tables, where an open version would hold back all others too.
+    return pinned ? transaction : open(transaction, base);
   }
 
   /** Undoes {@link Transaction#pin}. */
@@ -204,7 +207,7 @@ public final class Tables {
 
   /** Keeps an earlier version too, for as long as the transaction is open. */
   void reach(Transaction transaction, long version) {
-    openVersions.computeIfPresent(transaction, (_, oldest) -> Math.min(oldest, version));
+    openVersions.merge(transaction, version, Math::min);
   }
 
   void forget(Transaction transaction) {

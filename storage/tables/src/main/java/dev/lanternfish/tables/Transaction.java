@@ -153,7 +153,9 @@ public final class Transaction implements AutoCloseable {
   private TableEntry read(Retention.Held version) {
     held.add(version);
     oldestRead = Math.min(oldestRead, version.catalogVersion());
-    tables.reach(this, version.catalogVersion());
+    if (!names.forJob() || !Retention.held(tables.catalog().cached()).contains(version)) {
+      tables.reach(this, version.catalogVersion());
+    }
     return version.table();
   }
 
@@ -170,9 +172,22 @@ public final class Transaction implements AutoCloseable {
   }
 
   public Table create(TableName name, List<TableColumn> columns, Map<String, String> options) {
+    String folder = names.folder(claimant + " " + TableEntry.key(name));
+    return createIn(storage.store().uri(folder), name, columns, options);
+  }
+
+  /**
+   * Makes a table for rows that are on their way into another, which the caller must roll back. Its
+   * files lie among the other's, so whatever keeps or erases those does the same to them.
+   */
+  public Table createScratch(Table target, TableName name, List<TableColumn> columns) {
+    return createIn(target.metadata().location(), name, columns, Map.of());
+  }
+
+  private Table createIn(
+      String location, TableName name, List<TableColumn> columns, Map<String, String> options) {
     requireFree(view, name);
-    TableEntry entry = new TableEntry(name, editor.create(storage.store(), name, columns, options));
-    record(name, TableChange.of(null, entry));
+    record(name, TableChange.of(null, new TableEntry(name, editor.create(location, columns, options))));
     return existing(name);
   }
 
@@ -220,6 +235,13 @@ public final class Transaction implements AutoCloseable {
             editor
                 .replace(table, files, deleted, added)
                 .orElseThrow(() -> ConflictException.on(name)));
+  }
+
+  /** Changes no row. A manifest keeps the least and greatest values of a file that was removed. */
+  public void forgetRemovedFiles(TableName name) {
+    if (editor.listsRemovedFiles(existing(name).metadata())) {
+      edit(name, Reliance.SHAPE, Set.of(), editor::rewriteManifests);
+    }
   }
 
   public void truncate(TableName name) {
@@ -367,7 +389,8 @@ public final class Transaction implements AutoCloseable {
     Retention.requireKept(oldest, Retention.horizon(newest));
     for (TableChange change : changes) {
       if (change.after() instanceof TableEntry after && !after.equals(change.before())) {
-        Retention.requireKept(oldest, Retention.horizon(newest, after.folder()));
+        boolean spared = change.before() == null || Retention.isPinned(newest, version, after.folder());
+        Retention.requireKept(spared ? oldest : version, Retention.horizon(newest, after.folder()));
       }
     }
   }
@@ -481,8 +504,18 @@ public final class Transaction implements AutoCloseable {
 
   private Optional<TableEntry> find(TableName name) {
     Optional<TableEntry> entry = TableEntry.find(view, name);
-    entry.ifPresent(found -> foldersUsed.add(found.folder()));
+    entry.filter(found -> foldersUsed.add(found.folder())).ifPresent(this::holdUnlessPinned);
     return entry;
+  }
+
+  /** A job that lists the catalog reads tables that its pin lacks. */
+  private void holdUnlessPinned(TableEntry table) {
+    long version = names.catalogVersion();
+    if (names.forJob()
+        && base.contains(TableEntry.key(table.name()))
+        && !Retention.isPinned(tables.catalog().cached(), version, table.folder())) {
+      tables.reach(this, version);
+    }
   }
 
   private Table existing(TableName name) {

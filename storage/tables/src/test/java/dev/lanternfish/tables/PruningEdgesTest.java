@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import java.time.Instant;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -165,5 +166,17 @@ class PruningEdgesTest {
         () -> warehouse.insert(List.of(row(new BigDecimal("-99.99")))),
         SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
         "-100.00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hour(x)", "day(x)", "month(x)", "year(x)"})
+  void aRowThatIcebergFilesInThePartitionBeforeIsFound(String partitioning) {
+    long start = TimeUnit.SECONDS.toMicros(Instant.parse("1965-01-01T00:00:00Z").getEpochSecond());
+    warehouse.create(partitioning, column("x", SqlType.TIMESTAMP));
+    warehouse.insert(List.of(row(start + 999_999)));
+
+    for (String operator : List.of(">", ">=")) {
+      assertThat(read(compare(new Expr.ColumnRef(0, SqlType.TIMESTAMP), operator, start))).hasSize(1);
+    }
   }
 }

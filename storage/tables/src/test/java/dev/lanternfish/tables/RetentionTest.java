@@ -1,5 +1,10 @@
 package dev.lanternfish.tables;
 
+import static java.util.function.Predicate.not;
+import org.apache.iceberg.ManifestFile;
+import dev.lanternfish.tables.iceberg.FileNames;
+import java.util.HashSet;
+import java.util.Set;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -276,5 +281,63 @@ class RetentionTest {
       assertThat(cold.read(job.tableAsOf(T, before).source())).containsExactly(row(1L));
       assertThat(cold.read(later.source())).containsExactly(row(2L));
     }
+  }
+
+  @Test
+  void twoJobsOnOneSnapshotNeverShareAFolder() {
+    long version = pin();
+    Set<String> folders = new HashSet<>();
+    for (String job : List.of("a", "b")) {
+      try (Transaction run = one.tables.beginAt(version)) {
+        run.actFor(job);
+        for (String schema : List.of("x", "y")) {
+          folders.add(run.create(new TableName(schema, "t"), COLUMNS, Map.of()).metadata().location());
+        }
+      }
+    }
+    assertThat(folders).hasSize(4);
+  }
+
+  @Test
+  void aRunningJobKeepsNothingOfATableThatItDoesNotUse() {
+    one.commit(transaction -> transaction.create(U, COLUMNS, Map.of()));
+    Table unused;
+    long version;
+    try (Transaction writer = one.tables.begin()) {
+      version = pin();
+      unused = writer.table(U).orElseThrow();
+      writer.append(U, one.write(unused, List.of(row(7L))));
+      writer.commit();
+    }
+    try (Transaction job = one.tables.beginAt(version)) {
+      one.insert(job, List.of(row(2L)));
+      Table made = job.create(new TableName("public", "made"), COLUMNS, Map.of());
+      job.append(made.name(), one.write(made, List.of(row(3L))));
+      one.commit(transaction -> transaction.truncate(U));
+
+      assertThat(one.tables.vacuum(unused, Duration.ZERO)).isEmpty();
+
+      assertThat(store.list(FileNames.key(unused.metadata().location()) + "/data/")).isEmpty();
+      passDays();
+      one.collect(now);
+      job.commit();
+      Warehouse cold = new Warehouse(store);
+      assertThat(cold.read()).containsExactlyInAnyOrder(row(1L), row(2L));
+      assertThat(cold.read(job.table(made.name()).orElseThrow().source())).containsExactly(row(3L));
+    }
+  }
+
+  @Test
+  void manifestsForgetRemovedFilesAndKeepMarkedRows() {
+    List<String> removed = one.table().files();
+    one.insert(List.of(row(2L), row(3L)));
+    String marked = one.table().files().stream().filter(not(removed::contains)).findAny().orElseThrow();
+    one.commit(delete -> delete.replace(T, removed, Map.of(marked, new int[] {0}), List.of()));
+
+    one.commit(transaction -> transaction.forgetRemovedFiles(T));
+
+    assertThat(new Warehouse(store).read()).containsExactly(row(3L));
+    assertThat(one.table().metadata().currentSnapshot().allManifests(one.storage.metadata()))
+        .noneMatch(ManifestFile::hasDeletedFiles);
   }
 }

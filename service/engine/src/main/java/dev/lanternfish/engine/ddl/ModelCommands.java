@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.engine.job.JobOwners;
+import dev.lanternfish.engine.query.Erasures;
+import dev.lanternfish.engine.Services;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
@@ -224,10 +227,12 @@ public final class ModelCommands {
                 Dependents.ofModel(catalog, drop.name()),
                 SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                 "drop model " + drop.name());
+            ModelEntry dropped = catalog.require(Keyspace.MODELS, drop.name());
+            Erasures.add(catalog, dropped.resolve(catalog));
+            ViewFiles.keptByViews(dropped, catalog).forEach(kept -> Erasures.add(catalog, kept));
             catalog.remove(Keyspace.MODELS, drop.name());
           });
-      eraseAfterCommit(entry);
-      ViewFiles.keptByViews(entry, scope.catalog()).forEach(this::eraseAfterCommit);
+      eraseAfterCommit();
       if (entry.defaultOfKind() && !ModelEntry.ofKind(scope.catalog(), kind).isEmpty()) {
         notice(
             "there is no default %s model now; choose one with ALTER MODEL ... SET DEFAULT"
@@ -249,22 +254,22 @@ public final class ModelCommands {
     for (ModelEntry model : models) {
       long generation = newGeneration();
       scope.change(
-          catalog ->
-              catalog.update(
-                  Keyspace.MODELS, model.name(), old -> old.withCacheGeneration(generation)));
-      eraseAfterCommit(model);
+          catalog -> {
+            ModelEntry old = catalog.require(Keyspace.MODELS, model.name());
+            Erasures.add(catalog, old.resolve(catalog));
+            catalog.put(Keyspace.MODELS, model.name(), old.withCacheGeneration(generation));
+          });
     }
+    scope.change(catalog -> ViewFiles.startNewViewsAfresh(catalog, JobOwners.viewsBeingMade(catalog)));
+    eraseAfterCommit();
     return "CLEAR MODEL CACHE";
   }
 
-  private void eraseAfterCommit(ModelEntry entry) {
-    eraseAfterCommit(entry.resolve(scope.catalog()));
-    ProxyStore proxies = new ProxyStore(scope.services().storage().store());
-    scope.transaction().afterCommit(_ -> proxies.collect(scope.services().catalog()));
-  }
-
-  private void eraseAfterCommit(Model retired) {
-    scope.transaction().afterCommit(_ -> scope.services().calls().erase(retired));
+  private void eraseAfterCommit() {
+    Services services = scope.services();
+    ProxyStore proxies = new ProxyStore(services.storage().store());
+    scope.transaction().afterCommit(_ -> Erasures.finish(services.catalog(), services.calls()::erase));
+    scope.transaction().afterCommit(_ -> proxies.collect(services.catalog()));
   }
 
   /** Random, so that a model never finds the answers of a dropped one with its name. */

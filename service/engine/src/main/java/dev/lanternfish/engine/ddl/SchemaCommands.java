@@ -71,6 +71,9 @@ public final class SchemaCommands {
           });
     }
     Compaction.merge(scope, table, table.untidyFiles());
+    if (compact.retain() != null) {
+      scope.transaction().changeTables().forgetRemovedFiles(table.name());
+    }
   }
 
   private void warnOfKeptVersions(Table table, String holder) {

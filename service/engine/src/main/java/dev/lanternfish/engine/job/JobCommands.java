@@ -161,6 +161,8 @@ public final class JobCommands {
   private Result waitFor(String name) {
     Principal principal = scope.principal();
     JobEntry job = owned(new Draft(store.snapshot()), name, principal);
+    // It would hold back the collection of every table for as long as the job runs.
+    scope.caller().releaseSnapshot();
     while (job.isRunning()) {
       JobEntry awaited = job;
       scope.activity().reportProgressOf(() -> jobs.progress(awaited));

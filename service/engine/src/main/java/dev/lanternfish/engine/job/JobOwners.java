@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.sql.statement.DataStatement;
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Draft;
@@ -45,6 +48,20 @@ public final class JobOwners {
         .filter(job -> job.state() != JobEntry.State.COMMITTED)
         .map(JobEntry::submitted)
         .min(Comparator.naturalOrder());
+  }
+
+  /** The names, without their schemas, of the materialized views that unfinished jobs create. */
+  public static Set<String> viewsBeingMade(Draft catalog) {
+    return catalog.list(JobEntry.KEYSPACE).stream()
+        .filter(job -> job.state() != JobEntry.State.COMMITTED)
+        .flatMap(job -> catalog.get(JobDefinition.KEYSPACE, job.name()).stream())
+        .map(JobDefinition::statement)
+        .flatMap(
+            statement ->
+                statement instanceof DataStatement.CreateMaterializedView create
+                    ? Stream.of(create.name().name())
+                    : Stream.empty())
+        .collect(Collectors.toSet());
   }
 
   private static Stream<JobEntry> ownedBy(Draft catalog, String user) {

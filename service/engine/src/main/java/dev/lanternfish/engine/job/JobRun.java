@@ -196,13 +196,14 @@ final class JobRun {
   private void writeAndCommit(BooleanSupplier fresh) {
     JobDefinition current = races.next();
     try (var work = JobSnapshots.begin(services, current)) {
+      work.changeTables().actFor(job.name());
       names = new MeaningLog(current.meaningsIn(work.catalog(), job.user()));
       var caller =
           new JobCaller(services.catalog(), job.user(), current, work, names, fresh, files);
       new Writes(new Scope(services, caller, activity, current.parameters()))
           .run(current.statement());
-      // This also lets a job that wrote no row commit its receipt.
-      work.changeTables().actFor(job.name());
+      // A job that wrote no row still commits its receipt.
+      work.change(_ -> {});
       Edit keepRecord = services.activities().recording(activity);
       work.commit(
           catalog -> {

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.proxy;
 
+import java.time.ZoneId;
+import static java.util.Comparator.naturalOrder;
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
@@ -26,18 +28,22 @@ import java.util.stream.Collectors;
 
 /**
  * Proxies in the store, as {@code proxies/MODEL/QUESTION/ROWS-ID}. Weights reveal words, so
- * QUESTION stands for the user and the tables too. ROWS stands for the snapshot, filters and
- * agreement that the thresholds hold for. An empty object beside a proxy says that it has passed
- * its audit.
+ * QUESTION stands for the user and the tables too. ROWS stands for the snapshot, filters,
+ * time zone and agreement that the thresholds hold for. An empty object beside a proxy says that it has passed
+ * its audit, and one for the question that later statements must not use the proxies before it.
  */
 public final class ProxyStore {
   private static final String ROOT = "proxies/";
   private static final String AUDITED = ".audited";
+  private static final String AFRESH = ".afresh";
 
   /** A statement that began just before its proxy expired may still need it. */
   private static final Duration GRACE = Duration.ofDays(1);
 
   private final ObjectStore store;
+
+  /** Who asks, and the time zone in which their filters choose rows. */
+  record Asker(String user, ZoneId zone) {}
 
   /**
    * @param calibrated whether it is for the very rows that were asked for
@@ -57,15 +63,23 @@ public final class ProxyStore {
    * The first proxy for these rows, or else the newest for the same question.
    *
    * @param oldest those stored before this are left out
+   * @param began when the statement did. It keeps a proxy that has been retired since.
    */
-  Optional<Stored> find(ProxySite.Eligible site, String user, Instant oldest) {
-    List<ObjectStore.Listed> all = store.list(folder(site, user));
+  Optional<Stored> find(ProxySite.Eligible site, Asker asker, Instant oldest, Instant began) {
+    List<ObjectStore.Listed> all = store.list(folder(site, asker));
+    Instant retired =
+        all.stream()
+            .filter(each -> each.key().endsWith(AFRESH) && !each.modified().isAfter(began))
+            .map(ObjectStore.Listed::modified)
+            .max(naturalOrder())
+            .orElse(Instant.MIN);
     List<ObjectStore.Listed> proxies =
         all.stream()
-            .filter(each -> !each.key().endsWith(AUDITED) && each.modified().isAfter(oldest))
+            .filter(each -> !each.key().endsWith(AUDITED) && !each.key().endsWith(AFRESH))
+            .filter(each -> each.modified().isAfter(oldest) && !each.modified().isBefore(retired))
             .sorted(comparing(ObjectStore.Listed::modified))
             .toList();
-    String own = prefix(site, user);
+    String own = prefix(site, asker);
     return proxies.stream()
         .filter(each -> each.key().startsWith(own))
         .findFirst()
@@ -92,10 +106,15 @@ public final class ProxyStore {
   }
 
   /** Each proxy gets a key of its own, since the workers keep copies by key. */
-  Stored add(ProxySite.Eligible site, String user, Proxy proxy) {
-    String key = prefix(site, user) + UUID.randomUUID();
+  Stored add(ProxySite.Eligible site, Asker asker, Proxy proxy) {
+    String key = prefix(site, asker) + UUID.randomUUID();
     store.put(key, proxy.encode());
     return new Stored(key, proxy, true, false);
+  }
+
+  /** The answers that the question's proxies were learned from are about to be replaced. */
+  void retireAll(ProxySite.Eligible site, Asker asker) {
+    store.put(folder(site, asker) + UUID.randomUUID() + AFRESH, new byte[0]);
   }
 
   void markAudited(String key) {
@@ -103,8 +122,8 @@ public final class ProxyStore {
   }
 
   /** Forgets every proxy for the question. */
-  void refute(ProxySite.Eligible site, String user) {
-    store.list(folder(site, user)).forEach(each -> store.delete(each.key()));
+  void refute(ProxySite.Eligible site, Asker asker) {
+    store.list(folder(site, asker)).forEach(each -> store.delete(each.key()));
   }
 
   /** Deletes the proxies that have expired, or whose model was dropped or cleared. */
@@ -131,21 +150,22 @@ public final class ProxyStore {
     return hash(model.name(), model.cacheGeneration());
   }
 
-  private static String folder(ProxySite.Eligible eligible, String user) {
+  private static String folder(ProxySite.Eligible eligible, Asker asker) {
     CallSite site = eligible.site();
     byte[] question = AnswerIdentity.of(site.model(), eligible.question());
     return ROOT
         + name(site.model())
         + "/"
-        + hash(Proxy.VERSION, user, eligible.tables(), question)
+        + hash(Proxy.VERSION, asker.user(), eligible.tables(), question)
         + "/";
   }
 
-  private static String prefix(ProxySite.Eligible site, String user) {
-    return folder(site, user)
+  private static String prefix(ProxySite.Eligible site, Asker asker) {
+    return folder(site, asker)
         + hash(
             site.texts().stream().map(Json::write).toList(),
-            Json.write(requireNonNull(site.site().agreement())))
+            Json.write(requireNonNull(site.site().agreement())),
+            asker.zone().normalized().getId())
         + "-";
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.proxy;
 
+import java.time.ZoneId;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -51,7 +52,7 @@ public final class StatementProxies {
 
   private final ProxyStore store;
   private final Passes passes;
-  private final Supplier<String> user;
+  private final Supplier<ProxyStore.Asker> asker;
   private final Instant now;
   private final Consumer<String> remarks;
   private final Map<Integer, ProxyUse.Holder> uses = new HashMap<>();
@@ -62,10 +63,11 @@ public final class StatementProxies {
       Passes passes,
       Supplier<String> user,
       Instant now,
+      ZoneId zone,
       Consumer<String> remarks) {
     this.store = store;
     this.passes = passes;
-    this.user = user;
+    asker = () -> new ProxyStore.Asker(user.get(), zone);
     this.now = now;
     this.remarks = remarks;
   }
@@ -149,7 +151,7 @@ public final class StatementProxies {
       use(site).audited(audit.rows(), audit.errors());
       if (audit.refuted()) {
         uses.values().forEach(use -> use.fellBack("an audit refuted the proxy of " + name(site)));
-        store.refute(site, user.get());
+        store.refute(site, asker.get());
         throw new Refuted(
             name(site) + ": its proxy " + result + ", which breaks its promise, and was dropped");
       }
@@ -176,7 +178,7 @@ public final class StatementProxies {
   /** By the statement's own time, so that a job's proxy serves all its runs. */
   private Optional<ProxyStore.Stored> find(ProxySite.Eligible site) {
     boolean fresh = passes.cache() == ModelSettings.Cache.OFF;
-    return store.find(site, user.get(), fresh ? now : now.minus(site.site().model().cacheTtl()));
+    return store.find(site, asker.get(), fresh ? now : now.minus(site.site().model().cacheTtl()), now);
   }
 
   private Optional<ProxyStore.Stored> obtain(ProxySite.Eligible site) {
@@ -188,6 +190,9 @@ public final class StatementProxies {
         unaudited.add(new Unaudited(site, found, () -> auditTexts(found, drawn)));
       }
       return Optional.of(found);
+    }
+    if (found == null && passes.cache() == ModelSettings.Cache.OFF) {
+      store.retireAll(site, asker.get());
     }
     long rows = Sample.count(site, passes);
     if (rows < SampleSize.FEWEST_ROWS) {
@@ -206,7 +211,7 @@ public final class StatementProxies {
     Optional<ProxyStore.Stored> stored =
         learner(site)
             .learn(sample.texts(), sample.size(), earlier == null ? null : earlier.proxy())
-            .map(proxy -> store.add(site, user.get(), proxy.auditing(sample.forAudit())));
+            .map(proxy -> store.add(site, asker.get(), proxy.auditing(sample.forAudit())));
     stored.ifPresentOrElse(
         proxy -> {
           List<Slice> texts = auditTexts(proxy, sample::forAudit);

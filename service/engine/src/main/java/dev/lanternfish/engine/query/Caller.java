@@ -67,4 +67,7 @@ public interface Caller extends Submitter {
   default void checkSession(Draft committed) {}
 
   void notice(Notice notice);
+
+  /** Lets go of the snapshot before a long wait, unless the transaction still needs it. */
+  default void releaseSnapshot() {}
 }

@@ -96,6 +96,7 @@ record ProxiedQueries(Scope scope, Executions executions) implements Passes {
         this,
         () -> scope.user() + "/" + scope.caller().principal().id(),
         scope.caller().now(),
+        scope.caller().settings().timeZone(),
         remarks);
   }
 }

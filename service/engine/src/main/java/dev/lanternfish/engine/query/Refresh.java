@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.core.model.ModelSettings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -174,6 +175,9 @@ final class Refresh implements Submitter, CarryOver {
   /** Pieces with failed rows are done again, which tries those rows again. */
   @Override
   public List<Piece> earlier(String lineage) {
+    if (scope.caller().settings().models().cache() == ModelSettings.Cache.OFF) {
+      return List.of();
+    }
     ViewFiles.Pieces last = files.read(view.pieces());
     return last.pieces().stream()
         .filter(piece -> last.lineage().equals(lineage) && piece.failedRows().isEmpty())

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import java.util.function.Function;
+import java.util.Set;
 import com.google.common.collect.Comparators;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -50,9 +52,31 @@ public final class ViewFiles {
   /**
    * The generation of answers for the views that are made under a name. It is committed apart from
    * the view, so a CREATE that fails keeps what it paid for.
+   *
+   * @param view its key. A generation that new views no longer take has one that no view can have.
    */
   record Answers(String view, long generation, Instant claimed) {
     static final Keyspace<Answers> KEYSPACE = Keyspace.of("view-answers", Answers.class);
+
+    boolean isSetAside() {
+      return view.endsWith(suffix());
+    }
+
+    /** Keeps it for the views that have it, until it is collected. */
+    void setAside(Draft catalog) {
+      String key = view + suffix();
+      catalog.remove(KEYSPACE, view);
+      catalog.put(KEYSPACE, key, new Answers(key, generation, claimed));
+    }
+
+    boolean isForAnyOf(Set<String> names) {
+      String key = view.replace(suffix(), "");
+      return names.stream().anyMatch(name -> key.endsWith(Keyspace.path("", name)));
+    }
+
+    private String suffix() {
+      return "\0" + generation;
+    }
   }
 
   private final Catalog log;
@@ -80,12 +104,31 @@ public final class ViewFiles {
         .toList();
   }
 
-  long claimAnswers(QualifiedName view) {
+  /**
+   * Views that are made from now on take no answers from earlier ones of their names.
+   *
+   * @param beingMade the names of those that jobs have begun, which keep theirs
+   */
+  public static void startNewViewsAfresh(Draft catalog, Set<String> beingMade) {
+    catalog.list(Answers.KEYSPACE).stream()
+        .filter(answers -> !answers.isSetAside() && !answers.isForAnyOf(beingMade))
+        .forEach(answers -> answers.setAside(catalog));
+  }
+
+  /**
+   * @param now the statement's, which for a job stays the same while it waits
+   * @param own its transaction's catalog, in which a CLEAR may not have committed yet
+   */
+  long claimAnswers(QualifiedName view, Instant now, Draft own) {
     String key = RelationEntry.key(view);
     // A model's own generations are never negative.
     long fresh = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
     Edit claim =
         catalog -> {
+          catalog
+              .get(Answers.KEYSPACE, key)
+              .filter(earlier -> earlier.claimed().isBefore(now.minus(GRACE)) || own.contains(Answers.KEYSPACE, key + earlier.suffix()))
+              .ifPresent(earlier -> earlier.setAside(catalog));
           long generation =
               catalog.get(Answers.KEYSPACE, key).map(Answers::generation).orElse(fresh);
           catalog.put(Answers.KEYSPACE, key, new Answers(key, generation, Instant.now()));
@@ -132,31 +175,27 @@ public final class ViewFiles {
   }
 
   /**
-   * Deletes what no view uses.
+   * Deletes the files that no view uses, and adds such answers to the {@link Erasures}.
    *
-   * @param oldestJob when the oldest job that may still make a view was submitted
-   * @param erase deletes the answers of one generation of a model
+   * @param beingMade gives the names of the views that jobs may still make
    */
-  public void collect(Instant now, Instant oldestJob, Consumer<Model> erase) {
-    Instant unused = Comparators.min(now.minus(GRACE), oldestJob.minus(GRACE));
+  public void collect(Instant now, Function<Draft, Set<String>> beingMade) {
     List<ObjectStore.Listed> files = store.list(ROOT);
-    List<Answers> retired = new ArrayList<>();
     Edit retire =
         catalog -> {
-          retired.clear();
+          Set<String> awaited = beingMade.apply(catalog);
           for (Answers answers : catalog.list(Answers.KEYSPACE)) {
-            if (answers.claimed().isBefore(unused)
+            if (answers.claimed().isBefore(now.minus(GRACE))
+                && !answers.isForAnyOf(awaited)
                 && views(catalog).noneMatch(view -> view.answers() == answers.generation())) {
               catalog.remove(Answers.KEYSPACE, answers.view());
-              retired.add(answers);
+              for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
+                Erasures.add(catalog, keepingAnswers(model.resolve(catalog), answers.generation()));
+              }
             }
           }
         };
     var catalog = new Draft(log.commit(retire::changeOf));
-    for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
-      retired.forEach(
-          answers -> erase.accept(keepingAnswers(model.resolve(catalog), answers.generation())));
-    }
     for (ObjectStore.Listed file : files) {
       if (KEY.matcher(file.key()).matches()
           && file.modified().isBefore(now.minus(GRACE))

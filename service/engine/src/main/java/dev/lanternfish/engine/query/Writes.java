@@ -249,7 +249,7 @@ public final class Writes {
     TableName name = new TableName(SCRATCH_SCHEMA, changesOf(bound));
     long rows =
         append(
-            staged.create(name, TableColumn.of(bound.columns()), Map.of()),
+            staged.createScratch(table(bound.table()), name, TableColumn.of(bound.columns())),
             bound.changes(),
             Map.of());
     ScanSource source = staged.table(name).orElseThrow().source();

@@ -387,6 +387,13 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
+  public void releaseSnapshot() {
+    if (portals.values().allMatch(portal -> portal.isHeld() || !portal.isUnread())) {
+      transaction.releaseSnapshot();
+    }
+  }
+
+  @Override
   public void holdCursors() {
     portals.values().forEach(Portal::committed);
   }

@@ -92,6 +92,10 @@ final class Portal {
   }
 
   boolean isHeldAndUnread() {
-    return held && cursor != null && !cursor.ended();
+    return held && isUnread();
+  }
+
+  boolean isUnread() {
+    return cursor != null && !cursor.ended();
   }
 }

@@ -176,6 +176,13 @@ final class TransactionBlock {
     return requireNonNull(started);
   }
 
+  /** See {@link Caller#releaseSnapshot}. */
+  void releaseSnapshot() {
+    if (status == Status.IDLE && !keepsSnapshot() && work != null && !work.hasChanges()) {
+      closeWork();
+    }
+  }
+
   /** Discards what is staged. The next statement takes a new snapshot and a new {@code now()}. */
   void restart() {
     closeWork();

@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.calls.answers.Shelf;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Gateway;
@@ -26,10 +29,15 @@ class ViewFilesTest {
   private final InMemoryStore store = new InMemoryStore();
   private final Catalog catalog = new Catalog(store);
   private final ViewFiles files = new ViewFiles(catalog, store);
-  private final List<Long> erased = new ArrayList<>();
+  private final List<Shelf> erased = new ArrayList<>();
 
-  private List<String> collect(Instant now, Instant oldestJob) {
-    files.collect(now, oldestJob, model -> erased.add(model.cacheGeneration()));
+  private long claim(QualifiedName view, Instant now) {
+    return files.claimAnswers(view, now, new Draft(catalog.cached()));
+  }
+
+  private List<String> collect(Instant now, String... beingMade) {
+    files.collect(now, _ -> Set.of(beingMade));
+    Erasures.finish(catalog, erased::add);
     return store.list("views/").stream().map(ObjectStore.Listed::key).toList();
   }
 
@@ -37,15 +45,16 @@ class ViewFilesTest {
   void onlyWhatNoViewCanStillUseIsCollected() {
     var live = new QualifiedName("public", "live");
     var failed = new QualifiedName("public", "failed");
-    long failedAnswers = files.claimAnswers(failed);
-    assertThat(files.claimAnswers(failed)).isEqualTo(failedAnswers);
+    Instant now = Instant.now();
+    long failedAnswers = claim(failed, now);
+    assertThat(claim(failed, now)).isEqualTo(failedAnswers);
     String replaced = files.write(ViewFiles.Pieces.NONE);
     String current = files.write(ViewFiles.Pieces.NONE);
     store.put("views/notes.txt", new byte[1]);
     var query = new RelationEntry.View("SELECT 1", List.of(), List.of(), List.of());
     var view =
         new RelationEntry.Stored(
-            new RelationEntry.Materialized(query, files.claimAnswers(live), current));
+            new RelationEntry.Materialized(query, claim(live, now), current));
     Access access = Access.ownedBy("ana");
     Edit define =
         draft -> {
@@ -69,15 +78,21 @@ class ViewFilesTest {
               new ModelEntry("m", Map.of("gateway", "g"), true, 7, Model.Origin.NONE, access));
         };
     catalog.commit(define::changeOf);
-    Instant now = Instant.now();
     Instant later = now.plus(Duration.ofDays(2));
 
-    assertThat(collect(now, now)).containsExactlyInAnyOrder(replaced, current, "views/notes.txt");
-    assertThat(collect(later, now)).containsExactlyInAnyOrder(current, "views/notes.txt");
+    assertThat(collect(now)).containsExactlyInAnyOrder(replaced, current, "views/notes.txt");
+    assertThat(collect(later, "failed")).containsExactlyInAnyOrder(current, "views/notes.txt");
     assertThat(erased).isEmpty();
 
-    collect(later, later);
-    assertThat(erased).containsExactly(failedAnswers);
-    assertThat(files.claimAnswers(failed)).isNotEqualTo(failedAnswers);
+    collect(later, "another");
+    var committed = new Draft(catalog.snapshot());
+    Model model = committed.require(Keyspace.MODELS, "m").resolve(committed);
+    assertThat(erased).containsExactly(Shelf.of(ViewFiles.keepingAnswers(model, failedAnswers)));
+    long remade = claim(failed, now);
+    assertThat(remade).isNotEqualTo(failedAnswers);
+
+    assertThat(claim(failed, later)).isNotEqualTo(remade);
+    collect(later);
+    assertThat(erased).contains(Shelf.of(ViewFiles.keepingAnswers(model, remade)));
   }
 }

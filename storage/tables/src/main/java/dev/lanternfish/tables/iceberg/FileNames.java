@@ -23,6 +23,9 @@ public record FileNames(long catalogVersion, String storeMark, boolean forJob) {
   private static final Pattern NAME =
       Pattern.compile(ROOT + "([^/]+)/(?:data|metadata)/(0|[1-9]\\d{0,17})-[^/]+");
 
+  private static final Pattern JOBS_FOLDER =
+      Pattern.compile("(?:.*\\.)?[0-9a-f]{8}-[0-9a-f]{4}-3[0-9a-f-]{21}");
+
   /** What a key that this class could have made says. */
   public record Parts(String folder, long catalogVersion) {}
 
@@ -47,8 +50,17 @@ public record FileNames(long catalogVersion, String storeMark, boolean forJob) {
     return uri.substring(uri.lastIndexOf("/" + ROOT) + 1);
   }
 
-  /** Each run of a job gives its new table the same folder, where its earlier runs' files are. */
-  String folder(String table) {
+  /** Whether a job made the folder, whose name is then a hash. */
+  public static boolean isMadeByJob(String folder) {
+    return JOBS_FOLDER.matcher(folder).matches();
+  }
+
+  /**
+   * Each run of a job gives its new table the same folder, where its earlier runs' files are.
+   *
+   * @param table names both the job and the table
+   */
+  public String folder(String table) {
     UUID id =
         forJob
             ? UUID.nameUUIDFromBytes((catalogVersion + " " + table).getBytes(UTF_8))

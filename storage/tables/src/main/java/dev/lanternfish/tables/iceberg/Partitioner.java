@@ -43,6 +43,8 @@ public final class Partitioner {
           ((Transform<Object, Object>) field.transform()).bind(source.type());
       if (field.transform().toString().equals("hour")) {
         transform = transform.compose(Partitioner::checkHour);
+      } else if (source.type() instanceof Types.TimeType && field.transform().isIdentity()) {
+        transform = transform.compose(Partitioner::checkTime);
       } else if (source.type() instanceof Types.DecimalType decimal) {
         transform = transform.andThen(value -> checkFits(value, decimal, source.name()));
       }
@@ -100,6 +102,14 @@ public final class Partitioner {
       throw SqlException.unsupported("partitioning an infinite or very distant timestamp by hour");
     }
     return timestamp;
+  }
+
+  /** Iceberg's days have no 24:00. */
+  private static Object checkTime(Object time) {
+    if ((Long) time == Times.MICROS_PER_DAY) {
+      throw SqlException.unsupported("partitioning by the time 24:00");
+    }
+    return time;
   }
 
   /** Truncating rounds down, which can give a negative number one more digit. */

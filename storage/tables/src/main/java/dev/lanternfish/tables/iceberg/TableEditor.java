@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.iceberg;
 
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -69,7 +72,7 @@ public final class TableEditor {
   }
 
   public String create(
-      ObjectStore store, TableName name, List<TableColumn> columns, Map<String, String> options) {
+      String location, List<TableColumn> columns, Map<String, String> options) {
     for (String option : options.keySet()) {
       if (!option.equals(PARTITIONING)) {
         throw new SqlException(
@@ -83,7 +86,7 @@ public final class TableEditor {
             schema.iceberg(),
             Partitioning.parse(options.getOrDefault(PARTITIONING, "").strip(), schema),
             SortOrder.unsorted(),
-            store.uri(names.folder(name.toString())),
+            location,
             schema.properties(PROPERTIES)));
   }
 
@@ -96,6 +99,12 @@ public final class TableEditor {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
             "the table is partitioned by column \"" + before.field(position).name() + "\"");
+      }
+      if (after.iceberg().findField(field.name()) instanceof NestedField namesake
+          && !(field.transform().isIdentity() && namesake.fieldId() == field.sourceId())) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN,
+            "the name \"" + field.name() + "\" is taken by a field of the table's partitioning");
       }
     }
     return store(
@@ -191,11 +200,7 @@ public final class TableEditor {
    */
   public String relocate(TableFiles source, ObjectStore store) {
     TableMetadata old = source.table();
-    ObjectNode json = toJson(old);
-    json.remove(
-        List.of("current-snapshot-id", "snapshots", "refs", "metadata-log", "snapshot-log"));
-    json.put("location", store.uri(FileNames.key(old.location())));
-    TableMetadata table = TableMetadataParser.fromJson(json);
+    TableMetadata table = withoutFiles(old, store.uri(FileNames.key(old.location())));
     List<ContentFile<?>> added = new ArrayList<>();
     List<Supplier<DeleteFile>> writes = new ArrayList<>();
     for (FileScanTask task : TableScanner.plan(source.files(), old, Expressions.alwaysTrue())) {
@@ -211,6 +216,28 @@ public final class TableEditor {
     }
     added.addAll(together(writes));
     return change(table, List.of(), added);
+  }
+
+  public boolean listsRemovedFiles(TableMetadata table) {
+    return table.currentSnapshot() instanceof Snapshot snapshot
+        && new TableFiles(files, table)
+            .manifests(snapshot).stream().anyMatch(ManifestFile::hasDeletedFiles);
+  }
+
+  /** The same files, in manifests that list nothing else. */
+  public String rewriteManifests(TableMetadata table) {
+    List<ContentFile<?>> live = new ArrayList<>();
+    TableFiles tree = new TableFiles(files, table);
+    tree.manifests(table.currentSnapshot()).forEach(each -> live.addAll(tree.contents(each)));
+    return change(withoutFiles(table, table.location()), List.of(), live);
+  }
+
+  private static TableMetadata withoutFiles(TableMetadata table, String location) {
+    ObjectNode json = toJson(table);
+    json.remove(
+        List.of("current-snapshot-id", "snapshots", "refs", "metadata-log", "snapshot-log"));
+    json.put("location", location);
+    return TableMetadataParser.fromJson(json);
   }
 
   private static ObjectNode toJson(TableMetadata table) {

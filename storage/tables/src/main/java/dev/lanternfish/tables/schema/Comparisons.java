@@ -14,7 +14,9 @@ import org.apache.iceberg.types.Types;
 /**
  * Comparisons of a column with a constant that are safe to apply to partitions. Iceberg compares a
  * file's partition with the constant's, which is right only where the transform keeps the order.
- * Two transforms wrap around near the ends of their types: hours, and truncated integers.
+ * Two transforms wrap around near the ends of their types: hours, and truncated integers. And before
+ * 1970, a time that ends in .999999, in its partition's first second, is filed in the
+ * partition before.
  */
 record Comparisons(Schema schema, List<PartitionSpec> specs) {
   private static final long LAST_HOUR = (Integer.MAX_VALUE - 1L) * Times.MICROS_PER_HOUR;
@@ -31,6 +33,15 @@ record Comparisons(Schema schema, List<PartitionSpec> specs) {
         String transform = field.transform().toString();
         if (transform.equals("hour") && (constant < -LAST_HOUR || constant > LAST_HOUR)) {
           return Expressions.alwaysTrue();
+        }
+        if (source.type().typeId() == Type.TypeID.TIMESTAMP
+            && !field.transform().isIdentity()
+            && constant < 0
+            && (operation == Operation.GT || operation == Operation.GT_EQ)) {
+          if (constant < -LAST_HOUR + Times.MICROS_PER_SECOND) {
+            return Expressions.alwaysTrue();
+          }
+          comparison = Expressions.predicate(operation, column, constant - Times.MICROS_PER_SECOND);
         }
         if (transform.startsWith("truncate")) {
           // The values that wrap are all in the least value's partition.

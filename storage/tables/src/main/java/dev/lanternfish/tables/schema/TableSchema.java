@@ -79,6 +79,14 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
             SqlState.DUPLICATE_COLUMN, "column \"" + column.name() + "\" specified more than once");
       }
     }
+    for (NestedField field : fields) {
+      String element = field.name() + ".element";
+      if (field.type().isListType() && names.contains(element)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN,
+            "the name \"%s\" is taken by the elements of column \"%s\"".formatted(element, field.name()));
+      }
+    }
     return new TableSchema(new Schema(fields), List.copyOf(columns));
   }
 

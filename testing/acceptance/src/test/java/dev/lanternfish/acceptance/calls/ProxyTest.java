@@ -283,4 +283,28 @@ class ProxyTest {
     assertThatThrownBy(() -> sql.run("SELECT ai_summarize('a', agreement => 0.9)"))
         .hasMessageContaining("no argument named");
   }
+
+  private static final String PROXY_OF =
+      "SELECT proxy_id FROM system.call_sites JOIN system.queries USING (query_id) WHERE sql LIKE '%%AS %s FROM%%' AND proxy_id IS NOT NULL";
+
+  private String proxyUsed(String alias) throws SQLException {
+    sql.run("SELECT count(%s) AS %s FROM tickets".formatted(LABEL, alias));
+    return sql.rows(PROXY_OF.formatted(alias)).getFirst().getFirst();
+  }
+
+  @Test
+  void itIsCalibratedAgainInAnotherTimeZone() throws Exception {
+    String inUtc = proxyUsed("in_utc");
+    sql.run("SET TIME ZONE 'Asia/Tokyo'");
+    assertThat(proxyUsed("in_tokyo")).isNotEqualTo(inUtc);
+  }
+
+  @Test
+  void oneThatIsLearnedAfreshReplacesTheEarlierOnes() throws Exception {
+    String old = proxyUsed("at_first");
+    sql.run("SET model_cache = 'off'");
+    String fresh = proxyUsed("afresh");
+    sql.run("RESET model_cache");
+    assertThat(proxyUsed("at_last")).isEqualTo(fresh).isNotEqualTo(old);
+  }
 }

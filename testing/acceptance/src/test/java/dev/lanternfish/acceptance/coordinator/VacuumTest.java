@@ -1,5 +1,13 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -69,6 +77,53 @@ class VacuumTest {
 
     assertThat(sql.number("SELECT id FROM live FOR SYSTEM_TIME AS OF " + before)).isEqualTo(2);
     assertFails(sql, "SELECT id FROM former FOR SYSTEM_TIME AS OF " + before, "22023");
+  }
+
+  @Test
+  void aSessionThatWaitsForAJobHoldsBackNoOtherTable() throws Exception {
+    sql.run("CREATE TABLE visitors AS SELECT 1 AS id");
+    cluster.gateway().configure(Map.of("stalled", true));
+    try (Sql waiter = cluster.connect()) {
+      waiter.run("SUBMIT JOB slow AS CREATE TABLE digest AS SELECT ai_summarize('slow') AS a");
+      var waiting = SqlAssertions.inBackground(waiter, "WAIT FOR JOB slow");
+      await().atMost(PATIENCE).until(() -> sql.number("SELECT count(*) FROM system.queries WHERE sql LIKE 'WAIT FOR JOB slow%'") > 0);
+      sql.run("DELETE FROM visitors");
+
+      erasePastOf("visitors");
+
+      cluster.gateway().configure(Map.of("stalled", false));
+      assertThat(waiting.join()).isNull();
+    } finally {
+      cluster.gateway().configure(Map.of("stalled", false));
+    }
+    assertThat(sql.rows("TABLE digest")).hasSize(1);
+  }
+
+  @Test
+  void noFileHasAValueThatWasUpdatedAndThenErased() throws Exception {
+    sql.run("CREATE TABLE people (id int, secret text); INSERT INTO people VALUES (1, 'kept')");
+    sql.run("INSERT INTO people VALUES (11, 'zz-' || 'erase-me')");
+    sql.run("UPDATE people SET id = 12 WHERE id = 11");
+    sql.run("DELETE FROM people WHERE id = 12 RETURNING *");
+    assertThat(filesWith("zz-erase-me")).isNotEmpty();
+
+    erasePastOf("people");
+
+    assertThat(filesWith("zz-erase-me")).isEmpty();
+    assertThat(sql.rows("SELECT secret FROM people")).containsExactly(List.of("kept"));
+  }
+
+  /** A Parquet file has its least and greatest values in its footer, uncompressed. */
+  private static List<Path> filesWith(String text) throws IOException {
+    List<Path> found = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(cluster.dir().resolve("store/tables"))) {
+      for (Path file : files.filter(each -> each.toString().endsWith(".parquet")).toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(text)) {
+          found.add(file);
+        }
+      }
+    }
+    return found;
   }
 
   @Test

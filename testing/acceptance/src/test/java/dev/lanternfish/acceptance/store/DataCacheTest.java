@@ -1,5 +1,7 @@
 package dev.lanternfish.acceptance.store;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,8 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataCacheTest {
-  @Test
-  void vacuumErasesTheCopiesOfThatTableAlone(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE people", "DELETE FROM people"})
+  void vacuumErasesTheCopiesOfThatTableAlone(String removal, @TempDir Path directory) throws Exception {
     try (Minio minio = new Minio(directory);
         TestCluster cluster = OldStore.clusterOn(minio, "s3://lanternfish/cached");
         Sql sql = cluster.connect()) {
@@ -30,7 +33,7 @@ class DataCacheTest {
       assertThat(sql.number("SELECT count(DISTINCT name) FROM people")).isEqualTo(300_000);
       assertThat(copies(cluster)).anyMatch(copy -> copy.toString().contains("worker"));
 
-      sql.run("TRUNCATE people");
+      sql.run(removal);
 
       // A transaction of the coordinator's own may hold the files for a moment.
       await()

@@ -1,0 +1,176 @@
+package dev.lanternfish.acceptance.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.sql.DriverManager;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** When stored answers are bought again or erased, and whose they are. */
+@Timeout(120)
+class RenewedAnswersTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final int ROWS = 20;
+  private static final String ASK = "SELECT id, ai_summarize(body, model => 'm') AS a FROM notes";
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1).withModels(1000);
+  @AutoClose private final Sql sql = cluster.connect();
+
+  RenewedAnswersTest() throws Exception {}
+
+  @BeforeEach
+  void startAfresh() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", false));
+    sql.run("SET model_hedging = off; DROP TABLE IF EXISTS notes CASCADE; DROP MODEL IF EXISTS m");
+    sql.run("CREATE MODEL m WITH (gateway = 'main', name = 'quill-small'); GRANT USAGE ON MODEL m TO PUBLIC");
+    sql.run("CREATE TABLE notes AS SELECT id, 'note ' || id AS body FROM generate_series(1, %d) id".formatted(ROWS));
+    sql.run("GRANT SELECT ON notes TO PUBLIC");
+  }
+
+  private static long callsOf(Sql session, String statement) throws SQLException {
+    cluster.gateway().reset();
+    session.run(statement);
+    return cluster.gateway().stats().arrivals;
+  }
+
+  private static List<Path> answerFiles() throws IOException {
+    Path folder = cluster.dir().resolve("store/answers");
+    try (Stream<Path> files = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
+      return files.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  /** The files that a statement's answers first reach. */
+  private List<Path> filesOf(Sql session, String statement) throws Exception {
+    List<Path> before = answerFiles().stream().map(Path::getParent).toList();
+    session.run(statement);
+    return await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () -> answerFiles().stream().filter(file -> !before.contains(file.getParent()) && file.getFileName().toString().matches("\\d+-.*")).toList(),
+            files -> !files.isEmpty());
+  }
+
+  private Sql connectAs(String user) throws Exception {
+    return new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), user, "a long password"));
+  }
+
+  @Test
+  void aRefreshWithTheCacheOffAsksAboutEveryRow() throws Exception {
+    sql.run("CREATE MATERIALIZED VIEW renewed AS " + ASK);
+    sql.run("SET model_cache = 'off'");
+    assertThat(callsOf(sql, "REFRESH MATERIALIZED VIEW renewed")).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aViewThatIsMadeAgainAfterAClearTakesNoOldAnswer() throws Exception {
+    String again = "DROP MATERIALIZED VIEW remade; %s CREATE MATERIALIZED VIEW remade AS " + ASK;
+    sql.run("CREATE MATERIALIZED VIEW remade AS " + ASK);
+    assertThat(callsOf(sql, again.formatted(""))).isZero();
+    assertThat(callsOf(sql, again.formatted("CLEAR MODEL CACHE;"))).isEqualTo(ROWS);
+  }
+
+  @Test
+  void anErasureThatWasInterruptedIsFinishedByTheNext() throws Exception {
+    List<Path> files = filesOf(sql, ASK);
+    Path markers = cluster.dir().resolve("store/retired-answers");
+    Path moved = cluster.dir().resolve("markers");
+    Files.move(Files.createDirectories(markers), moved);
+    Files.createFile(markers);
+    try {
+      sql.run("CLEAR MODEL CACHE FOR MODEL m");
+    } finally {
+      Files.delete(markers);
+      Files.move(moved, markers);
+    }
+    assertThat(files).allMatch(Files::exists);
+
+    sql.run("CLEAR MODEL CACHE FOR MODEL m");
+
+    assertThat(files).noneMatch(Files::exists);
+  }
+
+  @Test
+  void aClearErasesTheAnswersThatItsCommitRetires() throws Exception {
+    try (Sql slow = cluster.connect()) {
+      slow.run("BEGIN; CLEAR MODEL CACHE FOR MODEL m");
+      sql.run("CLEAR MODEL CACHE FOR MODEL m");
+      List<Path> files = filesOf(sql, ASK);
+
+      slow.run("COMMIT");
+
+      assertThat(files).noneMatch(Files::exists);
+    }
+  }
+
+  @Test
+  @KnownBug("Z6")
+  void answersOfAGenerationThatNeverCommittedCanBeErased() throws Exception {
+    sql.run("BEGIN; CLEAR MODEL CACHE FOR MODEL m");
+    List<Path> files = filesOf(sql, ASK);
+    sql.run("ROLLBACK");
+
+    sql.run("CLEAR MODEL CACHE");
+
+    assertThat(files).noneMatch(Files::exists);
+  }
+
+  @Test
+  @KnownBug("A15")
+  void aLaterUserOfTheSameNameGetsNoneOfTheEarlierOnesAnswers() throws Exception {
+    sql.run("ALTER MODEL m SET (share_answers = 'user')");
+    for (int life = 0; life < 2; life++) {
+      sql.run("DROP USER IF EXISTS ana; CREATE USER ana PASSWORD 'a long password'");
+      try (Sql ana = connectAs("ana")) {
+        assertThat(callsOf(ana, ASK)).as("the calls of user %d", life).isGreaterThanOrEqualTo(ROWS);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("F8")
+  void aRefreshByAnotherUserPaysForNothingAgain() throws Exception {
+    sql.run("ALTER MODEL m SET (share_answers = 'user'); CREATE USER bo PASSWORD 'a long password'");
+    sql.run("GRANT CREATE ON SCHEMA public TO bo");
+    try (Sql bo = connectAs("bo")) {
+      bo.run("CREATE MATERIALIZED VIEW of_bo AS " + ASK);
+    }
+    sql.run("UPDATE notes SET id = -id");
+
+    assertThat(callsOf(sql, "REFRESH MATERIALIZED VIEW of_bo")).isZero();
+  }
+
+  @Test
+  @KnownBug(value = "K24", intermittent = true)
+  void aViewAndAQueryAtOneMomentShareTheirRequests() throws Exception {
+    cluster.gateway().reset();
+    cluster.gateway().configure(Map.of("stalled", true));
+    try (Sql other = cluster.connect()) {
+      other.run("SET model_hedging = off");
+      sql.run("SUBMIT JOB filling AS CREATE MATERIALIZED VIEW filled AS " + ASK);
+      await().atMost(PATIENCE).until(() -> cluster.gateway().stats().inFlight == ROWS);
+      other.run("SUBMIT JOB asking AS CREATE TABLE asked AS " + ASK);
+      try {
+        await().during(Duration.ofSeconds(3)).atMost(Duration.ofSeconds(5)).until(() -> cluster.gateway().stats().arrivals == ROWS);
+      } finally {
+        cluster.gateway().configure(Map.of("stalled", false));
+        sql.run("WAIT FOR JOB filling; WAIT FOR JOB asking");
+      }
+    }
+  }
+}
