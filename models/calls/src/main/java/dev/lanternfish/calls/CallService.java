@@ -17,7 +17,6 @@ import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;

@@ -4,7 +4,6 @@ import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.calls.spending.Pace;
 import dev.lanternfish.core.StatementContext;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 
 /** What the rest of a node sees of the model calls. */

@@ -1,9 +1,9 @@
 package dev.lanternfish.calls;
 
-import dev.lanternfish.calls.answers.Shelf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelFunction;

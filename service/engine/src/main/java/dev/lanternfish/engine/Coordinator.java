@@ -1,6 +1,5 @@
 package dev.lanternfish.engine;
 
-import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
@@ -22,6 +21,7 @@ import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.proxy.ProxyStore;
+import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine;
 
-import dev.lanternfish.calls.answers.Shelf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -8,12 +7,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.StatementCalls;
+import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.cluster.ControlPlane;
 import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.StatementContext;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.session.CollectingClient;

@@ -1,6 +1,5 @@
 package dev.lanternfish.server;
 
-import java.util.UUID;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.UUID;
 
 /** A node's own directory, which one process uses at a time. */
 final class NodeDirectory implements AutoCloseable {
@@ -46,7 +46,8 @@ final class NodeDirectory implements AutoCloseable {
     }
     if (!Files.exists(owner)) {
       Path written = Files.createDirectories(answers).resolve("store-id.new");
-      Files.writeString(written, store.toString(), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+      Files.writeString(
+          written, store.toString(), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
       Files.move(written, owner);
     }
     return answers;

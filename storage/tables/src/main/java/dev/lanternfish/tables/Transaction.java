@@ -187,7 +187,9 @@ public final class Transaction implements AutoCloseable {
   private Table createIn(
       String location, TableName name, List<TableColumn> columns, Map<String, String> options) {
     requireFree(view, name);
-    record(name, TableChange.of(null, new TableEntry(name, editor.create(location, columns, options))));
+    record(
+        name,
+        TableChange.of(null, new TableEntry(name, editor.create(location, columns, options))));
     return existing(name);
   }
 
@@ -389,7 +391,8 @@ public final class Transaction implements AutoCloseable {
     Retention.requireKept(oldest, Retention.horizon(newest));
     for (TableChange change : changes) {
       if (change.after() instanceof TableEntry after && !after.equals(change.before())) {
-        boolean spared = change.before() == null || Retention.isPinned(newest, version, after.folder());
+        boolean spared =
+            change.before() == null || Retention.isPinned(newest, version, after.folder());
         Retention.requireKept(spared ? oldest : version, Retention.horizon(newest, after.folder()));
       }
     }

@@ -18,7 +18,8 @@ class IcebergLimitsTest {
 
   @Test
   void aColumnCannotTakeTheNameOfAPartitionField() {
-    warehouse.create("month(at), region", column("at", SqlType.TIMESTAMP), column("region", SqlType.TEXT));
+    warehouse.create(
+        "month(at), region", column("at", SqlType.TIMESTAMP), column("region", SqlType.TEXT));
     warehouse.commit(table -> table.alterColumn(T, "region", column("old_region", SqlType.TEXT)));
 
     for (String name : List.of("at_month", "region")) {
@@ -33,7 +34,9 @@ class IcebergLimitsTest {
   @Test
   void aColumnCannotTakeTheNameOfAnArraysElements() {
     assertFails(
-        () -> warehouse.create("", column("a", SqlType.arrayOf(SqlType.TEXT)), column("a.element", SqlType.TEXT)),
+        () ->
+            warehouse.create(
+                "", column("a", SqlType.arrayOf(SqlType.TEXT)), column("a.element", SqlType.TEXT)),
         SqlState.DUPLICATE_COLUMN,
         "elements");
   }

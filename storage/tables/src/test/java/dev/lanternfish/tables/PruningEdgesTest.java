@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.time.Instant;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -14,6 +13,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.InMemoryStore;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -176,7 +176,8 @@ class PruningEdgesTest {
     warehouse.insert(List.of(row(start + 999_999)));
 
     for (String operator : List.of(">", ">=")) {
-      assertThat(read(compare(new Expr.ColumnRef(0, SqlType.TIMESTAMP), operator, start))).hasSize(1);
+      assertThat(read(compare(new Expr.ColumnRef(0, SqlType.TIMESTAMP), operator, start)))
+          .hasSize(1);
     }
   }
 }

@@ -1,14 +1,10 @@
 package dev.lanternfish.tables;
 
-import static java.util.function.Predicate.not;
-import org.apache.iceberg.ManifestFile;
-import dev.lanternfish.tables.iceberg.FileNames;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
@@ -18,13 +14,17 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.StoreIdentity;
+import dev.lanternfish.tables.iceberg.FileNames;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.apache.iceberg.ManifestFile;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -291,7 +291,8 @@ class RetentionTest {
       try (Transaction run = one.tables.beginAt(version)) {
         run.actFor(job);
         for (String schema : List.of("x", "y")) {
-          folders.add(run.create(new TableName(schema, "t"), COLUMNS, Map.of()).metadata().location());
+          folders.add(
+              run.create(new TableName(schema, "t"), COLUMNS, Map.of()).metadata().location());
         }
       }
     }
@@ -331,7 +332,8 @@ class RetentionTest {
   void manifestsForgetRemovedFilesAndKeepMarkedRows() {
     List<String> removed = one.table().files();
     one.insert(List.of(row(2L), row(3L)));
-    String marked = one.table().files().stream().filter(not(removed::contains)).findAny().orElseThrow();
+    String marked =
+        one.table().files().stream().filter(not(removed::contains)).findAny().orElseThrow();
     one.commit(delete -> delete.replace(T, removed, Map.of(marked, new int[] {0}), List.of()));
 
     one.commit(transaction -> transaction.forgetRemovedFiles(T));

@@ -56,7 +56,14 @@ public record VectorSpace(String servedBy, int dimensions) {
         SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
         ("model \"%s\" has had %s, but gateway \"%s\" now gives %s, which cannot be compared with"
                 + " them; to start afresh, use CLEAR MODEL CACHE FOR MODEL and embed everything again%s")
-            .formatted(model.name(), this, model.gateway().name(), other, model.common() == null ? "" : ", dropping this materialized view and creating it anew"));
+            .formatted(
+                model.name(),
+                this,
+                model.gateway().name(),
+                other,
+                model.common() == null
+                    ? ""
+                    : ", dropping this materialized view and creating it anew"));
   }
 
   @Override

@@ -1,14 +1,18 @@
 package dev.lanternfish.planner.algebra;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +37,7 @@ public final class LookUpKeys {
 
   private final List<LookUp> lookUps = new ArrayList<>();
   private final Map<Variable, Term> definitions = new HashMap<>();
+  private final Multimap<SharedQuery, Rel.Shared> readers = ArrayListMultimap.create();
   private final List<List<Term>> inserted;
 
   private LookUpKeys(List<List<Term>> inserted) {
@@ -51,6 +56,7 @@ public final class LookUpKeys {
     Stream.of(query.rel(), outputs)
         .flatMap(root -> SharedQueries.relations(root).stream())
         .forEach(root -> keys.add(root, List.of()));
+    keys.readers.asMap().values().forEach(keys::defineIfSingle);
     return keys.lookUps.stream()
         .filter(lookUp -> isTable.test(lookUp.scan().source()))
         .map(keys::key)
@@ -103,10 +109,16 @@ public final class LookUpKeys {
     switch (node) {
       case Rel.Compute compute -> definitions.putAll(Terms.definitions(compute.assignments()));
       case Rel.Aggregate aggregate -> definitions.putAll(Terms.definitions(aggregate.keys()));
-      case Rel.Shared shared ->
-          Streams.forEachPair(
-              shared.variables().stream(), shared.columns().stream(), definitions::put);
+      case Rel.Shared shared -> readers.put(shared.query(), shared);
       default -> {}
+    }
+  }
+
+  /** Two readings of a shared query may be at different rows. */
+  private void defineIfSingle(Collection<Rel.Shared> readings) {
+    if (readings.size() == 1) {
+      Rel.Shared only = readings.iterator().next();
+      Streams.forEachPair(only.variables().stream(), only.columns().stream(), definitions::put);
     }
   }
 

@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.ddl;
 
-import dev.lanternfish.engine.job.JobOwners;
-import dev.lanternfish.engine.query.Erasures;
-import dev.lanternfish.engine.Services;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
@@ -12,12 +9,15 @@ import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
+import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.proxy.ProxyStore;
+import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.engine.settings.Quantities;
@@ -260,7 +260,8 @@ public final class ModelCommands {
             catalog.put(Keyspace.MODELS, model.name(), old.withCacheGeneration(generation));
           });
     }
-    scope.change(catalog -> ViewFiles.startNewViewsAfresh(catalog, JobOwners.viewsBeingMade(catalog)));
+    scope.change(
+        catalog -> ViewFiles.startNewViewsAfresh(catalog, JobOwners.viewsBeingMade(catalog)));
     eraseAfterCommit();
     return "CLEAR MODEL CACHE";
   }
@@ -268,7 +269,9 @@ public final class ModelCommands {
   private void eraseAfterCommit() {
     Services services = scope.services();
     ProxyStore proxies = new ProxyStore(services.storage().store());
-    scope.transaction().afterCommit(_ -> Erasures.finish(services.catalog(), services.calls()::erase));
+    scope
+        .transaction()
+        .afterCommit(_ -> Erasures.finish(services.catalog(), services.calls()::erase));
     scope.transaction().afterCommit(_ -> proxies.collect(services.catalog()));
   }
 

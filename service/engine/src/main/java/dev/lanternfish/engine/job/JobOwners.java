@@ -1,14 +1,14 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.sql.statement.DataStatement;
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.sql.statement.DataStatement;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What becomes of a user's jobs when the user goes. Each is a part of that catalog edit. */

@@ -1,8 +1,7 @@
 package dev.lanternfish.engine.proxy;
 
-import java.time.ZoneId;
-import static java.util.Comparator.naturalOrder;
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.naturalOrder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
@@ -20,6 +19,7 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,9 +28,10 @@ import java.util.stream.Collectors;
 
 /**
  * Proxies in the store, as {@code proxies/MODEL/QUESTION/ROWS-ID}. Weights reveal words, so
- * QUESTION stands for the user and the tables too. ROWS stands for the snapshot, filters,
- * time zone and agreement that the thresholds hold for. An empty object beside a proxy says that it has passed
- * its audit, and one for the question that later statements must not use the proxies before it.
+ * QUESTION stands for the user and the tables too. ROWS stands for the snapshot, filters, time zone
+ * and agreement that the thresholds hold for. An empty object beside a proxy says that it has
+ * passed its audit, and one for the question that later statements must not use the proxies before
+ * it.
  */
 public final class ProxyStore {
   private static final String ROOT = "proxies/";

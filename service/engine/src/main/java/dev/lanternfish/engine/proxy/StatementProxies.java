@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.proxy;
 
-import java.time.ZoneId;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -19,6 +18,7 @@ import dev.lanternfish.proxy.SampleSize;
 import io.airlift.slice.Slice;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -178,7 +178,8 @@ public final class StatementProxies {
   /** By the statement's own time, so that a job's proxy serves all its runs. */
   private Optional<ProxyStore.Stored> find(ProxySite.Eligible site) {
     boolean fresh = passes.cache() == ModelSettings.Cache.OFF;
-    return store.find(site, asker.get(), fresh ? now : now.minus(site.site().model().cacheTtl()), now);
+    return store.find(
+        site, asker.get(), fresh ? now : now.minus(site.site().model().cacheTtl()), now);
   }
 
   private Optional<ProxyStore.Stored> obtain(ProxySite.Eligible site) {

@@ -47,7 +47,8 @@ final class MaterializedViews {
     if (query.reads(scope.catalog()).stream().anyMatch(RelationEntry::temporary)) {
       throw SqlException.unsupported("a materialized view of temporary tables or views");
     }
-    long answers = new ViewFiles(scope.services()).claimAnswers(name, scope.caller().now(), scope.catalog());
+    long answers =
+        new ViewFiles(scope.services()).claimAnswers(name, scope.caller().now(), scope.catalog());
     relations.createStored(
         name,
         new RelationEntry.Stored(new RelationEntry.Materialized(query, answers, null)),

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.core.model.ModelSettings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.Submitter;

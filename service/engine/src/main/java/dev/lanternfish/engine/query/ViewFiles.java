@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.function.Function;
-import java.util.Set;
-import com.google.common.collect.Comparators;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
@@ -20,11 +17,11 @@ import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +124,10 @@ public final class ViewFiles {
         catalog -> {
           catalog
               .get(Answers.KEYSPACE, key)
-              .filter(earlier -> earlier.claimed().isBefore(now.minus(GRACE)) || own.contains(Answers.KEYSPACE, key + earlier.suffix()))
+              .filter(
+                  earlier ->
+                      earlier.claimed().isBefore(now.minus(GRACE))
+                          || own.contains(Answers.KEYSPACE, key + earlier.suffix()))
               .ifPresent(earlier -> earlier.setAside(catalog));
           long generation =
               catalog.get(Answers.KEYSPACE, key).map(Answers::generation).orElse(fresh);

@@ -1,14 +1,13 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.calls.answers.Shelf;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
@@ -23,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ViewFilesTest {
@@ -53,8 +53,7 @@ class ViewFilesTest {
     store.put("views/notes.txt", new byte[1]);
     var query = new RelationEntry.View("SELECT 1", List.of(), List.of(), List.of());
     var view =
-        new RelationEntry.Stored(
-            new RelationEntry.Materialized(query, claim(live, now), current));
+        new RelationEntry.Stored(new RelationEntry.Materialized(query, claim(live, now), current));
     Access access = Access.ownedBy("ana");
     Edit define =
         draft -> {

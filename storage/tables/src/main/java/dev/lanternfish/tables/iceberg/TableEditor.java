@@ -1,8 +1,5 @@
 package dev.lanternfish.tables.iceberg;
 
-import org.apache.iceberg.types.Types.NestedField;
-import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.Snapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,7 +12,6 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.TableColumn;
-import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.WrittenFile;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.ArrayList;
@@ -35,8 +31,10 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
@@ -46,6 +44,7 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -71,8 +70,7 @@ public final class TableEditor {
     this.names = names;
   }
 
-  public String create(
-      String location, List<TableColumn> columns, Map<String, String> options) {
+  public String create(String location, List<TableColumn> columns, Map<String, String> options) {
     for (String option : options.keySet()) {
       if (!option.equals(PARTITIONING)) {
         throw new SqlException(

@@ -84,7 +84,8 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
       if (field.type().isListType() && names.contains(element)) {
         throw new SqlException(
             SqlState.DUPLICATE_COLUMN,
-            "the name \"%s\" is taken by the elements of column \"%s\"".formatted(element, field.name()));
+            "the name \"%s\" is taken by the elements of column \"%s\""
+                .formatted(element, field.name()));
       }
     }
     return new TableSchema(new Schema(fields), List.copyOf(columns));

@@ -9,11 +9,11 @@ import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.sql.DriverManager;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,8 +36,11 @@ class RenewedAnswersTest {
   void startAfresh() throws Exception {
     cluster.gateway().configure(Map.of("stalled", false));
     sql.run("SET model_hedging = off; DROP TABLE IF EXISTS notes CASCADE; DROP MODEL IF EXISTS m");
-    sql.run("CREATE MODEL m WITH (gateway = 'main', name = 'quill-small'); GRANT USAGE ON MODEL m TO PUBLIC");
-    sql.run("CREATE TABLE notes AS SELECT id, 'note ' || id AS body FROM generate_series(1, %d) id".formatted(ROWS));
+    sql.run(
+        "CREATE MODEL m WITH (gateway = 'main', name = 'quill-small'); GRANT USAGE ON MODEL m TO PUBLIC");
+    sql.run(
+        "CREATE TABLE notes AS SELECT id, 'note ' || id AS body FROM generate_series(1, %d) id"
+            .formatted(ROWS));
     sql.run("GRANT SELECT ON notes TO PUBLIC");
   }
 
@@ -62,12 +65,19 @@ class RenewedAnswersTest {
         .atMost(PATIENCE)
         .ignoreExceptions()
         .until(
-            () -> answerFiles().stream().filter(file -> !before.contains(file.getParent()) && file.getFileName().toString().matches("\\d+-.*")).toList(),
+            () ->
+                answerFiles().stream()
+                    .filter(
+                        file ->
+                            !before.contains(file.getParent())
+                                && file.getFileName().toString().matches("\\d+-.*"))
+                    .toList(),
             files -> !files.isEmpty());
   }
 
   private Sql connectAs(String user) throws Exception {
-    return new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), user, "a long password"));
+    return new Sql(
+        DriverManager.getConnection(cluster.nodes().jdbcUrl(0), user, "a long password"));
   }
 
   @Test
@@ -145,7 +155,8 @@ class RenewedAnswersTest {
   @Test
   @KnownBug("F8")
   void aRefreshByAnotherUserPaysForNothingAgain() throws Exception {
-    sql.run("ALTER MODEL m SET (share_answers = 'user'); CREATE USER bo PASSWORD 'a long password'");
+    sql.run(
+        "ALTER MODEL m SET (share_answers = 'user'); CREATE USER bo PASSWORD 'a long password'");
     sql.run("GRANT CREATE ON SCHEMA public TO bo");
     try (Sql bo = connectAs("bo")) {
       bo.run("CREATE MATERIALIZED VIEW of_bo AS " + ASK);
@@ -166,7 +177,10 @@ class RenewedAnswersTest {
       await().atMost(PATIENCE).until(() -> cluster.gateway().stats().inFlight == ROWS);
       other.run("SUBMIT JOB asking AS CREATE TABLE asked AS " + ASK);
       try {
-        await().during(Duration.ofSeconds(3)).atMost(Duration.ofSeconds(5)).until(() -> cluster.gateway().stats().arrivals == ROWS);
+        await()
+            .during(Duration.ofSeconds(3))
+            .atMost(Duration.ofSeconds(5))
+            .until(() -> cluster.gateway().stats().arrivals == ROWS);
       } finally {
         cluster.gateway().configure(Map.of("stalled", false));
         sql.run("WAIT FOR JOB filling; WAIT FOR JOB asking");

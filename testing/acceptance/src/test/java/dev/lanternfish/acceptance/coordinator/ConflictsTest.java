@@ -113,6 +113,7 @@ class ConflictsTest {
         "MERGE INTO w USING s ON w.k = s.k WHEN MATCHED AND w.v IN (SELECT s.v) THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.v)",
         "INSERT INTO w SELECT * FROM s WHERE NOT EXISTS (SELECT FROM w JOIN teams ON teams.id = w.v WHERE w.k = s.k)",
         "INSERT INTO w SELECT * FROM s WHERE k NOT IN (SELECT k FROM w LEFT JOIN teams ON w.v = s.v)",
+        "WITH n AS (TABLE s) INSERT INTO w SELECT * FROM n a WHERE NOT EXISTS (SELECT FROM w, n b WHERE w.k = a.k AND w.v = b.v)",
         "INSERT INTO w SELECT k + 1, v FROM s WHERE k NOT IN (SELECT k FROM w)",
         "MERGE INTO w USING s ON true WHEN MATCHED THEN UPDATE SET v = 0 WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.v)"
       })

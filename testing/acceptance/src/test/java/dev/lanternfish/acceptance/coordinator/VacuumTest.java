@@ -1,14 +1,7 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,9 +10,16 @@ import dev.lanternfish.acceptance.execution.Rig;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -86,7 +86,13 @@ class VacuumTest {
     try (Sql waiter = cluster.connect()) {
       waiter.run("SUBMIT JOB slow AS CREATE TABLE digest AS SELECT ai_summarize('slow') AS a");
       var waiting = SqlAssertions.inBackground(waiter, "WAIT FOR JOB slow");
-      await().atMost(PATIENCE).until(() -> sql.number("SELECT count(*) FROM system.queries WHERE sql LIKE 'WAIT FOR JOB slow%'") > 0);
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  sql.number(
+                          "SELECT count(*) FROM system.queries WHERE sql LIKE 'WAIT FOR JOB slow%'")
+                      > 0);
       sql.run("DELETE FROM visitors");
 
       erasePastOf("visitors");

@@ -1,7 +1,5 @@
 package dev.lanternfish.acceptance.store;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,13 +12,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataCacheTest {
   @ParameterizedTest
   @ValueSource(strings = {"TRUNCATE people", "DELETE FROM people"})
-  void vacuumErasesTheCopiesOfThatTableAlone(String removal, @TempDir Path directory) throws Exception {
+  void vacuumErasesTheCopiesOfThatTableAlone(String removal, @TempDir Path directory)
+      throws Exception {
     try (Minio minio = new Minio(directory);
         TestCluster cluster = OldStore.clusterOn(minio, "s3://lanternfish/cached");
         Sql sql = cluster.connect()) {
