@@ -26,7 +26,7 @@ function confirmed(question, sql) {
 async function cancel(row) {
   const [what, id] = row.name === undefined ? ["statement", row.query_id] : ["job", row.name];
   const pause = row.scheduled === "t" ? " Its schedule will be paused until RESUME JOB." : "";
-  if (await confirmed(`Cancel ${row.user_name}'s ${what} ${id}?${pause}`, row.sql)) await call(`cancel-${what}`, { id });
+  if (await confirmed(`Cancel ${row.user_name}'s ${what} ${id}?${pause}`, row.sql)) await call(`cancel-${what}`, { id, queryId: row.query_id });
 }
 
 function proxyNote(site) {
@@ -36,8 +36,8 @@ function proxyNote(site) {
   return [note(`At site ${site.site}, a proxy answered ${count(site.proxy_answers)} rows without a call.${audit}`)];
 }
 
-async function showDetails(id) {
-  const found = await call("details", { id });
+async function showDetails(id, ended) {
+  const found = await call("details", { id, ended });
   const [statement] = records(found.statement);
   if (!statement) throw new Error("That statement is no longer kept.");
   const sites = records(found.sites);
@@ -58,7 +58,8 @@ async function showDetails(id) {
   find("#details").showModal();
 }
 
-const details = (row, place, act) => (row.query_id ? button("Details", `${place} ${row.query_id}`, () => act(() => showDetails(row.query_id))) : "");
+const details = (row, place, act, ended = "") =>
+  row.query_id ? button("Details", `${place} ${row.query_id} ${ended}`, () => act(() => showDetails(row.query_id, ended))) : "";
 
 export function scheduleTable(result, act) {
   const lastRun = (row) => (row.last_state ? element("span", { className: row.last_state }, `${row.last_state}, ${moment(row.last)}`) : "");
@@ -92,7 +93,7 @@ export function historyTables({ totals, statements }, act) {
       number("Rows", "rows"),
       number("Calls", "calls"),
       number("Cost", "cost", money),
-      ["", (row) => details(row, "history", act)],
+      ["", (row) => details(row, "history", act, row.job ? row.ended : "")],
     ]),
   ];
 }

@@ -154,6 +154,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
     tasks.add(new Periodic("give-up-if-cut-off", LIMIT_INTERVAL, sessions::giveUpIfCutOff));
     tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
+    tasks.add(new Periodic("renew-budgets", LIMIT_INTERVAL, jobs::renewBudgets));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
     tasks.add(new Periodic("enforce-revocations", Revocations.INTERVAL, revocations::enforce));
     tasks.add(

@@ -12,17 +12,28 @@ import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.iceberg.FileNames;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /** A coordinator's way to the catalog's tables. Thread-safe. */
 public final class Tables {
+  /**
+   * The keys that each job adds. No job reads them in its snapshot, so its copy leaves them out.
+   */
+  private static final List<String> OF_JOBS =
+      List.of("job/", "job-", "schedule", Retention.JOB_PINS);
+
+  /** Bounds the whole copies of the catalog that jobs which start together have at once. */
+  private final Semaphore parsers = new Semaphore(4);
+
   private final Storage storage;
   private final Catalog catalog;
 
@@ -92,7 +103,16 @@ public final class Tables {
     if (!pinned) {
       Retention.requireKept(version, Retention.horizon(newest));
     }
-    CatalogSnapshot base = catalog.snapshotAt(version);
+    CatalogSnapshot base;
+    parsers.acquireUninterruptibly();
+    try {
+      base =
+          catalog
+              .snapshotAt(version)
+              .retaining(key -> OF_JOBS.stream().noneMatch(key::startsWith), newest);
+    } finally {
+      parsers.release();
+    }
     var transaction = new Transaction(this, storage, base, new FileNames(base, true));
     // The pin keeps just the job's tables, where an open version would hold back all others too.
     return pinned ? transaction : open(transaction, base);

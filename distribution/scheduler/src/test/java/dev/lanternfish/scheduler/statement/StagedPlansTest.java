@@ -10,6 +10,7 @@ import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -17,6 +18,7 @@ import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Partitioning;
+import dev.lanternfish.plan.RemoteSource;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import java.net.URI;
@@ -72,6 +74,20 @@ class StagedPlansTest {
   void piecesShareOutALimitOnlyIfItsReaderTrimsTheirRows() {
     assertThat(runsInPieces(limitedCalls(0, true))).isTrue();
     assertThat(runsInPieces(limitedCalls(0, false))).isFalse();
+  }
+
+  @Test
+  @KnownBug("K29")
+  void aJobWhoseLimitStopsCallsThroughAUnionRunsInPieces() {
+    List<Fragment> branches = List.of(limitedCalls(0, false), limitedCalls(1, false));
+    var union = new RemoteSource(List.of(0, 1), branches.getFirst().root().types(), List.of());
+    var root =
+        new Fragment(
+            2, new Limit(union, 0, 400_000), Fragment.Placement.COORDINATOR, Partitioning.GATHER);
+    var plan =
+        new DistributedPlan(
+            List.of(branches.getFirst(), branches.getLast(), root), List.of(), Set.of(), 0);
+    assertThat(StagedStatement.stopsCallsEarly(plan)).isFalse();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Account {
   private static final int MOST_REQUESTS_AHEAD = 1024;
+  private static final int LEAST_REQUESTS_AHEAD = 2;
   private static final int QUICK_ROUNDS = 25;
   private static final int ROUNDS_PER_SLOW_REPORT = 3;
 
@@ -52,6 +53,8 @@ public final class Account {
   private double reservedCost;
   private int open;
   private long rounds;
+  private long ahead = MOST_REQUESTS_AHEAD;
+  private long sentSinceReport;
   private Amount latestRequest = Amount.ZERO;
   private @Nullable Amount stuckOn;
   private boolean underLimit = true;
@@ -126,6 +129,7 @@ public final class Account {
   public void send(Tally site, Tally.Purpose purpose, Amount worstCase) {
     reserve(worstCase);
     site.sent(purpose);
+    sentSinceReport++;
     stuckOn = null;
   }
 
@@ -169,7 +173,7 @@ public final class Account {
     if (waiting == 0) {
       stuckOn = null;
     }
-    Amount wanted = committed.plus(latestRequest.times(Math.min(waiting, MOST_REQUESTS_AHEAD)));
+    Amount wanted = committed.plus(latestRequest.times(Math.min(waiting, requestsAhead())));
     Amount needed = stuckOn == null ? null : committed.plus(stuckOn);
     if (ceiling != null) {
       // A stuck node keeps no crumbs, or several could each hold too little and wait for ever.
@@ -181,6 +185,14 @@ public final class Account {
         ceiling == null ? committed : ceiling,
         needed == null ? wanted : wanted.max(needed),
         needed);
+  }
+
+  /** It follows the pace, so that requests that cannot be sent hold no money that others lack. */
+  private long requestsAhead() {
+    long wish = stuckOn == null ? Math.max(ahead / 2, 4 * sentSinceReport) : 4 * ahead;
+    ahead = Math.clamp(wish, LEAST_REQUESTS_AHEAD, MOST_REQUESTS_AHEAD);
+    sentSinceReport = 0;
+    return ahead;
   }
 
   /** Whether a round may pass without its report, since only the figures would be later for it. */

@@ -4,29 +4,29 @@ package dev.lanternfish.calls.spending;
 public record Amount(long calls, long tokens, double cost) {
   public static final Amount ZERO = new Amount(0, 0, 0);
 
-  Amount plus(Amount other) {
+  public Amount plus(Amount other) {
     return new Amount(calls + other.calls, tokens + other.tokens, cost + other.cost);
   }
 
-  Amount minus(Amount other) {
+  public Amount minus(Amount other) {
     return new Amount(calls - other.calls, tokens - other.tokens, cost - other.cost);
   }
 
-  Amount times(long factor) {
+  public Amount times(long factor) {
     return new Amount(calls * factor, tokens * factor, cost * factor);
   }
 
-  Amount min(Amount other) {
+  public Amount min(Amount other) {
     return new Amount(
         Math.min(calls, other.calls), Math.min(tokens, other.tokens), Math.min(cost, other.cost));
   }
 
-  Amount max(Amount other) {
+  public Amount max(Amount other) {
     return new Amount(
         Math.max(calls, other.calls), Math.max(tokens, other.tokens), Math.max(cost, other.cost));
   }
 
-  boolean fits(Amount limit) {
+  public boolean fits(Amount limit) {
     return calls <= limit.calls && tokens <= limit.tokens && cost <= limit.cost;
   }
 }

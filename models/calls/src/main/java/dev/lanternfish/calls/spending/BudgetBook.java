@@ -22,6 +22,12 @@ final class BudgetBook {
   /** How long open requests get to finish, since their answers are paid for and can be kept. */
   private static final long GRACE = SECONDS.toNanos(2);
 
+  /**
+   * Sums of money depend on their order in the last digits. Granting and refusing overlap by this
+   * share, so that no request is left waiting between the two.
+   */
+  private static final double ROUNDING = 1e-9;
+
   private record Share(Reports.Claim claim, Amount ceiling, long heardAt) {}
 
   private final StatementContext statement;
@@ -32,6 +38,7 @@ final class BudgetBook {
   private @Nullable String refusal;
   private long refusedAt;
   private boolean underDailyLimit;
+  private double forfeited;
 
   BudgetBook(StatementContext statement, DailySpending daily) {
     this.statement = statement;
@@ -46,11 +53,21 @@ final class BudgetBook {
     shares.remove(account);
     Amount others = sum(Share::ceiling);
     Amount needed = requireNonNullElse(claim.needed(), claim.held());
-    Amount room = budget.minus(others);
+    Amount spent = sum(share -> share.claim().spent()).plus(claim.spent());
+    DailySpending.Deductions deductions =
+        daily.deductions(
+            statement, budget.minus(spent), others.plus(needed.max(claim.held())).minus(spent));
+    Amount room = withLeeway(budget).minus(deductions.withheld()).minus(others);
     Amount ceiling = needed.fits(room) ? claim.wanted().min(room).max(claim.held()) : claim.held();
 
     // The daily limits count unspent money, and know nothing of accounts.
-    double base = others.cost() - sum(share -> share.claim().spent()).cost() - claim.spent().cost();
+    Amount lost = heldBySilent(now);
+    if (underDailyLimit && lost.cost() != forfeited) {
+      daily.forfeit(statement, lost.cost() - forfeited);
+      forfeited = lost.cost();
+    }
+    double base = others.cost() - spent.cost() - forfeited;
+
     var request =
         new DailySpending.Request(
             base + claim.held().cost(),
@@ -64,7 +81,7 @@ final class BudgetBook {
     shares.put(account, new Share(claim, ceiling, now));
 
     if (claim.needed() != null && !needed.fits(ceiling) && refusal == null) {
-      refusal = overrun(needed.minus(claim.committed()), hold, now);
+      refusal = overrun(needed.minus(claim.committed()), lost.plus(deductions.lost()), hold);
       refusedAt = now;
     }
     underDailyLimit = hold != null;
@@ -85,14 +102,24 @@ final class BudgetBook {
     return over ? refusal : null;
   }
 
-  private @Nullable String overrun(Amount next, DailySpending.@Nullable Hold hold, long now) {
-    Amount lost =
-        sum(
-            share ->
-                now - share.heardAt() > SILENCE
-                    ? share.ceiling().minus(share.claim().spent())
-                    : Amount.ZERO);
-    if (hold != null && next.cost() + lost.cost() > hold.left()) {
+  private static Amount withLeeway(Amount budget) {
+    return new Amount(
+        budget.calls(),
+        budget.tokens(),
+        Math.min(Double.MAX_VALUE, budget.cost() * (1 + ROUNDING)));
+  }
+
+  private Amount heldBySilent(long now) {
+    return sum(
+        share ->
+            now - share.heardAt() > SILENCE
+                ? share.ceiling().minus(share.claim().spent())
+                : Amount.ZERO);
+  }
+
+  private @Nullable String overrun(Amount next, Amount lost, DailySpending.@Nullable Hold hold) {
+    if (hold != null && next.cost() * (1 + ROUNDING) > hold.left()) {
+
       return "the statement would pass the daily_model_cost of \"%s\"".formatted(hold.role());
     }
     Amount total = sum(share -> share.claim().spent()).plus(lost).plus(next);

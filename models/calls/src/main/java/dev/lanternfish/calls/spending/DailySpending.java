@@ -17,6 +17,9 @@ public interface DailySpending {
         }
 
         @Override
+        public void forfeit(StatementContext statement, double more) {}
+
+        @Override
         public void release(StatementContext statement) {}
       };
 
@@ -34,6 +37,29 @@ public interface DailySpending {
    * @param role whose limit that is
    */
   record Hold(double granted, double left, String role) {}
+
+  /**
+   * The parts of a job's budget that it may not spend now.
+   *
+   * @param lost what its other runs may have spent, beyond what its budget already allows for
+   * @param withheld that, and what it has yet to record in the store before it spends it
+   */
+  record Deductions(Amount lost, Amount withheld) {
+    public static final Deductions NONE = new Deductions(Amount.ZERO, Amount.ZERO);
+  }
+
+  /**
+   * Call it before each grant.
+   *
+   * @param left what the statement has not spent of its budget
+   * @param outstanding what its nodes hold of that, or need to go on
+   */
+  default Deductions deductions(StatementContext statement, Amount left, Amount outstanding) {
+    return Deductions.NONE;
+  }
+
+  /** Counts money as spent that silent nodes held. It is negative if they have reported again. */
+  void forfeit(StatementContext statement, double more);
 
   /** Counts what the statement has used since the last time. */
   void add(StatementContext statement, String model, CallStats more);

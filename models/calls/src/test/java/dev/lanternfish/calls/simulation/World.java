@@ -202,6 +202,9 @@ final class World implements AutoCloseable {
     }
 
     @Override
+    public void forfeit(StatementContext statement, double more) {}
+
+    @Override
     public void release(StatementContext statement) {}
   }
 }

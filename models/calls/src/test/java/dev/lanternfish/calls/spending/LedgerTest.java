@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** What a coordinator makes of reports that are late, repeated or missing. */
@@ -22,6 +23,8 @@ class LedgerTest {
       new Reports.Claim(Amount.ZERO, Amount.ZERO, Amount.ZERO, Amount.ZERO, null);
 
   private long callsBilled;
+  private double forfeited;
+  private DailySpending.Request requested;
   private DailySpending.Hold dailyHold;
   private final Ledger ledger =
       new Ledger(
@@ -35,7 +38,13 @@ class LedgerTest {
 
             @Override
             public Hold hold(StatementContext statement, Request request) {
+              requested = request;
               return dailyHold;
+            }
+
+            @Override
+            public void forfeit(StatementContext statement, double more) {
+              forfeited += more;
             }
 
             @Override
@@ -77,6 +86,52 @@ class LedgerTest {
     assertThat(hear(1, Health.IDLE, 0).costLimited()).isFalse();
     dailyHold = new DailySpending.Hold(0, 10, "ana");
     assertThat(hear(1, Health.IDLE, 1).costLimited()).isTrue();
+  }
+
+  @Test
+  void whatASilentNodeHeldCountsAsSpentUntilItReportsAgain() {
+    var ten = new Amount(1, 0, 10);
+    dailyHold = new DailySpending.Hold(10, 20, "ana");
+    var holding =
+        new Reports.Report(
+            "q", 1, List.of(), new Reports.Claim(Amount.ZERO, Amount.ZERO, ten, ten, null));
+    ledger.grant("worker-1", holding, 2, 0);
+
+    hear(2, Health.IDLE, 60);
+    assertThat(forfeited).isEqualTo(10);
+    assertThat(requested.held()).isZero();
+
+    hear(1, Health.IDLE, 61);
+    assertThat(forfeited).isZero();
+  }
+
+  @Test
+  void aRequestThatMeetsTheBudgetExactlyIsGrantedOrRefused() {
+    var random = new Random(1);
+    for (int trial = 0; trial < 1000; trial++) {
+      var mine = new Amount(1, 0, 3e-6 * random.nextInt(1, 2000));
+      var theirs = new Amount(1, 0, 3e-6 * random.nextInt(1, 2000));
+      Amount needed = mine.plus(new Amount(1, 0, 3e-6 * 367));
+      double limit = Math.rint((needed.cost() + theirs.cost()) * 1e6) / 1e6;
+      ModelSettings usual = ModelSettings.DEFAULT;
+      var settings =
+          new ModelSettings(
+              usual.errorPolicy(),
+              usual.cache(),
+              false,
+              usual.subBatch(),
+              new ModelSettings.Budget(9, 9, limit));
+      var book =
+          new BudgetBook(
+              new StatementContext(
+                  "q", "coordinator", "ana", false, Instant.EPOCH, ZoneOffset.UTC, settings),
+              DailySpending.UNTRACKED);
+      book.grant(1, new Reports.Claim(theirs, theirs, theirs, theirs, null), 0);
+
+      Amount ceiling = book.grant(2, new Reports.Claim(mine, mine, mine, needed, needed), 0);
+
+      assertThat(needed.fits(ceiling) || book.refusal(0) != null).as("%s", limit).isTrue();
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,13 +31,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds each role, with all its members, to its {@code daily_model_cost} across coordinators. A
- * coordinator lets its statements hold only what it has reserved in the catalog: half of what is
- * free. It tops that up as they run, and gives back the rest when they end or go idle. A statement
- * that finds the money reserved elsewhere waits, and fails only once it is spent. Thread-safe.
+ * coordinator lets its statements hold only what it has reserved in the catalog, which is a few
+ * seconds' worth. It tops that up as they run, and gives back the rest when they end or go idle. A
+ * statement that finds the money reserved elsewhere waits, and fails only once it is spent. What a
+ * lost coordinator reserved counts as spent. Thread-safe.
  */
 public final class DailyLimits implements DailySpending {
   private static final Logger LOG = LoggerFactory.getLogger(DailyLimits.class);
   private static final long IDLE_AFTER = SECONDS.toNanos(2);
+
+  /** A reservation is so many times what the statements hold, and at least a share of the limit. */
+  public static final int AHEAD = 4;
+
+  public static final double LEAST_SHARE = 0.01;
 
   /** A statement's nodes report in turn, and one that is short says so five times a second. */
   private static final long SHORTAGE_LASTS = MILLISECONDS.toNanos(600);
@@ -64,6 +72,12 @@ public final class DailyLimits implements DailySpending {
    */
   private record Demand(double held, double needed, boolean active) {}
 
+  /** A job's own budget, as {@link #deductions} asks about it. */
+  public interface JobLimit {
+    Deductions deductions(Amount left, Amount outstanding);
+  }
+
+  private final Map<String, JobLimit> jobs = new ConcurrentHashMap<>();
   private final Catalog catalog;
   private final Coordinators coordinators;
   private final UsageLedger ledger;
@@ -130,8 +144,9 @@ public final class DailyLimits implements DailySpending {
     for (RoleSpending.Key key : limitsOf(statement.user())) {
       RoleSpending entry = ledger.current(cached, key);
       room = Math.min(room, reserved(entry) - demandOn(key).held());
-      if (limit(cached, key) - entry.total() <= left) {
-        left = limit(cached, key) - entry.total();
+      double unspent = limit(cached, key) - entry.total() - entry.reservedBy(this::isLost);
+      if (unspent <= left) {
+        left = unspent;
         tightest = key.role();
       }
     }
@@ -148,6 +163,31 @@ public final class DailyLimits implements DailySpending {
     }
     claim.activeAt = request.wanted() > 0 ? System.nanoTime() : claim.activeAt;
     return new Hold(claim.held, left, tightest);
+  }
+
+  @Override
+  public synchronized void forfeit(StatementContext statement, double more) {
+    ledger.charge(rolesOf(statement.user()), more);
+  }
+
+  /** Until {@link #forget}. */
+  public void enforce(String statement, JobLimit limit) {
+    jobs.put(statement, limit);
+  }
+
+  public void forget(String statement) {
+    jobs.remove(statement);
+  }
+
+  @Override
+  public Deductions deductions(StatementContext statement, Amount left, Amount outstanding) {
+    JobLimit limit = jobs.get(statement.id());
+    return limit == null ? Deductions.NONE : limit.deductions(left, outstanding);
+  }
+
+  private boolean isLost(long process) {
+    return process != ledger.self()
+        && coordinators.peers().stream().noneMatch(peer -> peer.incarnation() == process);
   }
 
   @Override
@@ -201,15 +241,13 @@ public final class DailyLimits implements DailySpending {
   }
 
   private double target(Draft draft, RoleSpending entry, Demand demand) {
-    double elsewhere =
-        coordinators.peers().stream()
-            .filter(peer -> peer.incarnation() != ledger.self())
-            .mapToDouble(peer -> entry.reservedBy(peer.incarnation()))
-            .sum();
-    double free = limit(draft, entry.of()) - entry.total() - elsewhere;
+    double limit = limit(draft, entry.of());
+    double free = limit - entry.total() - entry.reservedBy(process -> process != ledger.self());
+
+    double ahead = Math.max(limit * LEAST_SHARE, demand.needed() * AHEAD);
     // Crumbs are given back, or two coordinators could each hold too little for ever.
     boolean useful = demand.active() && free >= demand.needed();
-    double wanted = useful ? Math.max(free / 2, demand.needed() * 1.1) : 0;
+    double wanted = useful ? Math.max(Math.min(free / 2, ahead), demand.needed() * 1.1) : 0;
     return Math.max(Math.max(0, demand.held()), Math.min(free, wanted));
   }
 

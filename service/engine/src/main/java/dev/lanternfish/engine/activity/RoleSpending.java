@@ -6,6 +6,7 @@ import dev.lanternfish.engine.catalog.Keyspace;
 import java.time.LocalDate;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * What a role and all its members spent on one UTC day, which is what its daily_model_cost binds.
@@ -55,6 +56,14 @@ record RoleSpending(Key of, Map<Long, Double> spent, Map<Long, Double> ceilings)
   /** What a process has reserved and not yet spent. */
   double reservedBy(long process) {
     return Math.max(0, ceilings.getOrDefault(process, 0.0) - spentBy(process));
+  }
+
+  /** What these processes have reserved, and not reported as spent. */
+  double reservedBy(LongPredicate processes) {
+    return ceilings.keySet().stream()
+        .filter(processes::test)
+        .mapToDouble(process -> reservedBy(process))
+        .sum();
   }
 
   RoleSpending withSpent(long process, double total) {

@@ -61,7 +61,7 @@ public final class UsageLedger {
       byUser.keySet().removeIf(key -> key.day().isBefore(oldest) && !users.contains(key));
       byRole.keySet().removeIf(key -> key.day().isBefore(oldest) && !roles.contains(key));
     }
-    if (users.isEmpty()) {
+    if (users.isEmpty() && roles.isEmpty()) {
       return;
     }
     Edit edit =
@@ -109,9 +109,15 @@ public final class UsageLedger {
     var day = new UserDay(today(), user);
     byUser.computeIfAbsent(day, _ -> new HashMap<>()).merge(model, more, CallStats::plus);
     unsavedUsers.add(day);
+    charge(roles, more.cost());
+  }
+
+  /** Counts money against the roles' limits alone. */
+  synchronized void charge(List<RoleEntry> roles, double cost) {
     for (RoleEntry role : roles) {
-      var key = new RoleSpending.Key(day.day(), role.name(), role.id());
-      byRole.merge(key, more.cost(), Double::sum);
+      var key = new RoleSpending.Key(today(), role.name(), role.id());
+      byRole.merge(key, cost, Double::sum);
+      byRole.merge(key, 0.0, Math::max);
       unsavedRoles.add(key);
     }
   }

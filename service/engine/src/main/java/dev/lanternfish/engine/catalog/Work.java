@@ -188,6 +188,11 @@ public final class Work implements AutoCloseable {
     return rows != null;
   }
 
+  /** Unlike {@link #hasChanges}, it is false after statements that found nothing to do. */
+  public boolean differsFromSnapshot() {
+    return held != null || !staged.catalog().equals(staged.catalog().committed());
+  }
+
   public boolean hasChanges() {
     return changed;
   }

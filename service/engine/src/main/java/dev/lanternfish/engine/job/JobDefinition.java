@@ -16,6 +16,7 @@ import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.Writes;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.engine.system.RecordViews;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -175,6 +176,14 @@ public record JobDefinition(
     if (hasSnapshot()) {
       catalog.add(trial.pin(job.name()));
     }
+  }
+
+  /** For a restored store, whose audit lies elsewhere. Each run then reads it as it stands. */
+  JobDefinition withoutAudit() {
+    Map<String, ScanSource> others = new TreeMap<>(files);
+    others.remove(RecordViews.RECORDS.toString());
+    return new JobDefinition(
+        sql, parameters, settings, processId, now, catalogVersion, others, meanings, moves);
   }
 
   JobDefinition withPolicyAndBudgetsOf(Settings resuming) {

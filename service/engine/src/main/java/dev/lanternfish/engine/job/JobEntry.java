@@ -168,7 +168,7 @@ public record JobEntry(
     return with(figures.withSpending(total), spent);
   }
 
-  private Map<Long, CallStats> spending() {
+  Map<Long, CallStats> spending() {
     return new TreeMap<>(spentByEpoch == null ? Map.of(0L, progress.calls()) : spentByEpoch);
   }
 

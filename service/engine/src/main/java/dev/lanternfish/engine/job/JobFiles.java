@@ -157,6 +157,9 @@ final class JobFiles {
     if (catalog.contains(Entry.KEYSPACE, job)) {
       catalog.remove(Entry.KEYSPACE, job);
     }
+    if (catalog.contains(JobBudget.Ceilings.KEYSPACE, job)) {
+      catalog.remove(JobBudget.Ceilings.KEYSPACE, job);
+    }
     JobSnapshots.unpin(catalog, job);
     catalog.apply(latest -> Claim.release(job, latest));
   }

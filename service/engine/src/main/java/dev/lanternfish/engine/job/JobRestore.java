@@ -22,6 +22,11 @@ public final class JobRestore {
               job.stop(catalog, reason);
             }
             catalog
+                .get(JobDefinition.KEYSPACE, job.name())
+                .ifPresent(
+                    stored ->
+                        catalog.put(JobDefinition.KEYSPACE, job.name(), stored.withoutAudit()));
+            catalog
                 .get(JobFiles.Entry.KEYSPACE, job.name())
                 .map(pieces -> new JobFiles.Entry(pieces.resumes(), List.of(), 0))
                 .ifPresent(none -> catalog.put(JobFiles.Entry.KEYSPACE, job.name(), none));

@@ -49,6 +49,7 @@ final class JobRun {
   private final TargetRaces races;
   private final Activity activity;
   private final JobClock clock;
+  private final JobBudget budget;
   private final Thread thread;
   private MeaningLog names = new MeaningLog();
 
@@ -57,6 +58,9 @@ final class JobRun {
     this.job = job;
     this.definition = definition;
     clock = new JobClock(job.progress().timeSpent());
+    budget =
+        new JobBudget(
+            job, definition.settings().models().budget(), new Draft(services.catalog().cached()));
     files = new JobFiles(services, job);
     races = new TargetRaces(services, job, definition);
     activity =
@@ -74,6 +78,10 @@ final class JobRun {
     Progress now = activity.progress();
     return now.withTimeSpent(
         clock.advance(JobClock.Cause.of(now.waitingFor(), services.calls().pace(job.queryId()))));
+  }
+
+  JobBudget budget() {
+    return budget;
   }
 
   Set<String> gateways() {
@@ -123,6 +131,7 @@ final class JobRun {
     LOG.info("Job {} runs as {}, in epoch {}", job.name(), job.queryId(), job.epoch());
     Future<?> timeout =
         activity.cancelAfter(definition.settings().duration(Setting.STATEMENT_TIMEOUT));
+    services.limits().enforce(job.queryId(), budget);
     try {
       runUntilCommitted(fresh);
       JobFiles.deleteSoon(services, job);
@@ -131,6 +140,7 @@ final class JobRun {
       end(SqlException.from(e));
     } finally {
       timeout.cancel(false);
+      services.limits().forget(job.queryId());
     }
   }
 
@@ -230,6 +240,7 @@ final class JobRun {
     Edit outcome =
         catalog -> {
           saveProgress(catalog, 0);
+          budget.release(catalog);
           job.held(catalog)
               .ifPresent(
                   now -> {

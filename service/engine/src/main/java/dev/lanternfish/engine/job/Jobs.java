@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
@@ -139,6 +140,21 @@ public final class Jobs {
     if (!alive.isEmpty()) {
       Edit save = catalog -> alive.forEach(run -> run.saveProgress(catalog));
       services.catalog().commit(save::changeOf);
+    }
+  }
+
+  /** Keeps the recorded ceilings of the jobs with budgets a few seconds ahead of their spending. */
+  public void renewBudgets() {
+    var cached = new Draft(services.catalog().cached());
+    Map<JobBudget, Amount> due = new HashMap<>();
+    liveRuns()
+        .forEach(
+            run ->
+                run.budget().renewal(cached).ifPresent(ceiling -> due.put(run.budget(), ceiling)));
+    if (!due.isEmpty()) {
+      Edit renew = catalog -> due.forEach((budget, ceiling) -> budget.write(catalog, ceiling));
+      var committed = new Draft(services.catalog().commit(renew::changeOf));
+      due.keySet().forEach(budget -> budget.written(committed));
     }
   }
 

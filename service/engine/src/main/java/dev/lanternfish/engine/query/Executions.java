@@ -108,6 +108,11 @@ record Executions(Scope scope) {
     };
   }
 
+  /** Looks up the tables that a plan's catalogs describe, so that a job pins them too. */
+  void lookUpDescribed(PlannedQuery plan) {
+    readBuiltInTables(plan.plan(), Set.of());
+  }
+
   private void remarkOnSlack(long seconds) {
     if (seconds >= NOTABLE_SECONDS) {
       scope.remark(

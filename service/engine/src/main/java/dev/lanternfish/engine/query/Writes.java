@@ -118,14 +118,15 @@ public final class Writes {
   /** Fails as running the statement would, short of reading a row. Roll back afterwards. */
   public void check(DataStatement statement) {
     if (statement instanceof DataStatement.Materializing view) {
-      MaterializedViews.refreshOf(scope, view).ifPresent(Refresh::plan);
+      MaterializedViews.refreshOf(scope, view)
+          .ifPresent(refresh -> new Executions(scope).lookUpDescribed(refresh.plan()));
       return;
     }
     BoundStatement bound = queries.bind(statement);
     if (statement instanceof DataStatement.CreateTableAs create && !skips(create)) {
       create(create, (BoundStatement.Rows) bound);
     }
-    plan(bound);
+    new Executions(scope).lookUpDescribed(plan(bound));
   }
 
   /** The plan with its estimates, for which it reads samples of the tables. */

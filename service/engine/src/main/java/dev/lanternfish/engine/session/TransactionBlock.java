@@ -318,7 +318,7 @@ final class TransactionBlock {
 
   /** See {@link Caller#requireCommitted}. */
   void requireCommitted(String action) {
-    if (work != null && work.hasChanges()) {
+    if (work != null && work.differsFromSnapshot()) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "commit this transaction's changes before "

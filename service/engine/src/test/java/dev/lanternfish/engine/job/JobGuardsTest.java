@@ -13,6 +13,7 @@ import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.TableName;
 import java.time.Duration;
@@ -122,6 +123,31 @@ class JobGuardsTest {
                     .filteredOn(query -> query.job() != null)
                     .extracting(QueryInfo::state)
                     .containsExactly(QueryInfo.State.FINISHED));
+  }
+
+  @Test
+  void aRunKeepsNoCopyOfOtherJobsOrOfWhatIsUnchanged() throws Exception {
+    second.run(SUBMIT.replace("nightly", "earlier"));
+    first.run(SUBMIT);
+
+    Draft own = ((JobCaller) first.nextPlan().submitter).work().catalog();
+
+    assertThat(own.list(JobEntry.KEYSPACE)).isEmpty();
+    assertThat(own.list(JobDefinition.KEYSPACE)).isEmpty();
+    assertThat(own.require(Keyspace.SCHEMAS, "public"))
+        .isSameAs(new Draft(first.catalog.cached()).require(Keyspace.SCHEMAS, "public"));
+  }
+
+  @Test
+  void aRestoredJobDoesNotReadTheOriginalStoresAudit() throws Exception {
+    first.run("CREATE USER ana");
+    first.run("SUBMIT JOB nightly AS CREATE TABLE copied AS SELECT sql FROM system.audit");
+    CatalogSnapshot backup = first.catalog.snapshot();
+    assertThat(new Draft(backup).require(JobDefinition.KEYSPACE, "nightly").files()).isNotEmpty();
+
+    var restored = new Draft(backup.with(JobRestore.pauseAll(backup)));
+
+    assertThat(restored.require(JobDefinition.KEYSPACE, "nightly").files()).isEmpty();
   }
 
   @Test

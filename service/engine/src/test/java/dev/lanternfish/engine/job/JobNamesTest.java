@@ -157,6 +157,13 @@ class JobNamesTest {
   }
 
   @Test
+  void aJobPinsTheTablesThatItReadsAboutInTheCatalogs() {
+    eve.query(
+        "SUBMIT JOB j AS CREATE TABLE described AS SELECT column_name FROM information_schema.columns");
+    assertThat(pinnedTables()).contains(new TableName("eve", "t"), new TableName("public", "t"));
+  }
+
+  @Test
   void aScheduleMayNotUseATemporaryTable() {
     eve.query("CREATE TEMPORARY TABLE t (id int)");
     assertFails(eve, SCHEDULE, "0A000");

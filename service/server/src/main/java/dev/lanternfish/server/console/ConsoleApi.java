@@ -165,7 +165,7 @@ final class ConsoleApi {
           Reply.ok(
               overview.history(
                   signIn.user(), body.path("days").asInt(), body.path("text").asText()));
-      case "details" -> Reply.ok(overview.details(signIn.user(), id));
+      case "details" -> Reply.ok(overview.details(signIn.user(), id, body.path("ended").asText()));
       case "query" ->
           Reply.ok(
               box.run(id.isEmpty() ? UUID.randomUUID().toString() : id, body.path("sql").asText()));
@@ -175,9 +175,22 @@ final class ConsoleApi {
         yield Reply.ok(Map.of());
       }
       case "cancel-statement" -> runApart(signIn, "CANCEL QUERY " + quoted(id, "'"));
-      case "cancel-job" -> runApart(signIn, "CANCEL JOB " + quoted(id, "\""));
+      case "cancel-job" -> cancelJob(signIn, id, body.path("queryId").asText());
       default -> Reply.error(404, "No such action.");
     };
+  }
+
+  /** The name may be another job's by the time that the user has confirmed. */
+  private Reply cancelJob(SignIn signIn, String name, String queryId) {
+    try (LocalSession session = coordinator.openUnlisted(signIn.user())) {
+      if (session
+          .query("SELECT name FROM system.jobs WHERE name = $1 AND query_id = $2", name, queryId)
+          .rows()
+          .isEmpty()) {
+        return Reply.error(409, "That job has been dropped, so nothing was cancelled.");
+      }
+    }
+    return runApart(signIn, "CANCEL JOB " + quoted(name, "\""));
   }
 
   /** The query box's session may be busy, or in a failed transaction. */

@@ -53,12 +53,17 @@ SELECT query_tag, count(*) AS statements, sum(calls) AS calls, sum(input_tokens)
           + "GROUP BY 1 ORDER BY cost DESC, 1 LIMIT 50";
   private static final String HISTORY =
 """
-SELECT query_id, user_name, query_tag, job, state, left(sql, 300) AS sql, extract(epoch FROM ended_at) AS ended, rows, calls, cost
+SELECT query_id, user_name, query_tag, job, left(sql, 300) AS sql, extract(epoch FROM ended_at) AS ended, rows, calls, cost,
+  CASE WHEN job IS NOT NULL AND error_code = '57P01' THEN 'interrupted' ELSE state END AS state
 """
           + FOUND
           + "ORDER BY ended_at DESC LIMIT 50";
   private static final String OLD_DETAILS =
       "SELECT NULL AS job, sql, error, failure_reasons, calls, cost FROM system.query_history WHERE query_id = $1 ORDER BY ended_at DESC LIMIT 1";
+
+  /** The runs of a job share its id, so the time tells them apart. */
+  private static final String RUN_DETAILS =
+      "SELECT job, sql, error, failure_reasons, calls, cost FROM system.query_history WHERE query_id = $1 AND extract(epoch FROM ended_at) = $2::numeric";
 
   private static final String SPEND =
       "SELECT * FROM system.usage WHERE day = (now() AT TIME ZONE 'UTC')::date ORDER BY cost DESC, calls DESC";
@@ -97,8 +102,16 @@ SELECT query_id, user_name, query_tag, job, state, left(sql, 300) AS sql, extrac
     }
   }
 
-  Map<String, Object> details(String user, String queryId) {
+  /** {@code ended} names one run of a job, as the history gives it, or is empty. */
+  Map<String, Object> details(String user, String queryId, String ended) {
     try (LocalSession session = coordinator.openUnlisted(user)) {
+      if (!ended.isEmpty()) {
+        return Map.of(
+            "statement",
+            Rows.of(session.query(RUN_DETAILS, queryId, ended)),
+            "sites",
+            Rows.of(session.query(SITES, queryId)));
+      }
       QueryResult recent = session.query(DETAILS, queryId);
       return Map.of(
           "statement",

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as it stood after one log entry. Immutable. */
@@ -123,6 +124,21 @@ public final class CatalogSnapshot {
     return change.isEmpty()
         ? this
         : new CatalogSnapshot(version, lastEntry, next(change, null).entries, committed());
+  }
+
+  /** Only some keys, for keeping long. It shares the values that a newer version still has. */
+  public CatalogSnapshot retaining(Predicate<String> keys, CatalogSnapshot newer) {
+    SortedMap<String, Versioned> kept = new TreeMap<>();
+    entries.forEach(
+        (key, own) -> {
+          if (keys.test(key)) {
+            Versioned theirs = newer.entries.get(key);
+            boolean same =
+                theirs != null && theirs.version == own.version && theirs.value.equals(own.value);
+            kept.put(key.intern(), same ? theirs : own);
+          }
+        });
+    return new CatalogSnapshot(version, lastEntry, kept);
   }
 
   /** This version as the log has it, without the changes that {@link #with} has added. */

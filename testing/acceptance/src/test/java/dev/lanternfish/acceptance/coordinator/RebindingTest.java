@@ -245,6 +245,12 @@ class RebindingTest {
   }
 
   @Test
+  void aStatementThatChangedNothingDoesNotStopASubmit() throws Exception {
+    owner.run("DROP TABLE IF EXISTS absent; " + asJob("DELETE FROM digest WHERE id > 2"));
+    assertThat(contents("digest")).isEqualTo("2old");
+  }
+
+  @Test
   void aJobsTimeIsThatOfItsOwnSubmit() throws Exception {
     String chain =
         asJob("DELETE FROM tickets WHERE $slow(id)")

@@ -96,6 +96,39 @@ class ConsoleTest extends InBrowser {
   }
 
   @Test
+  void cancelSparesALaterJobOfTheNameAndDetailsShowOneRun() throws Exception {
+    String submit = "SUBMIT JOB again AS " + JOB.statement("again");
+    try (Sql sql = cluster.connect()) {
+      sql.run("SET query_tag = 'twice'; " + submit);
+      signIn("admin", cluster.nodes().clientEnvironment(0).get("PGPASSWORD"));
+      click("#jobs", "Cancel");
+      eventually(() -> assertThat(text("#confirm")).contains("again"));
+      sql.run("CANCEL JOB again; DROP JOB again; SET query_tag = 'resumed-run'; " + submit);
+      click("#confirm", "Cancel it");
+      eventually(() -> assertThat(text("body")).contains("nothing was cancelled"));
+      assertThat(sql.rows("SELECT state FROM system.jobs WHERE name = 'again'"))
+          .containsExactly(List.of("running"));
+
+      eventually(
+          () ->
+              assertThat(sql.number("SELECT calls FROM system.jobs WHERE name = 'again'"))
+                  .isPositive());
+      sql.run("CANCEL JOB again; RESUME JOB again");
+      try {
+        find("[name=text]").sendKeys("resumed-run");
+        click("#search", "Show");
+        eventually(
+            () -> assertThat(text("#history")).contains("resumed-run").doesNotContain("twice"));
+        click("#history", "Details");
+        eventually(() -> assertThat(text("#details")).contains("Error", "cancel"));
+        click("#details", "Close");
+      } finally {
+        sql.run("CANCEL JOB again; DROP JOB again");
+      }
+    }
+  }
+
+  @Test
   void anAnalystSeesWhatAProxySaved() throws Exception {
     try (Sql sql = cluster.connect()) {
       cluster.gateway().configure(Map.of("difficulty", 0.01));

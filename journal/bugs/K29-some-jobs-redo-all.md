@@ -1,0 +1,9 @@
+# K29. Some jobs redo all their work after a failure
+
+Status: open
+Found by: an independent tester (a model), on what the manual admits
+Test: `StagedPlansTest.aJobWhoseLimitStopsCallsThroughAUnionRunsInPieces`
+
+A job whose LIMIT stops calls through groups, a window or a union runs as one streaming statement, and starts again from its first
+row. So does a stage that is one piece. Its stored answers are used again, subject to [K10](K10-replay-spends-limit-again.md). Not
+tried: each shape needs its own way to share the LIMIT among pieces.

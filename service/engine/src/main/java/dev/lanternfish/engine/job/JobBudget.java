@@ -1,0 +1,136 @@
+package dev.lanternfish.engine.job;
+
+import static dev.lanternfish.engine.activity.DailyLimits.AHEAD;
+import static dev.lanternfish.engine.activity.DailyLimits.LEAST_SHARE;
+
+import dev.lanternfish.calls.spending.Amount;
+import dev.lanternfish.calls.spending.DailySpending.Deductions;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.engine.activity.DailyLimits;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Holds all the runs of a job to its budget. A run spends only up to a ceiling that it has written
+ * a few seconds ahead, and its successors count that as spent until it reports less. Thread-safe.
+ */
+final class JobBudget implements DailyLimits.JobLimit {
+  /** By epoch, for the runs that have not ended in order. */
+  record Ceilings(Map<Long, Amount> byEpoch) {
+    static final Keyspace<Ceilings> KEYSPACE = Keyspace.of("job-ceilings", Ceilings.class);
+
+    static Map<Long, Amount> of(Draft catalog, String job) {
+      return new TreeMap<>(catalog.get(KEYSPACE, job).map(Ceilings::byEpoch).orElse(Map.of()));
+    }
+  }
+
+  private final JobEntry job;
+  private final Amount budget;
+
+  /** What the run started with: the budget, less what the other runs were known to have spent. */
+  private final Amount own;
+
+  private Amount lost;
+  private Amount spent = Amount.ZERO;
+  private Amount ahead;
+
+  /** Lowered before the catalog, and raised after it. */
+  private Amount ceiling = Amount.ZERO;
+
+  private Amount recorded = Amount.ZERO;
+
+  JobBudget(JobEntry job, ModelSettings.Budget given, Draft catalog) {
+    this.job = job;
+    budget = new Amount(given.calls(), given.tokens(), given.cost());
+    own = limited(budget.minus(spentByOthers(job, Map.of())));
+    ahead = leastAhead();
+    lost = lostIn(catalog);
+  }
+
+  @Override
+  public synchronized Deductions deductions(Amount left, Amount outstanding) {
+    spent = own.minus(limited(left));
+    ahead = limited(outstanding).times(AHEAD).max(leastAhead());
+    ceiling = ceiling.min(spent.plus(ahead.times(2)));
+    return new Deductions(lost, own.minus(ceiling).max(lost));
+  }
+
+  /** The ceiling to write, if the recorded one is far from it. */
+  synchronized Optional<Amount> renewal(Draft catalog) {
+    lost = lostIn(catalog);
+    Amount most = own.minus(lost).max(Amount.ZERO);
+    Amount target = spent.plus(ahead).min(most);
+    Amount least = spent.plus(share(ahead, 0.5)).min(most);
+    boolean off = !least.fits(ceiling) || !recorded.fits(spent.plus(ahead.times(AHEAD)));
+    return off ? Optional.of(target.max(ceiling)) : Optional.empty();
+  }
+
+  /** Changes nothing once the run has lost the job. */
+  void write(Draft catalog, Amount renewed) {
+    if (job.held(catalog).isPresent()) {
+      Map<Long, Amount> ceilings = Ceilings.of(catalog, job.name());
+      ceilings.put(job.epoch(), renewed);
+      catalog.put(Ceilings.KEYSPACE, job.name(), new Ceilings(ceilings));
+    }
+  }
+
+  /** Takes the catalog that such a write has committed. */
+  synchronized void written(Draft catalog) {
+    if (job.held(catalog).isPresent()) {
+      recorded = Ceilings.of(catalog, job.name()).getOrDefault(job.epoch(), Amount.ZERO);
+      ceiling = recorded;
+    }
+  }
+
+  /** A part of the commit that saves the run's last figures. */
+  void release(Draft catalog) {
+    Map<Long, Amount> ceilings = Ceilings.of(catalog, job.name());
+    if (current(catalog).isPresent() && ceilings.remove(job.epoch()) != null) {
+      catalog.put(Ceilings.KEYSPACE, job.name(), new Ceilings(ceilings));
+    }
+  }
+
+  private Optional<JobEntry> current(Draft catalog) {
+    return catalog
+        .get(JobEntry.KEYSPACE, job.name())
+        .filter(now -> now.queryId().equals(job.queryId()));
+  }
+
+  private Amount lostIn(Draft catalog) {
+    Amount others = spentByOthers(current(catalog).orElse(job), Ceilings.of(catalog, job.name()));
+    return limited(others.minus(spentByOthers(job, Map.of()))).max(Amount.ZERO);
+  }
+
+  private Amount spentByOthers(JobEntry entry, Map<Long, Amount> ceilings) {
+    Map<Long, Amount> most = new TreeMap<>(ceilings);
+    entry.spending().forEach((epoch, used) -> most.merge(epoch, amountOf(used), Amount::max));
+    most.remove(job.epoch());
+    return most.values().stream().reduce(Amount.ZERO, Amount::plus);
+  }
+
+  private static Amount amountOf(CallStats used) {
+    return new Amount(used.calls(), used.inputTokens() + used.outputTokens(), used.cost());
+  }
+
+  private Amount leastAhead() {
+    return share(limited(budget), LEAST_SHARE);
+  }
+
+  private static Amount share(Amount whole, double part) {
+    return new Amount(
+        (long) (whole.calls() * part), (long) (whole.tokens() * part), whole.cost() * part);
+  }
+
+  /** Zero in whatever has no limit. */
+  private Amount limited(Amount amount) {
+    ModelSettings.Budget none = ModelSettings.Budget.UNLIMITED;
+    return new Amount(
+        budget.calls() == none.calls() ? 0 : amount.calls(),
+        budget.tokens() == none.tokens() ? 0 : amount.tokens(),
+        budget.cost() == none.cost() ? 0 : amount.cost());
+  }
+}
