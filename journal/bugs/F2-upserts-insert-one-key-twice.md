@@ -11,3 +11,6 @@ through filters and joins. And its other side must be the very value that the st
 conflicts. An upsert that compares a column with a constant that it also inserts now has a key, which it lacked before.
 
 The first version missed that a value is put into its column by `ASSIGN`, not `CAST`. The existing tests of upserts that must not conflict showed it.
+
+A tester then found that upserts of different keys through `UNION` or `DISTINCT ON` had begun to conflict, and both now keep their keys. One that looks rows up by a `FULL JOIN` has no key,
+since the table's other rows come through it too.

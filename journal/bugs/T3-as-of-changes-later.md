@@ -11,3 +11,5 @@ loses its number, and is stamped anew. The search starts from the catalog after 
 
 It costs one write for a time after the newest commit, and such a reading fails with 58030 if the store takes no writes. Stamps are still each coordinator's own
 clock, so a time is closed only to within their skew. Forcing stamps to rise was rejected: one fast clock would hide hours of commits.
+
+At first the empty entry wrote no checkpoint when its number was due one, as a tester saw by reading. It now does.

@@ -146,7 +146,12 @@ public final class Coordinator implements Backend, AutoCloseable {
    */
   public void start(String administratorPassword) {
     Bootstrap.ensure(services.catalog(), administratorPassword);
-    services.tables().renewPin();
+    try {
+      services.tables().renewPin();
+    } catch (SqlException e) {
+      // A store that is full can still be read. Each clean-up tries again.
+      LOG.warn("What this coordinator reads is kept only while it answers: {}", e.getMessage());
+    }
     tasks.add(new Periodic("run-jobs", Jobs.INTERVAL, jobs::reconcile));
     tasks.add(new Periodic("confirm-jobs", Jobs.INTERVAL, jobs::confirmWithoutStore));
     tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));

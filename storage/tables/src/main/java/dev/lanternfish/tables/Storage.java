@@ -33,9 +33,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.iceberg.TableMetadata;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's access to the rows of tables and files. Thread-safe; methods block. */
 public final class Storage implements Scanner, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
   private static final Duration EXTERNAL_PATIENCE = Duration.ofSeconds(2);
 
   private final WatchedStore store;
@@ -163,6 +167,18 @@ public final class Storage implements Scanner, AutoCloseable {
   void delete(List<String> keys) {
     eraseCopies.accept(keys);
     keys.forEach(store::delete);
+  }
+
+  /** Frees a folder that no table has, without waiting. What is left goes with a collection. */
+  void deleteSoon(String folder) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            delete(store.list(folder + "/").stream().map(ObjectStore.Listed::key).toList());
+          } catch (SqlException e) {
+            LOG.debug("Left the files in {} for later", folder, e);
+          }
+        });
   }
 
   PositionDeletes deletes() {

@@ -13,6 +13,7 @@ import dev.lanternfish.tables.iceberg.TableEditor;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,10 @@ public final class Transaction implements AutoCloseable {
   private CatalogSnapshot base;
   private CatalogSnapshot view;
   private @Nullable String claimant;
+
+  /** The folders of the tables that it has made, until those may have been committed. */
+  private Set<String> ownFolders = new HashSet<>();
+
   private final Set<Retention.Held> held = new LinkedHashSet<>();
 
   /** The oldest version whose files it may read. */
@@ -173,6 +178,10 @@ public final class Transaction implements AutoCloseable {
 
   public Table create(TableName name, List<TableColumn> columns, Map<String, String> options) {
     String folder = names.folder(claimant + " " + TableEntry.key(name));
+    // A job's next run goes on with the files that this one wrote.
+    if (!names.forJob()) {
+      ownFolders.add(folder);
+    }
     return createIn(storage.store().uri(folder), name, columns, options);
   }
 
@@ -348,6 +357,8 @@ public final class Transaction implements AutoCloseable {
    * @throws SqlException 08007 if the outcome is unknown
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> last) {
+    Set<String> made = ownFolders;
+    ownFolders = new HashSet<>();
     // A job's pin does not hold the versions that it merges onto.
     try (var _ = tables.hold(tables.catalog().cached().version())) {
       for (int attempt = 1; ; attempt++) {
@@ -372,6 +383,11 @@ public final class Transaction implements AutoCloseable {
           mergeOnto(newest, Long.MAX_VALUE);
         }
       }
+    } catch (SqlException e) {
+      if (e.state() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        ownFolders = made;
+      }
+      throw e;
     } finally {
       steps.clear();
       changes = List.of();
@@ -382,6 +398,8 @@ public final class Transaction implements AutoCloseable {
   @Override
   public void close() {
     tables.forget(this);
+    ownFolders.forEach(storage::deleteSoon);
+    ownFolders.clear();
   }
 
   /** Throws if the collector may have deleted a file that the changes name. */

@@ -5,6 +5,7 @@ import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -246,5 +247,16 @@ class CollectorTest {
       assertFails(unheard::commit, SqlState.SERIALIZATION_FAILURE, "too old");
     }
     assertThat(coldNode().read()).containsExactlyInAnyOrder(row(1L), row(3L));
+  }
+
+  @Test
+  void aTableThatWasNeverCommittedFreesItsSpaceAtOnce() {
+    TableName made = new TableName("public", "made");
+    List<ObjectStore.Listed> before = store.list("tables/");
+    try (Transaction failed = one.tables.begin()) {
+      Table table = failed.create(made, List.of(column("id", SqlType.BIGINT)), Map.of());
+      failed.append(made, one.write(table, List.of(row(2L))));
+    }
+    await().until(() -> store.list("tables/").equals(before));
   }
 }

@@ -127,6 +127,12 @@ public final class AnswerStore implements AutoCloseable {
             CompletableFuture.completedFuture(wanted)
                 .thenComposeAsync(_ -> Loans.lend(wanted, open(wanted.shelf())::enqueue), loop));
     rpc.handle(
+        RelayedReads.READ,
+        (_, wanted) ->
+            CompletableFuture.supplyAsync(() -> open(wanted.shelf()).reader, loop)
+                .thenApplyAsync(
+                    reader -> RelayedReads.serve(wanted, reader), Thread::startVirtualThread));
+    rpc.handle(
         Rivals.CLAIM,
         (from, claim) ->
             CompletableFuture.runAsync(() -> share(claim.shelf()).rivals.heard(from, claim), loop));
@@ -283,6 +289,7 @@ public final class AnswerStore implements AutoCloseable {
     private final SharedShelf whole;
     private final SegmentLoader loader;
     private final ShelfGate gate;
+    private final SeriesReader reader;
     private final ReadThrough readThrough;
     private List<Entry> puts = new ArrayList<>();
     private long putBytes;
@@ -296,8 +303,14 @@ public final class AnswerStore implements AutoCloseable {
       loader = new SegmentLoader(store, local, shelf.id(), listing);
       var loans = new Loans(rpc, loop, flusher, shelf, this::deal);
       gate = new ShelfGate(loop, ShelfGate.ROUND, this::ownedShards, loader, loans, this::enqueue);
-      var reader = new SeriesReader(store, local, shelf.id(), listing);
-      readThrough = new ReadThrough(loop, ReadThrough.ROUND, reader, this::enqueue);
+      reader = new SeriesReader(store, local, shelf.id(), listing);
+      readThrough =
+          new ReadThrough(
+              loop,
+              ReadThrough.ROUND,
+              reader,
+              new RelayedReads(rpc, membership, shelf),
+              this::enqueue);
     }
 
     void put(Entry entry) {

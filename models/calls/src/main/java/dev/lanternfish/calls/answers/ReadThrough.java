@@ -2,6 +2,7 @@ package dev.lanternfish.calls.answers;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.calls.answers.AnswerStore.Lookup;
 import dev.lanternfish.calls.wire.CallKey;
 import io.netty.channel.EventLoop;
@@ -16,14 +17,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Holds one shelf's look-ups whose answers are only in the store, while those are read. Look-ups of
- * one series share a read. If the store does not answer, a small statement soon gives up, since
- * someone is watching it, and a large one waits for ten minutes. It lives on the loop.
+ * one series share a read. If the store does not answer, other workers try. If they cannot read it
+ * either, a small statement soon gives up, since someone is watching it, and a large one waits for
+ * ten minutes. It lives on the loop.
  */
 final class ReadThrough {
   private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);
@@ -32,15 +35,23 @@ final class ReadThrough {
   private static final int MOST_ROUNDS_IF_CERTAIN = 10;
   private static final int MOST_ROUNDS = 600;
   private static final int READS_AT_ONCE = 8;
+  private static final int ROUNDS_BEFORE_RELAYING = 2;
+  private static final int KEYS_PER_RELAY = 512;
 
   interface Source {
     /** Those of the keys that the series has. It blocks, and fails if it cannot tell. */
     Map<CallKey, Stored> read(long series, Set<CallKey> keys);
   }
 
+  /** Another worker, which reads for this one. */
+  interface Relay {
+    CompletableFuture<Map<CallKey, Stored>> read(long series, Set<CallKey> keys);
+  }
+
   private final EventLoop loop;
   private final Duration round;
   private final Source source;
+  private final Relay relay;
   private final Consumer<Lookup> again;
   private final Map<Long, List<Lookup>> waiting = new LinkedHashMap<>();
   private final Map<Long, List<Lookup>> reading = new HashMap<>();
@@ -48,14 +59,19 @@ final class ReadThrough {
   /** The series whose reads have failed in this round. */
   private final Set<Long> resting = new HashSet<>();
 
+  /** The series that another worker is reading. */
+  private final Set<Long> relayed = new HashSet<>();
+
+  private int roundsWithoutOwnRead;
   private int roundsWithoutProgress;
   private boolean counting;
 
   /** {@code again} looks on the disk once more. */
-  ReadThrough(EventLoop loop, Duration round, Source source, Consumer<Lookup> again) {
+  ReadThrough(EventLoop loop, Duration round, Source source, Relay relay, Consumer<Lookup> again) {
     this.loop = loop;
     this.round = round;
     this.source = source;
+    this.relay = relay;
     this.again = again;
   }
 
@@ -91,6 +107,7 @@ final class ReadThrough {
     reading.remove(series);
     if (failure == null) {
       roundsWithoutProgress = 0;
+      roundsWithoutOwnRead = 0;
       List<Lookup> later = waiting.remove(series);
       lookups.forEach(lookup -> lookup.found(found.get(lookup.key())));
       if (later != null) {
@@ -109,6 +126,10 @@ final class ReadThrough {
     resting.clear();
     boolean idle = waiting.isEmpty() && reading.isEmpty();
     roundsWithoutProgress = idle ? 0 : roundsWithoutProgress + 1;
+    roundsWithoutOwnRead = idle ? roundsWithoutOwnRead : roundsWithoutOwnRead + 1;
+    if (roundsWithoutOwnRead >= ROUNDS_BEFORE_RELAYING) {
+      Sets.union(reading.keySet(), waiting.keySet()).forEach(this::relay);
+    }
     if (roundsWithoutProgress == MOST_ROUNDS_IF_SMALL + 1) {
       LOG.warn("the store does not give back answers: jobs wait, and small statements pay again");
     }
@@ -120,6 +141,41 @@ final class ReadThrough {
       givenUp.forEach(Lookup::unknown);
     }
     start();
+  }
+
+  /** This node alone may be cut off from the store, and it stays the owner of its shards. */
+  private void relay(long series) {
+    Set<CallKey> keys =
+        lookupsOf(series)
+            .flatMap(List::stream)
+            .map(Lookup::key)
+            .limit(KEYS_PER_RELAY)
+            .collect(toSet());
+    if (keys.isEmpty() || relayed.size() >= READS_AT_ONCE || !relayed.add(series)) {
+      return;
+    }
+    relay
+        .read(series, keys)
+        .whenCompleteAsync(
+            (found, failure) -> {
+              relayed.remove(series);
+              if (failure != null) {
+                return;
+              }
+              roundsWithoutProgress = 0;
+              List<Lookup> done = new ArrayList<>();
+              lookupsOf(series)
+                  .forEach(
+                      all -> all.removeIf(each -> keys.contains(each.key()) && done.add(each)));
+              waiting.values().removeIf(List::isEmpty);
+              done.forEach(lookup -> lookup.found(found.get(lookup.key())));
+              relay(series);
+            },
+            loop);
+  }
+
+  private Stream<List<Lookup>> lookupsOf(long series) {
+    return Stream.of(reading, waiting).flatMap(bySeries -> Stream.ofNullable(bySeries.get(series)));
   }
 
   private void giveUp(List<Lookup> lookups, List<Lookup> into) {

@@ -113,6 +113,23 @@ class AnswerStoreTest {
     }
   }
 
+  @Test
+  void anOwnerThatIsCutOffFromTheStoreReadsThroughAnotherWorker() {
+    List<Entry> entries = stored(samples.entries(2000, 100));
+    WatchedStore seenByOther = new WatchedStore();
+    store
+        .list("")
+        .forEach(file -> seenByOther.put(file.key(), store.get(file.key()).orElseThrow()));
+    try (Worker owner = start("b", LARGE_DISK);
+        Worker other = new Worker(root.resolve("c"), seenByOther, LARGE_DISK)) {
+      owner.meet(other);
+      owner.find(samples.entries(1, 1));
+      store.refusesReads = true;
+
+      assertThat(owner.find(entries)).isEqualTo(entries);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 30_000})
   void theNewestAnswerWinsInWhateverOrderSegmentsAreLoaded(int count) {

@@ -9,6 +9,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -200,5 +201,28 @@ class GatewaysTest extends Simulated {
     assertThat(world.store.values())
         .filteredOn(stored -> stored.storedAtMillis() > ahead)
         .hasSize(TEXTS.size());
+  }
+
+  @Test
+  @KnownBug("K26")
+  void aVectorThatWaitsForTheStoreIsNotAskedForAgain() {
+    world.vectorSpaceNanos = Timeline.nanos(20);
+
+    world
+        .query(TEXTS)
+        .with(run -> run.function = ModelFunction.EMBED)
+        .with(run -> run.hedging = true)
+        .finish()
+        .assertRight();
+    int withASlowStore = gateway.arrivals.size();
+    start();
+    world
+        .query(TEXTS)
+        .with(run -> run.function = ModelFunction.EMBED)
+        .with(run -> run.hedging = true)
+        .finish()
+        .assertRight();
+
+    assertThat(withASlowStore).isEqualTo(gateway.arrivals.size());
   }
 }

@@ -50,6 +50,9 @@ final class World implements AutoCloseable {
 
   Bug bug = Bug.NONE;
 
+  /** How long the store takes to say whose vectors a model has. */
+  long vectorSpaceNanos = 20_000_000;
+
   /** The look-ups of this many shards are held, as behind a long load. */
   int loadingShards;
 
@@ -175,7 +178,8 @@ final class World implements AutoCloseable {
     @Override
     public CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
       CompletableFuture<VectorSpace> fixed = new CompletableFuture<>();
-      loop.schedule(() -> fixed.complete(spaces.computeIfAbsent(key, _ -> offered)), 20_000_000);
+      loop.schedule(
+          () -> fixed.complete(spaces.computeIfAbsent(key, _ -> offered)), vectorSpaceNanos);
       return fixed;
     }
 

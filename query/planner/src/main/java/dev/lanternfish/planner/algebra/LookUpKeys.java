@@ -2,6 +2,7 @@ package dev.lanternfish.planner.algebra;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
@@ -32,12 +33,15 @@ public final class LookUpKeys {
   private static final Set<Kind> INTEGERS = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT);
   private static final Set<Kind> TEXTS = Set.of(Kind.VARCHAR, Kind.TEXT);
 
+  private static final Set<Rel.SetKind> UNIONS = Set.of(Rel.SetKind.UNION, Rel.SetKind.UNION_ALL);
+
   /** A scan, and the conditions that each of its rows must meet to have any effect. */
   private record LookUp(Rel.Scan scan, List<Term> conjuncts) {}
 
   private final List<LookUp> lookUps = new ArrayList<>();
   private final Map<Variable, Term> definitions = new HashMap<>();
   private final Multimap<SharedQuery, Rel.Shared> readers = ArrayListMultimap.create();
+  private final Multimap<Term, Term> alternatives = ArrayListMultimap.create();
   private final List<List<Term>> inserted;
 
   private LookUpKeys(List<List<Term>> inserted) {
@@ -70,6 +74,7 @@ public final class LookUpKeys {
       case Rel.Scan scan -> lookUps.add(new LookUp(scan, above));
       case Rel.Filter filter -> add(filter.input(), with(above, filter.condition()));
       case Rel.Compute _, Rel.Barrier _, Rel.Sort _ -> add(((Rel.Unary) node).input(), above);
+      case Rel.Window window -> add(window.input(), onWholePartitions(above, window));
       case Rel.Join join -> add(join, above);
       default -> Rels.inputs(node).forEach(input -> add(input, List.of()));
     }
@@ -101,6 +106,15 @@ public final class LookUpKeys {
         });
   }
 
+  private static List<Term> onWholePartitions(List<Term> conjuncts, Rel.Window window) {
+    Set<Variable> below = Rels.variables(window);
+    return conjuncts.stream()
+        .filter(
+            each ->
+                window.partitionBy().containsAll(Sets.intersection(Terms.variables(each), below)))
+        .toList();
+  }
+
   private static List<Term> with(List<Term> conjuncts, Term condition) {
     return Stream.concat(conjuncts.stream(), Logic.conjuncts(condition).stream()).toList();
   }
@@ -109,6 +123,8 @@ public final class LookUpKeys {
     switch (node) {
       case Rel.Compute compute -> definitions.putAll(Terms.definitions(compute.assignments()));
       case Rel.Aggregate aggregate -> definitions.putAll(Terms.definitions(aggregate.keys()));
+      case Rel.SetOperation union when UNIONS.contains(union.kind()) ->
+          union.branches().forEach(branch -> union.columnsOf(branch).forEach(alternatives::put));
       case Rel.Shared shared -> readers.put(shared.query(), shared);
       default -> {}
     }
@@ -141,8 +157,14 @@ public final class LookUpKeys {
         .filter(index -> index >= 0 && !scan.variables().contains(value))
         .map(scan.positions()::get)
         .filter(position -> position >= 0)
-        .filter(
-            position -> inserted.stream().allMatch(row -> origin(row.get(position)).equals(value)));
+        .filter(position -> inserted.stream().allMatch(row -> mayBe(row.get(position), value)));
+  }
+
+  /** A union's other branches only add rows, which this look-up does not decide. */
+  private boolean mayBe(Term written, Term value) {
+    Term origin = origin(written);
+    return origin.equals(value)
+        || alternatives.get(origin).stream().anyMatch(branch -> mayBe(branch, value));
   }
 
   /** Looks through aliases, checks of NOT NULL, and the casts that keep a value as it is. */

@@ -84,8 +84,18 @@ public final class Catalog {
       return current;
     }
     // Our lost entry could still land after this read had missed it. Take its number first.
-    decide(number, Entry.of(current, Change.NONE));
-    return reader.catchUp();
+    return takeNextNumber(current);
+  }
+
+  /** Writes an empty entry, unless another comes first, and returns the newest catalog. */
+  private CatalogSnapshot takeNextNumber(CatalogSnapshot current) {
+    Entry empty = Entry.of(current, Change.NONE);
+    Entry winner = decide(current.version() + 1, empty);
+    CatalogSnapshot newest = reader.catchUp();
+    if (winner.id().equals(empty.id()) && newest.version() > current.version()) {
+      checkpointIfDue(log.apply(winner, current));
+    }
+    return newest;
   }
 
   /** Throws unless the store answers, and still holds a catalog. Costs one read. */
@@ -166,11 +176,7 @@ public final class Catalog {
    */
   public CatalogSnapshot closedAt(Instant time) {
     CatalogSnapshot current = snapshot();
-    if (isClosed(current, time)) {
-      return current;
-    }
-    decide(current.version() + 1, Entry.of(current, Change.NONE));
-    return snapshot();
+    return isClosed(current, time) ? current : takeNextNumber(current);
   }
 
   private boolean isClosed(CatalogSnapshot catalog, Instant time) {

@@ -12,6 +12,7 @@ import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -216,5 +217,16 @@ class CatalogTest {
     assertThat(writer.snapshotAt(1).get("key", Integer.class)).contains(1);
     writer.deleteBookmarks(version -> version < 2);
     assertThat(own.list("catalog/bookmarks/")).isEmpty();
+  }
+
+  @Test
+  void anEntryThatOnlyClosesATimeStillWritesItsCheckpoint() {
+    var objects = new InMemoryStore();
+    Catalog reading = new Catalog(objects);
+    reading.commit(_ -> Change.NONE.put("key", true));
+    while (reading.cached().version() < Catalog.CHECKPOINT_INTERVAL) {
+      reading.closedAt(Instant.now());
+    }
+    assertThat(objects.list("catalog/checkpoints/")).hasSize(1);
   }
 }

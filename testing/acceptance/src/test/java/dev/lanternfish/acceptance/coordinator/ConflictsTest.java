@@ -89,6 +89,10 @@ class ConflictsTest {
           false | INSERT INTO u SELECT * FROM n WHERE k NOT IN (SELECT k FROM u) AND v NOT IN (SELECT v FROM u)
           false | INSERT INTO u SELECT max(k) + 1, 'b' FROM u
           true  | WITH m AS (SELECT DISTINCT * FROM n WHERE NOT EXISTS (SELECT FROM u WHERE u.k = n.k)) INSERT INTO u SELECT * FROM m RETURNING k
+          true  | INSERT INTO u SELECT * FROM n WHERE k NOT IN (SELECT k FROM u) UNION SELECT * FROM n WHERE NOT EXISTS (SELECT FROM u WHERE u.k = n.k)
+          true  | INSERT INTO u SELECT DISTINCT ON (k) * FROM n WHERE k NOT IN (SELECT k FROM u) ORDER BY k, v
+          true  | INSERT INTO u SELECT * FROM n WHERE k NOT IN (SELECT DISTINCT ON (k) k FROM u)
+          false | INSERT INTO u SELECT * FROM n WHERE k NOT IN (SELECT DISTINCT ON (v) k FROM u)
           true  | INSERT INTO u SELECT 2, 'b' WHERE NOT EXISTS (SELECT FROM u WHERE k = 2)
           """)
   void anUpsertConflictsOnlyWithRowsThatMayBeItsOwn(boolean commits, String upsert)

@@ -8,6 +8,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
@@ -189,5 +190,17 @@ class DamageTest {
             .getFirst()
             .getFirst();
     return "jobs/" + id + "/";
+  }
+
+  @Test
+  @KnownBug("K30")
+  void aMissingFileOfAnswersIsNamed() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run(ASK);
+    }
+    cluster.nodes().down();
+    String missing = harm(keys("answers/").getFirst(), Harm.REMOVED);
+
+    assertThat(Cli.run("verify", "--store=" + root).output()).contains(missing);
   }
 }
