@@ -86,3 +86,9 @@ SET TRANSACTION READ WRITE;
 ROLLBACK;
 DROP SCHEMA shop CASCADE;
 DROP ROLE readers, reader, outsider;
+CREATE TABLE odd_names (" a" text, a text, "a,b" text, b text);
+COPY odd_names FROM STDIN (FORMAT csv, FORCE_NULL (" a", "a,b"));
+"","","",""
+\.
+SELECT " a" IS NULL AS spaced, a IS NULL AS a, "a,b" IS NULL AS pair, b IS NULL AS b FROM odd_names;
+DROP TABLE odd_names;

@@ -73,6 +73,11 @@ final class PlanChecker {
     checkPacing(fragment.root(), false, fragment);
   }
 
+  /** The same for the last fragment, which a client's row limit may pace too. */
+  static void checkRoot(Fragment fragment, boolean readInPart) {
+    checkPacing(fragment.root(), readInPart, fragment);
+  }
+
   private static void checkPacing(PlanNode node, boolean limitAbove, Fragment fragment) {
     if (node.isPaced() || (node instanceof ModelCall call && call.limit() != Limit.ALL)) {
       verify(limitAbove, "no LIMIT can reach a node that waits to be paced");

@@ -12,6 +12,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.DeferCalls;
+import dev.lanternfish.planner.calls.Demand;
 import dev.lanternfish.planner.calls.LiftCalls;
 import dev.lanternfish.planner.calls.NameTestedSamples;
 import dev.lanternfish.planner.calls.OrderLabelLists;
@@ -58,6 +59,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +103,7 @@ public final class Planner {
    */
   public PlannedQuery plan(
       Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
-    boolean readInPart = rowLimit != Long.MAX_VALUE && target == null;
+    Demand demand = target == null ? Demand.ofClient(rowLimit) : Demand.ALL;
     List<Assignment> computed = new ArrayList<>();
     for (Term output : query.outputs()) {
       int column = computed.size();
@@ -115,9 +117,9 @@ public final class Planner {
                 computed.stream().<Term>map(Assignment::variable).toList()));
     List<Variable> outputs = plain.outputs().stream().map(Variable.class::cast).toList();
     Estimator estimator = new Estimator(environment);
-    Rel rel = rewrite(plain.rel(), rules(context, estimator, outputs, readInPart));
+    Rel rel = rewrite(plain.rel(), rules(context, estimator, outputs, demand));
     PlanChecker.check(rel, outputs);
-    return finish(rel, outputs, target, readInPart, context, estimator);
+    return finish(rel, outputs, target, demand.isPaced(), context, estimator);
   }
 
   /** Plans a relation that the rules have rewritten. */
@@ -145,7 +147,8 @@ public final class Planner {
                 smallRows,
                 annotations)
             .plan(rel, outputs, target, readInPart);
-    fragments.forEach(PlanChecker::check);
+    fragments.subList(0, fragments.size() - 1).forEach(PlanChecker::check);
+    PlanChecker.checkRoot(fragments.getLast(), readInPart);
     List<SiteEstimate> sites = CallEstimator.estimate(rel, estimator);
     DistributedPlan plan =
         new DistributedPlan(
@@ -183,7 +186,7 @@ public final class Planner {
   }
 
   private List<UnaryOperator<Rel>> rules(
-      StatementContext context, Estimator estimator, List<Variable> outputs, boolean readInPart) {
+      StatementContext context, Estimator estimator, List<Variable> outputs, Demand demand) {
     UnaryOperator<Rel> prune = rel -> NarrowShared.columns(rel, outputs);
     return List.of(
         // Leave fewer kinds of node for the other rules to know.
@@ -201,7 +204,7 @@ public final class Planner {
         rel -> OrderLabelLists.apply(rel, outputs),
         prune,
         everywhere(PushDownFilters::apply),
-        everywhere(new SubqueryByRow(estimator)::apply),
+        everywhere(new SubqueryByRow(estimator)::apply, demand),
         everywhere(new Decorrelate(estimator)::apply),
         everywhere(InlineAliases::apply),
         everywhere(PushDownFilters::apply),
@@ -218,20 +221,23 @@ public final class Planner {
         everywhere(rel -> StreamLargeGroups.apply(rel, estimator)),
         everywhere(SkipUnjoinedGroups::apply),
         // The calls take their places last, so no other rule can move work above them.
-        rel ->
-            DeferCalls.apply(
-                SharedQueries.rewrite(rel, shared -> DeferCalls.apply(shared, false, estimator)),
-                readInPart,
-                estimator),
+        everywhere((rel, wanted) -> DeferCalls.apply(rel, wanted, estimator), demand),
         everywhere(PushDownFilters::apply),
-        everywhere(rel -> MatchNearest.apply(rel, readInPart)),
+        everywhere(rel -> MatchNearest.apply(rel, demand.isPaced())),
         prune,
         everywhere(new LiftCalls()::apply),
-        everywhere(new PaceCalls(estimator)::apply));
+        everywhere(new PaceCalls(estimator)::apply),
+        rel -> new PaceCalls(estimator).forClient(rel, demand));
   }
 
   private static UnaryOperator<Rel> everywhere(UnaryOperator<Rel> rule) {
     return rel -> rule.apply(SharedQueries.rewrite(rel, rule));
+  }
+
+  /** A shared query gives all its rows, whatever is wanted of the result. */
+  private static UnaryOperator<Rel> everywhere(BiFunction<Rel, Demand, Rel> rule, Demand demand) {
+    return rel ->
+        rule.apply(SharedQueries.rewrite(rel, shared -> rule.apply(shared, Demand.ALL)), demand);
   }
 
   private static Set<Integer> limitedSites(Rel rel, boolean readInPart) {

@@ -10,6 +10,7 @@ import dev.lanternfish.exec.call.CallCounters;
 import dev.lanternfish.exec.call.CallEnvironment;
 import dev.lanternfish.exec.call.CallOperators;
 import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.call.DemandOperator;
 import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.driver.DriverPool;
 import dev.lanternfish.exec.match.FirstMatchOperators;
@@ -135,6 +136,9 @@ final class Task {
             Streams.concat(Stream.ofNullable(piece), Stream.of(edges), operators(calls).stream())
                 .toList());
     Pipeline rows = planner.plan(root);
+    if (site.ties() instanceof RootTies ties && spec.targets().isEmpty() && root.isPaced()) {
+      rows.then(_ -> new DemandOperator(ties.demand()));
+    }
     planner.end(piece == null ? edges.send(rows, planner) : piece.send(rows));
     return planner;
   }

@@ -42,10 +42,21 @@ public record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicate
     return Terms.hasCalls(value) || (Terms.needsItsGuard(value) && !predicates.isEmpty());
   }
 
+  /**
+   * Whether a value could fail in a row that the predicates reject, and is free to wait for them.
+   */
+  public boolean isGuarded(Term value) {
+    return !predicates.isEmpty() && !Terms.cannotFail(value) && Terms.canInline(value);
+  }
+
   /** Computes the cheap ones of these values here, and defers the rest. */
   public Deferred with(List<Assignment> assignments) {
-    Map<Variable, Term> later = Terms.definitions(assignments);
-    later.values().removeIf(value -> !mustWait(value));
+    return with(assignments, one -> mustWait(one.value()));
+  }
+
+  /** Defers those of these values that pass the test, and computes the rest here. */
+  public Deferred with(List<Assignment> assignments, Predicate<Assignment> waits) {
+    Map<Variable, Term> later = Terms.definitions(assignments.stream().filter(waits).toList());
     List<Assignment> now =
         assignments.stream().filter(one -> !later.containsKey(one.variable())).toList();
     return over(Rels.compute(rel, now)).plus(later, List.of());

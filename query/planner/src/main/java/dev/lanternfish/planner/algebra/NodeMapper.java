@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.algebra;
 
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 record NodeMapper(
     UnaryOperator<Rel> inputs, UnaryOperator<Term> terms, UnaryOperator<Variable> definitions) {
   Rel map(Rel rel) {
+    // Every walk over a plan comes through here, so a statement that has ended stops planning.
+    Effort.spend(Effort.OBJECT_BYTES);
     return switch (rel) {
       case Rel.Scan scan ->
           new Rel.Scan(scan.source(), all(scan.variables(), definitions), scan.positions());

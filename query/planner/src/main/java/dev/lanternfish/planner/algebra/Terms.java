@@ -3,6 +3,7 @@ package dev.lanternfish.planner.algebra;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Functions;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -67,6 +69,7 @@ public final class Terms {
 
   /** Rewrites every part, innermost first. */
   public static Term rewrite(Term term, UnaryOperator<Term> rule) {
+    Effort.spend(Effort.OBJECT_BYTES);
     return rule.apply(term.mapArguments(argument -> rewrite(argument, rule)));
   }
 
@@ -77,6 +80,14 @@ public final class Terms {
             part instanceof Variable variable && values.containsKey(variable)
                 ? requireNonNull(values.get(variable))
                 : part);
+  }
+
+  /**
+   * As {@link #substitute}, but empty if the result may not be copied. A chain of definitions that
+   * each use the last one twice would otherwise double it at each step.
+   */
+  public static Optional<Term> inline(Term term, Map<Variable, ? extends Term> values) {
+    return Optional.of(substitute(term, values)).filter(Terms::canInline);
   }
 
   public static Map<Variable, Term> definitions(List<Assignment> assignments) {

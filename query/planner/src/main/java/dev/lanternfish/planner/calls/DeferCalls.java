@@ -2,11 +2,14 @@ package dev.lanternfish.planner.calls;
 
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -28,20 +31,39 @@ import java.util.function.UnaryOperator;
 public final class DeferCalls {
   private final Estimator estimator;
 
-  private DeferCalls(Estimator estimator) {
+  /**
+   * What the nodes that model predicates wait for depend on, such as the keys of sorts and joins.
+   */
+  private final Set<Variable> keys;
+
+  private DeferCalls(Estimator estimator, Set<Variable> keys) {
     this.estimator = estimator;
+    this.keys = keys;
   }
 
   /**
    * Defers all that can be, and computes the rest at the top.
    *
-   * @param readInPart whether the client may stop reading early, as if the query had a LIMIT
+   * @param demand what the reader wants of the result
    */
-  public static Rel apply(Rel rel, boolean readInPart, Estimator estimator) {
-    Deferred deferred =
-        new DeferCalls(estimator).defer(rel, readInPart ? Demand.READ_IN_PART : Demand.ALL);
+  public static Rel apply(Rel rel, Demand demand, Estimator estimator) {
+    Deferred deferred = new DeferCalls(estimator, keysOf(rel)).defer(rel, demand);
     UnaryOperator<Rel> finish = rows -> deferred.over(rows).completed();
-    return readInPart ? finish.apply(deferred.rel()) : belowFinalSort(deferred.rel(), finish);
+    return demand.isPaced() ? finish.apply(deferred.rel()) : belowFinalSort(deferred.rel(), finish);
+  }
+
+  private static Set<Variable> keysOf(Rel rel) {
+    Set<Variable> keys = new HashSet<>();
+    for (Rel node : Rels.nodes(rel)) {
+      if (node instanceof Rel.Compute compute) {
+        compute.assignments().stream()
+            .filter(one -> keys.contains(one.variable()))
+            .forEach(one -> keys.addAll(Terms.variables(one.value())));
+      } else {
+        keys.addAll(Terms.variables(Rels.terms(node)));
+      }
+    }
+    return keys;
   }
 
   /** When every sorted row is wanted, asking before the sort lets rows pass a slow call. */
@@ -98,7 +120,12 @@ public final class DeferCalls {
   private Deferred through(Rel node, Deferred input, Demand demand, Term above) {
     boolean asks = Rels.terms(node).stream().anyMatch(Terms::hasCalls);
     return switch (node) {
-      case Rel.Compute compute -> input.with(compute.assignments());
+      case Rel.Compute compute ->
+          input.with(
+              compute.assignments(),
+              one ->
+                  input.mustWait(one.value())
+                      || (!keys.contains(one.variable()) && input.isGuarded(one.value())));
       case Rel.Numbered _ -> input.under(node);
       case Rel.Filter filter -> input.where(filter.condition());
       case Rel.Aggregate aggregate ->

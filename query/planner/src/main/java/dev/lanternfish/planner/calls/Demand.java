@@ -42,8 +42,8 @@ public record Demand(
     long rows, List<Ordering> order, boolean exact, boolean limited, String reason) {
   public static final Demand ALL = new Demand(Limit.ALL, List.of(), false, false, "");
 
-  /** That of a client which may stop reading. */
-  static final Demand READ_IN_PART = new Demand(Limit.ALL, List.of(), false, true, "");
+  /** That of a reader which may stop early, and cannot pace the rows. */
+  private static final Demand READ_IN_PART = new Demand(Limit.ALL, List.of(), false, true, "");
 
   private static final String GROUPS = "GROUP BY, DISTINCT or an aggregate";
 
@@ -64,6 +64,15 @@ public record Demand(
 
   public static Demand first(long rows) {
     return new Demand(rows, List.of(), true, true, "");
+  }
+
+  /**
+   * That of a client. It may ask for more later, so the count is only good for estimates.
+   *
+   * @param rows how many it asks for at first
+   */
+  public static Demand ofClient(long rows) {
+    return rows == Limit.ALL ? ALL : first(rows);
   }
 
   public boolean isPaced() {
@@ -225,7 +234,7 @@ public record Demand(
     Map<Variable, Term> definitions = Terms.definitions(assignments);
     definitions.values().removeIf(value -> !Terms.canInline(value));
     return order.stream()
-        .map(key -> key.withValue(Terms.substitute(key.value(), definitions)))
+        .map(key -> key.withValue(Terms.inline(key.value(), definitions).orElse(key.value())))
         .toList();
   }
 

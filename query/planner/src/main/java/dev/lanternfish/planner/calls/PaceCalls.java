@@ -39,13 +39,31 @@ public record PaceCalls(Estimator estimator) {
     return Rels.rewrite(rel, node -> node instanceof Rel.Limit limit ? below(limit) : node);
   }
 
+  /**
+   * Lets a client's row limit stop calls as a LIMIT above the plan would. The calls at the very top
+   * hear from the client itself, down to the first that drop rows.
+   */
+  public Rel forClient(Rel rel, Demand demand) {
+    return switch (rel) {
+      case Rel.Compute compute -> Rels.withInput(compute, forClient(compute.input(), demand));
+      case Rel.Calls calls when calls.steps().stream().allMatch(step -> step.keep() == null) ->
+          Rels.withInput(calls, forClient(calls.input(), demand));
+      case Rel.Calls calls -> Rels.withInput(calls, pacedIfReached(calls.input(), demand));
+      default -> pacedIfReached(rel, demand);
+    };
+  }
+
+  private Rel pacedIfReached(Rel rel, Demand demand) {
+    return pace(rel, demand).map(Paced::rel).orElse(rel);
+  }
+
   private Rel below(Rel.Limit limit) {
     Demand demand = Demand.ALL.on(limit, limit.input(), estimator);
     if (demand.isPaced() && limit.input() instanceof Rel.Calls calls) {
-      Rel rows = pace(calls.input(), demand).map(Paced::rel).orElse(calls.input());
+      Rel rows = pacedIfReached(calls.input(), demand);
       return Rels.withInput(limit, new Rel.Calls(rows, calls.steps(), demand.rows(), Pace.NONE));
     }
-    return Rels.withInput(limit, pace(limit.input(), demand).map(Paced::rel).orElse(limit.input()));
+    return Rels.withInput(limit, pacedIfReached(limit.input(), demand));
   }
 
   /** Empty if the demand reaches no call. */

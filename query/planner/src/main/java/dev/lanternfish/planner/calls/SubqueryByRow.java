@@ -35,11 +35,7 @@ import java.util.Set;
  * </pre>
  */
 public record SubqueryByRow(Estimator estimator) {
-  public Rel apply(Rel rel) {
-    return apply(rel, Demand.ALL);
-  }
-
-  private Rel apply(Rel rel, Demand demand) {
+  public Rel apply(Rel rel, Demand demand) {
     Rel node = Rels.mapInputs(rel, input -> apply(input, demand.on(rel, input, estimator)));
     if (!(node instanceof Rel.Join join)) {
       return node;

@@ -90,6 +90,20 @@ public final class MatchNearest {
       return Terms.substitute(term, values);
     }
 
+    /** Empty if one of the values cannot be written out over the join. */
+    Optional<Pairs> under(Rel.Compute compute) {
+      Map<Variable, Term> all = new HashMap<>(values);
+      for (Assignment each : compute.assignments()) {
+        Optional<Term> value = Terms.inline(each.value(), values);
+        if (value.isEmpty()) {
+          return Optional.empty();
+        }
+        all.put(each.variable(), value.get());
+      }
+      return Optional.of(
+          new Pairs(join, all, other -> Rels.withInput(compute, above.apply(other))));
+    }
+
     Pairs on(Rel.Join other) {
       return new Pairs(other, values, above);
     }
@@ -176,23 +190,7 @@ public final class MatchNearest {
 
   private static Optional<Pairs> pairs(Rel rel) {
     return switch (rel) {
-      case Rel.Compute compute ->
-          pairs(compute.input())
-              .map(
-                  pairs -> {
-                    Map<Variable, Term> values = new HashMap<>(pairs.values);
-                    compute
-                        .assignments()
-                        .forEach(each -> values.put(each.variable(), pairs.inline(each.value())));
-                    return new Pairs(
-                        pairs.join,
-                        values,
-                        join -> Rels.withInput(compute, pairs.above.apply(join)));
-                  })
-              .filter(
-                  _ ->
-                      compute.assignments().stream()
-                          .allMatch(each -> Terms.canInline(each.value())));
+      case Rel.Compute compute -> pairs(compute.input()).flatMap(pairs -> pairs.under(compute));
       case Rel.Filter filter ->
           pairs(filter.input())
               .filter(pairs -> pairs.join.kind() == JoinKind.INNER)

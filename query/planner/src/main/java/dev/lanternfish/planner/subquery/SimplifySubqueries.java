@@ -2,6 +2,7 @@ package dev.lanternfish.planner.subquery;
 
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
@@ -61,7 +62,7 @@ public final class SimplifySubqueries {
   private static Optional<Rel> countedRows(Term.Subquery subquery) {
     Rel rel = subquery.query();
     Term value = subquery.value();
-    while (rel instanceof Rel.Compute compute) {
+    while (rel instanceof Rel.Compute compute && value instanceof Variable) {
       value = Terms.substitute(value, Terms.definitions(compute.assignments()));
       rel = compute.input();
     }

@@ -9,6 +9,7 @@ import dev.lanternfish.expr.function.Resolution;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.UserFunction;
 import dev.lanternfish.sql.parse.StatementParser;
@@ -127,7 +128,9 @@ final class UserCallBinder {
     }
     Scope inside = inside(match.function(), arguments);
     Term value = value(definition, inside, bind);
+    // Arguments that use nothing of the row would make a subquery that runs once for all rows.
     if (arguments.stream().noneMatch(Draws::takesSample)
+        || arguments.stream().flatMap(Terms::inputs).noneMatch(Variable.class::isInstance)
         || Terms.inputs(value).noneMatch(part -> isOwnSubquery(part, arguments))) {
       return value;
     }

@@ -79,7 +79,7 @@ final class CopyParser {
         OptionParser.put(options, "header", "true");
       } else if (tokens.accept("force")) {
         String name = tokens.accept("not") ? "force_not_" : "force_";
-        OptionParser.put(options, name + tokens.label(), OptionParser.values(tokens, ","));
+        OptionParser.put(options, name + tokens.label(), OptionParser.columns(tokens));
       } else {
         String name = tokens.label();
         tokens.accept("as");

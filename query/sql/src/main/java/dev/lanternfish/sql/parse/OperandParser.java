@@ -181,6 +181,9 @@ final class OperandParser {
           || !text.matches(field.equals("second") ? "[-+\\d. ]+" : " *[-+]?\\d+ *")) {
         throw SqlException.unsupported("an interval's field after anything but a whole number");
       }
+      if (field.equals("second") && tokens.at("(")) {
+        type = new TypeName(type.name(), List.of(tokens.parenthesized(tokens::integer)), false);
+      }
       text += " " + field;
     }
     if (type.name().matches("char|character") && type.modifiers().isEmpty()) {

@@ -25,7 +25,10 @@ final class OptionParser {
           name,
           bare
               ? "true"
-              : tokens.at("(") ? tokens.parenthesized(() -> values(tokens, ",")) : value(tokens));
+              : tokens.at("(")
+                  ? tokens.parenthesized(
+                      () -> name.startsWith("force_") ? columns(tokens) : values(tokens, ","))
+                  : value(tokens));
     } while (tokens.accept(","));
     tokens.expect(")");
     return options;
@@ -45,6 +48,13 @@ final class OptionParser {
 
   static String values(Tokens tokens, String separator) {
     return String.join(separator, tokens.list(() -> value(tokens)));
+  }
+
+  /** A list of columns, each in double quotes since a name may hold anything, or {@code *}. */
+  static String columns(Tokens tokens) {
+    return tokens.accept("*")
+        ? "*"
+        : String.join(",", tokens.list(() -> '"' + value(tokens).replace("\"", "\"\"") + '"'));
   }
 
   /** A string, a word, a signed number or {@code *}. */

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.text;
 
-import com.google.common.base.Splitter;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -18,11 +17,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** The options of COPY, read_csv or read_json. Names are in lower case. */
 public record TextOptions(Map<String, String> values, ZoneId zone) {
+  /** A name in double quotes, or whatever comes before the next comma. */
+  private static final Pattern LISTED_NAME =
+      Pattern.compile("\\s*+\"((?:[^\"]++|\"\")*+)\"\\s*+(?=,|$)|[^,]++");
+
   /**
    * Stands for bytes that are not valid in the encoding, so that the error can name their field.
    */
@@ -96,10 +100,7 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
   public Set<Integer> listed(String name, List<String> columns) {
     String list = text(name, "");
     Set<Integer> positions = new HashSet<>();
-    for (String column :
-        list.equals("*")
-            ? columns
-            : Splitter.on(',').trimResults().omitEmptyStrings().splitToList(list)) {
+    for (String column : list.equals("*") ? columns : names(list)) {
       if (!columns.contains(column)) {
         throw new SqlException(
             SqlState.INVALID_COLUMN_REFERENCE,
@@ -108,6 +109,17 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
       positions.add(columns.indexOf(column));
     }
     return positions;
+  }
+
+  private static List<String> names(String list) {
+    return LISTED_NAME
+        .matcher(list)
+        .results()
+        .map(
+            name ->
+                name.group(1) == null ? name.group().strip() : name.group(1).replace("\"\"", "\""))
+        .filter(name -> !name.isEmpty())
+        .toList();
   }
 
   public Charset charset() {

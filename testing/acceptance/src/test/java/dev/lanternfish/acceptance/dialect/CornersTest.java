@@ -31,6 +31,7 @@ class CornersTest {
     try (SideBySide both = SideBySide.connect(CLUSTER, POSTGRES, "public")) {
       """
       CREATE TABLE t AS SELECT id, 1 + id / 3 AS g FROM generate_series(1, 5) id
+      CREATE MATERIALIZED VIEW unfilled AS TABLE t WITH NO DATA
       CREATE TABLE big AS SELECT id, id * 7919 % 100003 AS x FROM generate_series(1, 200000) id
       CREATE TABLE kinds AS SELECT * FROM (VALUES (0, 'number'), (1, 'word')) v (kid, kind)
       CREATE TABLE attr AS SELECT * FROM (VALUES (0, '7', '[1, 2]'::jsonb), (1, 'red', '5'), (0, '3', '[3]')) v (kid, v, j)
@@ -75,9 +76,20 @@ class CornersTest {
   }
 
   @Test
-  @KnownBug("Y2")
+  @KnownBug("K25")
+  void aMaterializedViewThatWasNeverFilledCannotBeRead() throws Exception {
+    assertAgrees("TABLE unfilled");
+  }
+
+  @Test
+  @KnownBug("Z24")
+  void eucJpHasPostgresqlsWaveDash() throws Exception {
+    assertAgrees("SELECT ascii(convert_from('\\xa1c1', 'EUC_JP'))");
+  }
+
+  @Test
   void anIntervalLiteralTakesAPrecision() throws Exception {
-    assertAgrees("SELECT interval '7' second(1)");
+    assertAgrees("SELECT interval '7' second(1), interval '7.26' second(1)");
   }
 
   @ParameterizedTest

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Planning is bounded, can be stopped, and leaves the coordinator to the other sessions. */
 @Timeout(120)
@@ -33,26 +35,42 @@ class PlanningEffortTest {
     wire.waitAtMost(Duration.ofSeconds(6));
   }
 
-  @Test
-  @KnownBug("Q1")
-  void aChainOfStepsThatEachUseAColumnThriceIsPlannedAtOnce() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT x FROM t WHERE id = 50                      | SELECT x FROM c20 ORDER BY x LIMIT 1
+          SELECT x FROM t WHERE id = 50                      | SELECT 30 WHERE (SELECT x FROM c20) > 0
+          SELECT x + y AS x FROM (VALUES (50), (0)) a (x), (VALUES (0), (1)) b (y) | SELECT x FROM c20 WHERE x = 30
+          """)
+  void aChainOfStepsThatEachUseAColumnThriceIsPlannedAtOnce(String first, String last)
+      throws Exception {
     String chain =
         IntStream.rangeClosed(1, 20)
             .mapToObj(
                 step ->
                     "c%d AS (SELECT CASE WHEN x > 5 THEN x - 1 ELSE x + 2 END AS x FROM c%d)"
                         .formatted(step, step - 1))
-            .collect(
-                joining(
-                    ", ",
-                    "WITH c0 AS (SELECT x FROM t WHERE id = 50), ",
-                    " SELECT x FROM c20 ORDER BY x LIMIT 1"));
+            .collect(joining(", ", "WITH c0 AS (" + first + "), ", " " + last));
 
     assertThat(wire.ask(chain)).startsWith("30");
   }
 
   @Test
-  @KnownBug("H6")
+  @KnownBug("Q1")
+  void nestedCallsOfAFunctionWithASubqueryArePlannedAtOnce() throws Exception {
+    wire.ask(
+        "CREATE FUNCTION parent(p int) RETURNS int STRICT RETURN coalesce((SELECT x FROM t WHERE id = p), p)");
+    wire.ask("SET statement_timeout = '3s'");
+
+    assertThat(
+            wire.ask(
+                "SELECT " + "parent(".repeat(7) + "id" + ")".repeat(7) + " FROM t WHERE id = 150"))
+        .startsWith("50");
+  }
+
+  @Test
   void planningManyJoinsObeysTheTimeout() throws Exception {
     String joins =
         IntStream.range(0, 22)

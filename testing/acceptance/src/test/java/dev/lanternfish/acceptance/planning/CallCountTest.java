@@ -41,6 +41,7 @@ class CallCountTest {
           """
           CREATE FUNCTION draft(t text) RETURNS text
           AS $$ SELECT ai_summarize(t || name, model => 'warm') FROM teams WHERE id = 1 $$ LANGUAGE sql;
+          CREATE FUNCTION with_name(t text) RETURNS text RETURN t || (SELECT max(name) FROM teams);
           CREATE FUNCTION spellings(t text) RETURNS bigint
           AS $$ SELECT count(DISTINCT t || name) FROM teams $$ LANGUAGE sql
           """);

@@ -57,17 +57,27 @@ class MovedCallsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT to_date(body, 'YYYY-MM-DD') FROM tickets WHERE ai_filter(body, 'A date?')",
         "SELECT id FROM tickets WHERE ai_filter(body, 'A number?') ORDER BY body::int LIMIT 2",
         "SELECT generate_series(1, body::int) FROM tickets WHERE ai_filter(body, 'A number?')",
-        "SELECT (SELECT id FROM notes WHERE ticket = t.id) FROM tickets t WHERE ai_filter(body, 'One note?')",
-        "UPDATE tickets SET team = id * 2000000000 WHERE ai_filter(body, 'Small?') RETURNING id"
+        "SELECT (SELECT id FROM notes WHERE ticket = t.id) FROM tickets t WHERE ai_filter(body, 'One note?')"
       })
   @KnownBug("K21")
   void aRowThatAModelRejectsRaisesNoError(String statement) throws Exception {
     CLUSTER.gateway().configure(Map.of("true_percent", 0));
 
     assertThat(sql.rows(statement)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT to_date(body, 'YYYY-MM-DD') FROM tickets WHERE ai_filter(body, 'A date?')",
+        "SELECT d FROM (SELECT id, make_date(1, id, 1) AS d FROM tickets WHERE ai_filter(body, 'A month?')) t JOIN teams USING (id) ORDER BY id LIMIT 2",
+        "INSERT INTO teams (id) SELECT id * 2000000000 FROM tickets WHERE ai_filter(body, 'Small?') RETURNING id",
+        "UPDATE tickets SET team = id * 2000000000 WHERE ai_filter(body, 'Small?') RETURNING id"
+      })
+  void aResultIsNotComputedForARowThatAModelRejects(String statement) throws Exception {
+    aRowThatAModelRejectsRaisesNoError(statement);
   }
 
   /** Three tickets have the id of a team. */
@@ -130,11 +140,32 @@ class MovedCallsTest {
   @ValueSource(
       strings = {
         "SELECT id, ai_summarize(body) FROM many ORDER BY 1, 2",
-        "SELECT row_number() OVER (ORDER BY id) FROM many WHERE ai_filter(body, 'Is it?')"
+        "SELECT row_number() OVER (ORDER BY id) FROM many WHERE ai_filter(body, 'Is it?')",
+        "SELECT id, count(*) FROM many WHERE ai_filter(body, 'Is it?') GROUP BY id",
+        "SELECT DISTINCT id FROM many WHERE ai_filter(body, 'Is it?')",
+        "SELECT id FROM many m WHERE EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?'))",
+        "SELECT id, unnest(ARRAY[ai_summarize(body)]) FROM many",
+        "SELECT id, string_agg(ai_summarize(body), ',') FROM many GROUP BY id ORDER BY id DESC"
       })
-  @KnownBug("G2")
   void aFetchBoundsCallsAsALimitDoes(String query) throws Exception {
     sql.run("BEGIN; DECLARE page CURSOR FOR " + query);
+
+    assertThat(sql.rows("FETCH 10 FROM page")).hasSize(10);
+    assertThat(calls()).isLessThanOrEqualTo(LIMIT_BOUND);
+
+    for (int fetch = 0; fetch < 10; fetch++) {
+      assertThat(sql.rows("FETCH 1 FROM page")).hasSize(1);
+    }
+    assertThat(calls()).isLessThanOrEqualTo(LIMIT_BOUND + 10);
+
+    assertThat(sql.rows("FETCH ALL FROM page")).hasSize(6000 - 20);
+  }
+
+  @Test
+  @KnownBug("G2")
+  void aFetchBoundsCallsBelowALargerLimit() throws Exception {
+    sql.run(
+        "BEGIN; DECLARE page CURSOR FOR SELECT id, ai_summarize(body) FROM many ORDER BY 1, 2 LIMIT 5000");
 
     assertThat(sql.rows("FETCH 10 FROM page")).hasSize(10);
 

@@ -9,6 +9,7 @@ import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,30 @@ class RandomCallsTest {
     }
     System.out.printf("%s: %d calls, and the reference %d%n", family, calls, theirs);
     assertThat(calls).isBetween(1L, theirs);
+  }
+
+  /** The client's row limit paces the same shapes as the LIMIT that is taken off them. */
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("stoppingEarlyLosesNoRowAndSavesCalls")
+  void fetchingInPartsLosesNoRow(
+      String family, Function<EarlyStopGenerator, QueryGenerator.Generated> kind)
+      throws SQLException {
+    for (int seed : seeds().limit(SEEDS / 10).toArray()) {
+      QueryGenerator.Generated query = kind.apply(new EarlyStopGenerator(seed));
+      String sql = query.sql().replaceFirst(" LIMIT \\d+( OFFSET \\d+)?$", "");
+      List<List<String>> rows = new ArrayList<>();
+      try {
+        ours.run("BEGIN; DECLARE parts CURSOR FOR " + sql);
+        for (int wanted = 1; rows.addAll(ours.rows("FETCH " + wanted + " FROM parts")); ) {
+          wanted *= 3;
+        }
+      } finally {
+        ours.run("ROLLBACK");
+      }
+      assertThat(comparable(rows, query))
+          .as("%s, seed %d: %s", family, seed, sql)
+          .isEqualTo(comparable(reference.rows(sql), query));
+    }
   }
 
   static Stream<Arguments> stoppingEarlyLosesNoRowAndSavesCalls() {
