@@ -153,6 +153,7 @@ public final class AnswerStore implements AutoCloseable {
 
   public void lookUp(Shelf shelf, Lookup lookup) {
     OpenShelf open = open(shelf);
+    open.whole.rivals.greet();
     open.gate.pass(open.new Contested(lookup));
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * This lives on the loop.
  */
 final class Rivals implements Flusher.Flushable {
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final long ASK_AGAIN_MILLIS = 100;
   private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(120);
   private static final long LONGEST_WAIT_IF_SMALL_NANOS = SECONDS.toNanos(20);
@@ -109,6 +110,11 @@ final class Rivals implements Flusher.Flushable {
   private final Map<Peer, Rival> rivals = new HashMap<>();
   private final BitSet contested = new BitSet();
   private final Multimap<CallKey, Inquiry> inquiries = ArrayListMultimap.create();
+
+  /** Those that came before this node knew the others' claims. Null once it does. */
+  private @Nullable List<Inquiry> early = new ArrayList<>();
+
+  private boolean greeted;
   private long claims;
   private long shrunkAtNanos = System.nanoTime();
   private boolean untold;
@@ -144,7 +150,42 @@ final class Rivals implements Flusher.Flushable {
       claim(shard);
     }
     Inquiry inquiry = new Inquiry(lookup, found, certain, again);
-    if (contested.get(shard)) {
+    if (early != null) {
+      early.add(inquiry);
+    } else {
+      start(inquiry);
+    }
+  }
+
+  /**
+   * Learns the claims that were made before this node first used the shelf. They are sent to a new
+   * member too, but its first look-ups can overtake them.
+   */
+  void greet() {
+    if (greeted) {
+      return;
+    }
+    greeted = true;
+    var nothing = new Question(ownClaim(), List.of());
+    CompletableFuture.allOf(
+            otherWorkers().stream()
+                .map(
+                    peer ->
+                        rpc.call(peer, ASK, nothing)
+                            .thenAcceptAsync(reply -> heard(peer, reply.claim()), loop))
+                .toArray(CompletableFuture[]::new))
+        .whenCompleteAsync(
+            (_, _) -> {
+              List<Inquiry> due = requireNonNull(early);
+              early = null;
+              due.forEach(this::start);
+            },
+            loop);
+  }
+
+  private void start(Inquiry inquiry) {
+    Lookup lookup = inquiry.lookup;
+    if (contested.get(lookup.key().shard())) {
       inquiries.put(lookup.key(), inquiry);
       inquiry.ask();
     } else {

@@ -186,6 +186,18 @@ class AnswerStoreTest {
   }
 
   @Test
+  void aNewOwnerAsksForTheClaimsThatHaveNotReachedIt() {
+    store.refusesWrites = true;
+    try (Worker last = start("a", LARGE_DISK);
+        Worker next = start("b", LARGE_DISK)) {
+      List<Entry> entries = last.find(last.put(samples.entries(50, 100)));
+      last.meet(next);
+
+      assertThat(next.find(entries)).hasSize(50);
+    }
+  }
+
+  @Test
   void memoryForgetsAnAnswerThatTheStoreHasANewerOneOf() {
     try (Worker returning = start("b", LARGE_DISK)) {
       List<Entry> old = returning.find(returning.put(samples.entries(50, 100)));
