@@ -69,11 +69,12 @@ class LostSpendingTest {
       admin.run("GRANT USAGE ON MODEL dear TO ana; SET model_hedging = off");
       ana.run(
           "SUBMIT JOB daily AS CREATE TABLE daily AS SELECT ai_summarize('' || id, model => 'dear') FROM numbers");
-      admin.run(
-          "SUBMIT JOB limited AS CREATE TABLE limited AS SELECT id, row_number() OVER () FROM numbers WHERE random() < 0.5 AND ai_filter('[tag:limited] ' || id, 'Is it?') LIMIT 900");
       admin.run("SET max_model_calls = 1000");
       admin.run("SUBMIT JOB counted AS CREATE TABLE counted AS " + answers("counted", 20000));
-      await().atMost(PATIENCE).until(() -> arrivals("counted") > 300);
+      admin.run("RESET max_model_calls");
+      admin.run(
+          "SUBMIT JOB limited AS CREATE TABLE limited AS SELECT id, row_number() OVER () FROM numbers WHERE random() < 0.5 AND ai_filter('[tag:limited] ' || id, 'Is it?') LIMIT 900");
+      await().atMost(PATIENCE).until(() -> arrivals("limited") > 300);
       progressBefore = admin.number(progress);
     }
     cluster.nodes().nodes(Member.Role.COORDINATOR).getFirst().kill();
