@@ -45,7 +45,10 @@ public final class Lineage {
     if (!(write.root() instanceof TableWrite)
         || write.placement() != Fragment.Placement.WORKERS
         || write.scan().isEmpty()
-        || fragments.stream().anyMatch(TimeReads::occurIn)
+        // The writing pieces say for themselves whether a cast has read the time.
+        || TimeReads.occurIn(write)
+        || fragments.stream()
+            .anyMatch(each -> each.id() != write.id() && TimeReads.mayOccurIn(each))
         // A joined input's answers can differ next time, though its splits are the same.
         || fragments.stream().anyMatch(each -> each.id() != write.id() && each.has(ModelCall.class))
         || !fragments.stream()

@@ -27,6 +27,8 @@ import java.util.Map;
  * @param pages its rows, encoded, if they are the statement's result; or samples of the files'
  *     keys, if those are sorted
  * @param cut whether it stopped at a LIMIT, and so may have left rows of its units unread
+ * @param metTimeWord whether it cast a text such as 'today', so that its rows hold only for its
+ *     time
  */
 public record Piece(
     String stage,
@@ -39,7 +41,8 @@ public record Piece(
     long answers,
     Map<Answer.Reason, Long> failedRows,
     boolean cut,
-    SiteOutcomes sites) {
+    SiteOutcomes sites,
+    boolean metTimeWord) {
   /** What an earlier release stored has no outcomes by site. */
   public Piece {
     sites = requireNonNullElse(sites, SiteOutcomes.NONE);
@@ -67,7 +70,8 @@ public record Piece(
         answers,
         failedRows,
         cut,
-        SiteOutcomes.NONE);
+        SiteOutcomes.NONE,
+        false);
   }
 
   public long stagedRows() {
@@ -87,7 +91,8 @@ public record Piece(
         answers,
         failedRows,
         cut,
-        sites);
+        sites,
+        metTimeWord);
   }
 
   /** Those of a piece that ends in a TableWrite. */

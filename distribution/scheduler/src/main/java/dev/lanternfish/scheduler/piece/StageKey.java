@@ -64,7 +64,7 @@ public final class StageKey {
   /** The same for a statement with this {@code now()}, if the fragment reads it. */
   public static String of(Fragment fragment, List<List<Split>> shared, int buckets, Instant now) {
     String key = of(fragment, shared, buckets);
-    return TimeReads.occurIn(fragment)
+    return TimeReads.mayOccurIn(fragment)
         ? Hashing.sha256().hashString(key + now, UTF_8).toString()
         : key;
   }

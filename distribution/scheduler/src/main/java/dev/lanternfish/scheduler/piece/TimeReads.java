@@ -33,10 +33,22 @@ final class TimeReads extends SimpleBeanPropertyFilter {
 
   private boolean found;
 
-  private TimeReads() {}
+  private final boolean withCasts;
+
+  private TimeReads(boolean withCasts) {
+    this.withCasts = withCasts;
+  }
+
+  /** Counts any cast of text to a time, since the text may be 'now' or 'today'. */
+  static boolean mayOccurIn(Fragment fragment) {
+    return find(fragment, new TimeReads(true));
+  }
 
   static boolean occurIn(Fragment fragment) {
-    var reads = new TimeReads();
+    return find(fragment, new TimeReads(false));
+  }
+
+  private static boolean find(Fragment fragment, TimeReads reads) {
     try {
       WALKER
           .writer(new SimpleFilterProvider().addFilter(FILTER, reads))
@@ -55,16 +67,16 @@ final class TimeReads extends SimpleBeanPropertyFilter {
     super.serializeAsField(owner, out, provider, field);
   }
 
-  private static boolean readsTheTime(Expr expr) {
+  private boolean readsTheTime(Expr expr) {
     return switch (expr) {
       case Expr.Call call ->
           call.arguments().isEmpty()
               ? !Functions.isVolatile(call)
               : call.function().equals("age") && call.arguments().size() == 1;
-      // The text may be 'now' or 'today'.
       case Expr.Special cast
           when cast.form() == Expr.Form.CAST || cast.form() == Expr.Form.ASSIGN ->
-          category(cast.type()) == Category.DATETIME
+          withCasts
+              && category(cast.type()) == Category.DATETIME
               && category(cast.arguments().getFirst().type()) == Category.STRING;
       default -> false;
     };

@@ -13,14 +13,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ended whether its tasks have all finished, or have failed or been stopped
  * @param storeSilence how long the node has waited for any answer from the store
+ * @param metTimeWord whether a task has cast a text such as 'today' to a time
  */
 public record Report(
     boolean ended,
     @Nullable Failure failure,
     long bufferedBytes,
     Duration storeSilence,
+    boolean metTimeWord,
     List<Task> tasks) {
-  public static final Report NOTHING_YET = new Report(false, null, 0, Duration.ZERO, List.of());
+  public static final Report NOTHING_YET =
+      new Report(false, null, 0, Duration.ZERO, false, List.of());
 
   /**
    * @param processedRows rows scanned, less the share that still waits for answers
@@ -47,6 +50,6 @@ public record Report(
       List<Split> files) {}
 
   public static Report failed(Failure failure) {
-    return new Report(true, failure, 0, Duration.ZERO, List.of());
+    return new Report(true, failure, 0, Duration.ZERO, false, List.of());
   }
 }

@@ -361,12 +361,13 @@ final class StagedStatement implements Execution {
       stage.coverage.giveBack(piece.units, Coverage.Line.LOST);
       onLost(stage, piece, failure);
     } else {
-      onFinished(stage, piece, report.tasks().getFirst());
+      onFinished(stage, piece, report);
     }
     news.release();
   }
 
-  private void onFinished(PieceStage stage, OpenPiece open, Report.Task task) {
+  private void onFinished(PieceStage stage, OpenPiece open, Report report) {
+    Report.Task task = report.tasks().getFirst();
     Piece piece =
         new Piece(
             stage.input.key,
@@ -380,7 +381,8 @@ final class StagedStatement implements Execution {
             task.failedRows(),
             open.allowance.last()
                 && task.files().stream().mapToLong(Split::rows).sum() == open.allowance.rows(),
-            task.sites());
+            task.sites(),
+            report.metTimeWord());
     stage.coverage.finish(piece);
     storeFailure = null;
     if (recorder != null) {

@@ -6,6 +6,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.Futures;
 import dev.lanternfish.exec.driver.DriverPool;
+import dev.lanternfish.expr.TimeWords;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.scheduler.protocol.Report;
@@ -125,6 +126,7 @@ final class HostedTasks {
         over && ended.isCompletedExceptionally() ? Failure.of(ended.exceptionNow(), self) : null,
         tasks.stream().mapToLong(Task::bufferedBytes).sum(),
         site.node().storage().storeSilence(),
+        TimeWords.wereMetUnder(site.assignment().statement()),
         tasks.stream().map(Task::report).toList());
   }
 }

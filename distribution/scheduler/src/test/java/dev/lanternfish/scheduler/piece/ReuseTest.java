@@ -148,7 +148,6 @@ class ReuseTest {
         List.of(
             new Expr.Call("now", List.of(), SqlType.TIMESTAMPTZ),
             new Expr.Call("age", List.of(moment), SqlType.INTERVAL),
-            new Expr.Special(Expr.Form.CAST, List.of(BODY), SqlType.TIMESTAMPTZ),
             new Expr.Call("random", List.of(), SqlType.DOUBLE))) {
       assertThat(plansWith(changing)).allSatisfy(plan -> assertThat(lineage(plan)).isEmpty());
     }

@@ -7,6 +7,7 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.Category;
+import dev.lanternfish.expr.TimeWords;
 import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.value.Errors;
@@ -190,6 +191,9 @@ public final class CastKernels {
    */
   private static Object parseMoment(String text, SqlType to, StatementContext context) {
     String word = text.trim().toLowerCase(Locale.ROOT);
+    if (word.equals("now") || RELATIVE_DAYS.containsKey(word)) {
+      TimeWords.note(context);
+    }
     long now = Times.micros(context.now());
     if (word.equals("now")) {
       return convert(now, SqlType.TIMESTAMPTZ, to, context);

@@ -181,6 +181,7 @@ final class Refresh implements Submitter, CarryOver {
     ViewFiles.Pieces last = files.read(view.pieces());
     return last.pieces().stream()
         .filter(piece -> last.lineage().equals(lineage) && piece.failedRows().isEmpty())
+        .filter(piece -> !piece.metTimeWord())
         .filter(
             piece ->
                 piece.writtenFiles().stream()

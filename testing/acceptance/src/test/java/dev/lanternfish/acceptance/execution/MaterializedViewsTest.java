@@ -161,6 +161,23 @@ class MaterializedViewsTest {
   }
 
   @Test
+  void aCastOfTextToATimeRedoesOnlyThePiecesWhoseTextNamedThePresent() throws Exception {
+    String refresh = "REFRESH MATERIALIZED VIEW dated";
+    String latest = "SELECT max(at)::text FROM dated";
+    sql.run("UPDATE tickets SET body = '2020-01-01'");
+    sql.run(
+        "CREATE MATERIALIZED VIEW dated AS SELECT body::timestamptz AS at, ai_summarize('' || id) FROM tickets");
+    assertThat(rowsScanned(refresh)).isZero();
+
+    sql.run("INSERT INTO tickets VALUES (201, 'now')");
+    sql.run(refresh);
+    List<List<String>> before = sql.rows(latest);
+
+    assertThat(rowsScanned(refresh)).isEqualTo(1);
+    assertThat(sql.rows(latest)).isNotEqualTo(before);
+  }
+
+  @Test
   void aRefreshThatFailsLeavesNoStagedRows() throws Exception {
     assertFails(
         "CREATE MATERIALIZED VIEW broken AS SELECT region, ai_summarize('REFUSEDROW' || body) FROM tickets JOIN regions ON n = id % 3",
