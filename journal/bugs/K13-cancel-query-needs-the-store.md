@@ -1,5 +1,5 @@
 # K13. `CANCEL QUERY` and `pg_cancel_backend` do nothing while the store is silent
-Status: open
+Status: fixed
 Found by: an independent tester (a model), while reproducing what the journal and the manual admitted
 Test: `SilentCatalogTest.aQueryIsCancelledWithoutTheCatalog`
 
@@ -7,4 +7,4 @@ Test: `SilentCatalogTest.aQueryIsCancelledWithoutTheCatalog`
 
 **Cause.** `PortalRunner` does without a fresh catalog only for statements that `Monitoring.onlyWatches` accepts.
 
-**A fix would** let these two, and `pg_terminate_backend`, use the cached catalog as well. None has been tried.
+**Fix.** `CANCEL QUERY`, and a query that calls `pg_cancel_backend` or `pg_terminate_backend` and reads no table, wait for the store for 2 s at most, and then use the catalog as last read. In an answering store that costs one more read. A `REPEATABLE READ` transaction still needs the store.

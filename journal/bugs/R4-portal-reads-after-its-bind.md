@@ -1,5 +1,5 @@
 # R4. A cursor of asyncpg sees what was done after it was opened
-Status: open
+Status: fixed
 Found by: an independent tester (a model), while reviewing the design
 Test: `MessageOrderTest.aPortalReadsTheRowsOfItsBind`
 
@@ -8,4 +8,4 @@ so does our `DECLARE`.
 
 **Cause.** `EngineSession.bind` only records the statement. Its names and its snapshot are taken at the first Execute.
 
-**A fix would** open a session's bound queries before the session runs anything else. None has been tried.
+**Fix.** Before any other statement runs, a session opens the queries that are bound and not started, as `DECLARE` does. Opening each at its Bind would plan it without the first Execute's row limit. So a portal still sees what other sessions commit until its own session next runs anything.

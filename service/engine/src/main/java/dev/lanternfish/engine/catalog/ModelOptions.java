@@ -43,7 +43,7 @@ final class ModelOptions {
    *   <li>{@code pack_rows} gives up to that many times the rows on a quota of requests. With 16,
    *       and a proxy, a job made 0.025 calls a row. It is off, since a model can swap the answers
    *       in a pack. Turn it on for short texts where requests are the limit. See
-   *       journal/checked-packing.md and journal/learned-proxy.md.
+   *       journal/checked-packing.md and docs/benchmarks.md.
    *   <li>{@code fallback_gateway} keeps work going in an outage. It is off, since it needs a
    *       second gateway that serves the same model. Set it where there is one.
    *   <li>{@code share_answers = 'user'} hides from each user what others have asked. It is off,

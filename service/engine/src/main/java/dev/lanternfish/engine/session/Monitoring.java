@@ -1,5 +1,11 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.store.catalog.Catalog;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.catalog.Dependency;
@@ -13,25 +19,48 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 
-/** Tells the queries that are answered while the store is not, since they show what that does. */
+/** Tells the statements that are answered while the store is not: they show or stop what runs. */
 final class Monitoring {
   private static final Duration SILENCE = Duration.ofSeconds(2);
+  private static final Pattern SIGNAL = Pattern.compile("(?i)pg_(cancel|terminate)_backend");
   private static final Set<String> LIVE_TABLES = Set.of("jobs", "job_time", "queries", "nodes");
 
   private Monitoring() {}
 
-  static boolean isStoreSilent(Scope scope) {
-    return scope.services().catalog().silence().compareTo(SILENCE) > 0;
+  /** A statement that may stop another must not wait for a store that has only just gone silent. */
+  static boolean isStoreSilent(Scope scope, Statement statement) {
+    Catalog catalog = scope.services().catalog();
+    if (catalog.silence().compareTo(SILENCE) > 0) {
+      return true;
+    }
+    return maySignal(statement)
+        && scope
+            .activity()
+            .await(
+                CompletableFuture.runAsync(catalog::snapshot, Thread::startVirtualThread)
+                    .handle((_, failure) -> failure != null)
+                    .completeOnTimeout(true, SILENCE.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /** Whether the catalog as last read will do for the statement. */
+  static boolean needsNoStore(Scope scope, Statement statement) {
+    return statement instanceof UtilityStatement.CancelQuery
+        || (statement instanceof DataStatement.Query query && onlyWatches(scope, query));
+  }
+
+  private static boolean maySignal(Statement statement) {
+    return statement instanceof UtilityStatement.CancelQuery
+        || (statement instanceof DataStatement.Query query && SIGNAL.matcher(query.sql()).find());
   }
 
   /** Whether a query reads only what the nodes report of themselves, and calls no model. */
-  static boolean onlyWatches(Scope statement, DataStatement.Query query) {
+  private static boolean onlyWatches(Scope statement, DataStatement.Query query) {
     var trial = new Activity(statement.user(), "");
     var scope = new Scope(statement.services(), statement.caller(), trial, statement.parameters());
     var catalog = new StatementCatalog(scope);
     try {
       new Queries(scope).binder(catalog).bind(query, scope.parameters());
-      return !catalog.dependencies(Map.of()).isEmpty()
+      return (maySignal(query) || !catalog.dependencies(Map.of()).isEmpty())
           && catalog.dependencies(Map.of()).stream()
               .map(Dependency::target)
               .allMatch(name -> "system".equals(name.schema()) && LIVE_TABLES.contains(name.name()))

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.sql.statement.UtilityStatement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -94,6 +95,9 @@ final class PortalRunner {
         session.checkMayResume(activity);
       } else if (listing && !(statement instanceof TransactionStatement)) {
         session.checkNotCutOff();
+      }
+      if (!(statement instanceof TransactionStatement)) {
+        openBoundQueries();
       }
       transaction.rerun().begin(statement);
       var names = new MeaningLog();
@@ -242,6 +246,19 @@ final class PortalRunner {
     }
   }
 
+  /**
+   * A portal reads what there was at its Bind. It is planned only once another statement is about
+   * to run, since the plan is better for knowing the first Execute's limit.
+   */
+  private void openBoundQueries() {
+    for (Portal bound : session.portals().values().toList()) {
+      if (bound.activity() == null && bound.statement() instanceof DataStatement.Query query) {
+        transaction.rerun().giveUp();
+        declare(bound, query);
+      }
+    }
+  }
+
   /** The next rows of a declared cursor, on behalf of the running FETCH. */
   RowStream fetch(Portal portal, long count) {
     Cursor cursor = portal.cursor();
@@ -291,8 +308,9 @@ final class PortalRunner {
   private Scope start(
       Activity activity, Statement statement, List<Expr.Constant> parameters, MeaningLog names) {
     Scope scope = session.startStatement(activity, parameters, names);
-    if (statement instanceof DataStatement.Query query && Monitoring.isStoreSilent(scope)) {
-      transaction.skipStoreIf(() -> Monitoring.onlyWatches(scope, query));
+    if ((statement instanceof DataStatement.Query || statement instanceof UtilityStatement.CancelQuery)
+        && Monitoring.isStoreSilent(scope, statement)) {
+      transaction.skipStoreIf(() -> Monitoring.needsNoStore(scope, statement));
     }
     return scope;
   }

@@ -81,7 +81,6 @@ class SilentCatalogTest {
   }
 
   @Test
-  @KnownBug("K13")
   void aQueryIsCancelledWithoutTheCatalog() throws Exception {
     try (var node = new ScriptedCoordinator("node", withHeldCatalog());
         LocalSession victim = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test");

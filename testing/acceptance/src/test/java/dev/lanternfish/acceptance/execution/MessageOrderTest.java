@@ -206,7 +206,6 @@ class MessageOrderTest {
   }
 
   @Test
-  @KnownBug("R4")
   void aPortalReadsTheRowsOfItsBind() throws Exception {
     sql.run("CREATE TABLE queue AS SELECT generate_series(1, 3) AS id");
     wire.ask("BEGIN");
