@@ -94,4 +94,9 @@ public interface CatalogView {
   default CatalogView insideFunction(UserFunction function) {
     return this;
   }
+
+  /** What the expression of a {@link CatalogFunction.Inlined} sees. */
+  default CatalogView insideCatalogFunction(String name) {
+    return this;
+  }
 }

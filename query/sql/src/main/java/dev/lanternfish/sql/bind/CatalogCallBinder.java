@@ -52,7 +52,9 @@ final class CatalogCallBinder {
   }
 
   private Term inline(String name, CatalogFunction.Inlined function, List<Term> arguments) {
-    Scope body = scope.insideFunction(scope.environment().catalog(), name, List.of(), arguments);
+    Scope body =
+        scope.insideFunction(
+            scope.environment().catalog().insideCatalogFunction(name), name, List.of(), arguments);
     Term value = body.bind(StatementParser.parseExpression(function.expression()));
     return typing.cast(value, function.resultType(), CastContext.EXPLICIT);
   }

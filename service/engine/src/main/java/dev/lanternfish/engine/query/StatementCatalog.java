@@ -13,6 +13,7 @@ import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.catalog.PastPrivileges;
+import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.system.BuiltInTable;
@@ -81,7 +82,9 @@ public final class StatementCatalog implements CatalogView {
 
   private StatementCatalog enter(RelationEntry entry) {
     String owner = entry.access().owner();
-    boolean trusted = owner.equals(scope.currentUser()) || isAdministrator(owner);
+    Principal user = scope.principal();
+    boolean trusted =
+        isAdministrator(owner) || (!user.administrator() && user.owns(entry.access()));
     return new StatementCatalog(
         scope, entry, foreign != null || trusted ? foreign : entry, effects);
   }
@@ -306,6 +309,13 @@ public final class StatementCatalog implements CatalogView {
         || owner.equals(entry(earlier.signature()).access().owner())
         || owner.equals(scope.user())
         || isAdministrator(owner);
+  }
+
+  @Override
+  public CatalogView insideCatalogFunction(String name) {
+    return foreign != null && CatalogFunctions.testsPrivilege(name)
+        ? new StatementCatalog(scope, inside, null, effects)
+        : this;
   }
 
   @Override

@@ -1,11 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import dev.lanternfish.sql.statement.UtilityStatement;
-import dev.lanternfish.sql.statement.Statement;
-import dev.lanternfish.store.catalog.Catalog;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.catalog.Dependency;
@@ -15,9 +9,15 @@ import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** Tells the statements that are answered while the store is not: they show or stop what runs. */
 final class Monitoring {

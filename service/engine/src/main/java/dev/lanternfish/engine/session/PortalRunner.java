@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import dev.lanternfish.sql.statement.UtilityStatement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -31,6 +30,7 @@ import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.SessionStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
+import dev.lanternfish.sql.statement.UtilityStatement;
 import io.trino.spi.Page;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
@@ -308,7 +308,8 @@ final class PortalRunner {
   private Scope start(
       Activity activity, Statement statement, List<Expr.Constant> parameters, MeaningLog names) {
     Scope scope = session.startStatement(activity, parameters, names);
-    if ((statement instanceof DataStatement.Query || statement instanceof UtilityStatement.CancelQuery)
+    if ((statement instanceof DataStatement.Query
+            || statement instanceof UtilityStatement.CancelQuery)
         && Monitoring.isStoreSilent(scope, statement)) {
       transaction.skipStoreIf(() -> Monitoring.needsNoStore(scope, statement));
     }

@@ -175,4 +175,9 @@ public final class CatalogFunctions {
       return null;
     }
   }
+
+  /** Whether the function says only yes or no about a privilege, and so shows no hidden row. */
+  public static boolean testsPrivilege(String name) {
+    return name.equals("pg_has_role") || name.matches("has_\\w+_privilege");
+  }
 }

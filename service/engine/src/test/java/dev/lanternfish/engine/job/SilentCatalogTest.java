@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.session.LocalSession;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;

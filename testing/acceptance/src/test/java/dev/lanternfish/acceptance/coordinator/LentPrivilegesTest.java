@@ -191,4 +191,24 @@ class LentPrivilegesTest {
             .getFirst()
             .getFirst());
   }
+
+  @Test
+  void aViewThatTestsItsReadersPrivilegesMayBeStored() throws Exception {
+    hr.run(
+        """
+        CREATE TABLE memos AS SELECT 1 AS id;
+        CREATE VIEW open_memos AS SELECT * FROM memos
+        WHERE pg_has_role('staff', 'member') AND has_table_privilege('memos', 'SELECT');
+        GRANT SELECT ON memos, open_memos TO staff""");
+    mal.run("CREATE TABLE my_memos AS TABLE open_memos");
+    assertThat(mal.number("SELECT count(*) FROM my_memos")).isOne();
+  }
+
+  @Test
+  void aMemberMayStoreWhatTheGroupsViewShows() throws Exception {
+    hr.run("CREATE VIEW spent AS SELECT cost FROM system.queries");
+    admin.run("ALTER VIEW spent OWNER TO staff");
+    hr.run("CREATE TABLE my_spending AS TABLE spent");
+    assertFails(admin, "CREATE TABLE all_spending AS TABLE spent", DENIED);
+  }
 }
