@@ -11,4 +11,7 @@ The parser now quotes each name, the setting is folded when it is set, and `Name
 a path that the earlier release stored without its quotes leads where it did. As in PostgreSQL, `SET search_path = 'a, b'` now
 names one schema.
 
+With `pg_temp` first, a new table is now temporary. A tester of the fix saw a job's table vanish with its session that way, so `SUBMIT JOB`
+refuses it with 42P16 unless the text says `TEMPORARY` (`JobNamesTest.aJobsTableIsTemporaryOnlyIfItsTextSaysSo`).
+
 `SqlParserTest` expected the quotes to be lost, and now expects them kept.

@@ -120,6 +120,13 @@ public final class JobCommands {
   private JobDefinition start(JobDefinition wanted, String user, Work trial) {
     JobDefinition definition = wanted.startingOn(trial, InstantSource.system());
     Meanings meanings = definition.check(scope.services(), user, trial);
+    if (meanings.createBareTemporary()
+        && !(definition.statement() instanceof DataStatement.CreateTableAs create
+            && create.temporary())) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "search_path begins with pg_temp, so the job's table would end with this session: name its schema");
+    }
     store.bookmark(definition.catalogVersion());
     return definition.with(meanings);
   }

@@ -49,6 +49,16 @@ public record Meanings(@Nullable List<String> searchPath, List<Meaning> names) {
     return names.stream().anyMatch(Meaning::isTemporary);
   }
 
+  /** Whether a name without a schema is made in the temporary one. */
+  public boolean createBareTemporary() {
+    return names.stream()
+        .anyMatch(
+            name ->
+                name.use() == Use.CREATION
+                    && name.written().schema() == null
+                    && name.isTemporary());
+  }
+
   /** The tables, views and functions that the names stand for in a catalog. */
   public List<RelationEntry> entriesIn(Draft catalog) {
     return names.stream().flatMap(name -> name.entriesIn(catalog, name.schema()).stream()).toList();

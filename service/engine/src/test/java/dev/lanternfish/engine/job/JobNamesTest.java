@@ -164,6 +164,14 @@ class JobNamesTest {
   }
 
   @Test
+  void aJobsTableIsTemporaryOnlyIfItsTextSaysSo() {
+    String submit = "SUBMIT JOB j AS CREATE %s TABLE u AS SELECT generate_series(1, 9)";
+    eve.query("SET search_path = pg_temp, eve");
+    assertFails(eve, submit.formatted(""), "42P16");
+    eve.query(submit.formatted("TEMPORARY"));
+  }
+
+  @Test
   void aScheduleMayNotUseATemporaryTable() {
     eve.query("CREATE TEMPORARY TABLE t (id int)");
     assertFails(eve, SCHEDULE, "0A000");
