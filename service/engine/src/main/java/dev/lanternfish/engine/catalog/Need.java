@@ -49,14 +49,16 @@ public sealed interface Need {
 
   /** To fill a table from others. One who may not share must not widen who can read the rows. */
   record Copy(RelationEntry target, List<Need> reads) implements Need {
-    /** Empty if the statement, which has these needs, reads nothing. */
+    /** Empty if the statement, which has these needs, reads no other relation. */
     public static Optional<Need> into(RelationEntry target, Collection<Need> needs) {
       List<Need> reads =
           needs.stream()
               .filter(
                   need ->
                       need instanceof InView
-                          || (need instanceof OnRelation on && on.privilege() == Privilege.SELECT))
+                          || (need instanceof OnRelation on
+                              && on.privilege() == Privilege.SELECT
+                              && on.relation().oid() != target.oid()))
               .flatMap(need -> Stream.concat(Stream.of(need), schemaOf(need).stream()))
               .toList();
       return reads.isEmpty() ? Optional.empty() : Optional.of(new Copy(target, reads));

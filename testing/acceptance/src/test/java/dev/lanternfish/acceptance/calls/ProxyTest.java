@@ -141,14 +141,15 @@ class ProxyTest {
     sql.run(
         """
         SUBMIT JOB resumed AS CREATE TABLE resumed AS
-        SELECT body, ai_source(%s) AS source, CASE WHEN id = 7 THEN ai_summarize('POISON') END AS summary FROM tickets"""
+        SELECT body, ai_source(%s) AS source, CASE WHEN id = 7 THEN ai_summarize('REFUSEDROW') END AS summary FROM tickets"""
             .formatted(LABEL));
     assertThatThrownBy(() -> sql.run("WAIT FOR JOB resumed")).hasMessageContaining("ai_summarize");
     sql.run("SET model_error_policy = 'null'");
     sql.run("RESUME JOB resumed");
     sql.run("WAIT FOR JOB resumed");
 
-    assertThat((double) CLUSTER.gateway().stats().distinctAnswered)
+    // The model's refusal is the one answer that is not a label.
+    assertThat(CLUSTER.gateway().stats().distinctAnswered - 1.0)
         .isEqualTo(sql.number("SELECT count(DISTINCT body) FROM resumed WHERE source = 'model'"));
   }
 

@@ -139,6 +139,7 @@ class LentPrivilegesTest {
       assertFails(hr, "INSERT INTO shared TABLE closed.notes", DENIED);
       assertFails(admin, "REFRESH MATERIALIZED VIEW fed", DENIED);
       hr.run("CREATE TABLE unshared AS TABLE source");
+      hr.run("UPDATE behind SET x = x || '.'; DELETE FROM behind WHERE x = ''");
     } finally {
       admin.run("ALTER SYSTEM SET users_may_share = on");
     }
