@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
@@ -17,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +95,43 @@ class OutcomesTest extends CallsFixture {
     assertThat(ask(one)).isEqualTo(ones);
     assertThat(ask(other)).isEqualTo(others);
     assertThat(gateway.stats().arrivals).isEqualTo(2L * TEXTS.size());
+  }
+
+  @Test
+  void anAnswerIsKeptThroughReplacementsThatItsStatementCouldNotUse() {
+    Statement open = statement(Cache.OFF);
+    List<Answer> own = ask(open);
+
+    askOnce(Cache.OFF);
+    askOnce(Cache.OFF);
+
+    assertThat(ask(open)).isEqualTo(own);
+  }
+
+  @Test
+  void statementsThatAskAfreshAtOnceEachSeeOneAnswer() {
+    for (int round = 0; round < 5; round++) {
+      List<Statement> all = Stream.generate(() -> statement(Cache.OFF)).limit(4).toList();
+      Multimap<Statement, List<CompletableFuture<Answer>>> sent = ArrayListMultimap.create();
+      for (int pass = 0; pass < 20; pass++) {
+        all.forEach(statement -> sent.put(statement, send(statement)));
+      }
+      for (Statement statement : all) {
+        assertThat(sent.get(statement).stream().map(OutcomesTest::receive).distinct()).hasSize(1);
+        statement.finish();
+      }
+    }
+  }
+
+  @Test
+  void ageCountsFromAStatementsStartAndNotFromItsTransactions() {
+    List<Answer> first = askOnce(Cache.ON);
+    classify.cacheTtl = Duration.ofSeconds(2);
+    Statement ofAnOldTransaction = statement(Cache.ON);
+    Instant expiry = Instant.now().plus(classify.cacheTtl);
+    await().until(() -> Instant.now().isAfter(expiry));
+
+    assertThat(ask(ofAnOldTransaction)).isNotEqualTo(first);
   }
 
   @Test

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -64,6 +63,12 @@ public final class AnswerStore implements AutoCloseable {
     default void held() {}
   }
 
+  /** A call that this node has taken on. */
+  public interface Pursuit {
+    /** Whether its request is open or about to leave, so that another node should not buy too. */
+    boolean isWorthAwaiting();
+  }
+
   /**
    * @param nativeBytes for the latest answers, and the index's caches and buffers
    * @param heapBytes for answers that are not on the disk yet
@@ -85,7 +90,7 @@ public final class AnswerStore implements AutoCloseable {
   private final Map<Shelf, OpenShelf> shelves = new HashMap<>();
   private final Map<Long, SharedShelf> shared = new HashMap<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
-  private Set<CallKey> pursued = Set.of();
+  private Map<CallKey, ? extends Pursuit> pursued = Map.of();
 
   /** Registers its handlers. */
   public AnswerStore(
@@ -144,11 +149,9 @@ public final class AnswerStore implements AutoCloseable {
                     _ -> share(question.claim().shelf()).rivals.reply(from, question), loop));
   }
 
-  /**
-   * Takes a live view of the keys whose calls this node has queued or sent, which others wait for.
-   */
-  public void pursues(Set<CallKey> keys) {
-    pursued = keys;
+  /** Takes a live view of the calls that this node has queued or sent, which others wait for. */
+  public void pursues(Map<CallKey, ? extends Pursuit> calls) {
+    pursued = calls;
   }
 
   public void lookUp(Shelf shelf, Lookup lookup) {
@@ -249,7 +252,7 @@ public final class AnswerStore implements AutoCloseable {
     }
 
     @Override
-    public Set<CallKey> pursued() {
+    public Map<CallKey, ? extends Pursuit> pursued() {
       return pursued;
     }
 

@@ -72,8 +72,8 @@ final class Rivals implements Flusher.Flushable {
   interface Host {
     BitSet ownedShards();
 
-    /** The keys, on any shelf, whose calls this node is looking up, has queued or has sent. */
-    Set<CallKey> pursued();
+    /** The calls, on any shelf, that this node is looking up, has queued or has sent. */
+    Map<CallKey, ? extends AnswerStore.Pursuit> pursued();
 
     /** When the last upload that left nothing behind began. */
     long uploadedAtNanos();
@@ -227,7 +227,7 @@ final class Rivals implements Flusher.Flushable {
       inquiries.get(key).forEach(inquiry -> inquiry.overtaken = true);
       return false;
     }
-    return host.pursued().contains(key);
+    return host.pursued().get(key) instanceof AnswerStore.Pursuit call && call.isWorthAwaiting();
   }
 
   private void shrinkNowAndThen() {
@@ -235,7 +235,7 @@ final class Rivals implements Flusher.Flushable {
     if (now - shrunkAtNanos > SHRINK_EVERY_NANOS) {
       shrunkAtNanos = now;
       BitSet pursued = new BitSet();
-      host.pursued().forEach(key -> pursued.set(key.shard()));
+      host.pursued().keySet().forEach(key -> pursued.set(key.shard()));
       own.shrink(host.ownedShards(), pursued, host.uploadedAtNanos());
     }
   }

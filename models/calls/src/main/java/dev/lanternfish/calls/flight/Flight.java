@@ -3,6 +3,7 @@ package dev.lanternfish.calls.flight;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.batch.Call;
@@ -21,6 +22,7 @@ import io.airlift.slice.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  * each site that wants it, and the first to reach it pays. A value goes to them all. A failure goes
  * only to the statement that met it, and the others then ask for themselves.
  */
-final class Flight {
+final class Flight implements AnswerStore.Pursuit {
   static final int BYTES = 256;
+
+  /** A call that is not sent by then may be waiting out an outage. */
+  private static final long SOON_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** One ask. It hears one of the last two, unless it leaves first. */
   abstract static class Waiter extends Chain.Element<Waiter> {
@@ -55,6 +60,7 @@ final class Flight {
   private long heldBytes = BYTES;
   private Texts.@Nullable Text text;
   private Result.@Nullable Value value;
+  private final long createdAt;
   private long lastSentAt;
   private boolean over;
 
@@ -64,6 +70,7 @@ final class Flight {
     this.loop = loop;
     this.key = key;
     this.host = host;
+    createdAt = loop.nanos();
     host.hold(BYTES);
     Flight rival = table.put(key, this);
     checkState(rival == null, "a key has two flights");
@@ -77,6 +84,11 @@ final class Flight {
       }
     }
     return null;
+  }
+
+  @Override
+  public boolean isWorthAwaiting() {
+    return !carriers.isEmpty() || loop.nanos() - createdAt < SOON_NANOS;
   }
 
   boolean hasText() {
@@ -233,9 +245,11 @@ final class Flight {
       if (state() != State.NEW) {
         return;
       }
-      if (value != null) {
-        share(value);
-      } else if (text == null) {
+      if (value != null && site.outcomes().wouldFindAgain(replaced)) {
+        deliver(value, Frame.Source.SHARED);
+      } else if (value != null || text == null) {
+        // Once this flight is over, the key's next one may already hold other rows of the
+        // statement.
         drop();
         waiters.forEach(Waiter::giveBack);
         moveOn();

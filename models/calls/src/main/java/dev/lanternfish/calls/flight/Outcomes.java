@@ -136,9 +136,9 @@ final class Outcomes implements Flusher.Flushable {
     run =
         Deal.hash(statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
     long now = loop.epochMillis();
-    // A resumed job keeps its now(), but must not take answers that have expired since.
+    // Only in a job's first run is now() the statement's start, on which all owners then agree.
     startedAtMillis =
-        statement.models().run() > 0
+        !statement.job() || statement.models().run() > 0
             ? now
             : Math.clamp(statement.now().toEpochMilli(), now - GRACE_MILLIS, now);
     open.put(shelf.id(), this);
@@ -252,9 +252,14 @@ final class Outcomes implements Flusher.Flushable {
    * it would not use the other's when it next looks.
    */
   void share(CallKey key, Question question, Result.Value value, Replaced replaced) {
-    if (replaced.on(shelf) instanceof Stored theirs && reuse(theirs) == null) {
+    if (!wouldFindAgain(replaced)) {
       keep(key, question, value, false, replaced);
     }
+  }
+
+  /** Whether the statement would use the newest of these answers. */
+  boolean wouldFindAgain(Replaced replaced) {
+    return !(replaced.on(shelf) instanceof Stored newest) || reuse(newest) != null;
   }
 
   private CallKey keyOn(Outcomes other, CallKey key) {
@@ -281,6 +286,10 @@ final class Outcomes implements Flusher.Flushable {
 
   private void keepWhatItSaw(CallKey key, @Nullable Stored old, Stored next) {
     Stored seen = old != null && reuse(old) != null ? old : buysNothing() ? GAP : null;
+    if (seen == null && old != null && markedShards.get(key.shard())) {
+      // It cannot use this one, but the way back to its own may lead through it.
+      seen = new Stored(old.storedAtMillis(), 0, old.writer(), GAP.value());
+    }
     if (seen != null) {
       markShard(key.shard());
       storage.put(
@@ -585,24 +594,22 @@ final class Outcomes implements Flusher.Flushable {
       if (stored != null && !accepts(stored)) {
         reader.outdated(shelf, stored);
       }
-      goBack();
+      goBack(stored);
     }
 
     /** Goes back to what the statement may have seen before others replaced it. */
-    private void goBack() {
-      if (!(value instanceof Stored found) || !mayBeMarked(key.shard())) {
+    private void goBack(@Nullable Stored found) {
+      if (found == null || !mayBeMarked(key.shard())) {
         arrived();
         return;
       }
       get(
           keyBefore(key, found),
           before -> {
-            if (before == null) {
-              arrived();
-            } else {
+            if (before != null && (before.writer() == GAP.writer() || accepts(before))) {
               value = before;
-              goBack();
             }
+            goBack(before);
           });
     }
 

@@ -51,7 +51,7 @@ public final class Owner {
     this.loop = loop;
     this.flusher = flusher;
     this.accounts = accounts;
-    resources.storage().pursues(flights.keySet());
+    resources.storage().pursues(flights);
     room = new Room(resources.memoryBytes(), resources.spool());
     services =
         new OwnedStatement.Services(

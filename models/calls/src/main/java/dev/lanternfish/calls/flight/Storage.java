@@ -5,7 +5,7 @@ import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.store.ObjectStore;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The kept answers, as {@link AnswerStore} describes them. A look-up sees every earlier put. */
@@ -16,7 +16,7 @@ public interface Storage {
 
   void expectOthers(Shelf shelf);
 
-  default void pursues(Set<CallKey> keys) {}
+  default void pursues(Map<CallKey, ? extends AnswerStore.Pursuit> calls) {}
 
   boolean hasRoom();
 
@@ -47,8 +47,8 @@ public interface Storage {
       }
 
       @Override
-      public void pursues(Set<CallKey> keys) {
-        store.pursues(keys);
+      public void pursues(Map<CallKey, ? extends AnswerStore.Pursuit> calls) {
+        store.pursues(calls);
       }
 
       @Override

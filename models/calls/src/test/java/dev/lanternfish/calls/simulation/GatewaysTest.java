@@ -3,6 +3,7 @@ package dev.lanternfish.calls.simulation;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.core.model.Model;
@@ -11,6 +12,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -224,5 +226,16 @@ class GatewaysTest extends Simulated {
         .assertRight();
 
     assertThat(withASlowStore).isEqualTo(gateway.arrivals.size());
+  }
+
+  @Test
+  void noOtherWorkerWaitsForCallsThatAreQueuedBehindAnOutage() {
+    gateway.unreachable = true;
+    world.job(TEXTS).start();
+    world.time.run(10);
+
+    assertThat(world.pursuits.stream().<AnswerStore.Pursuit>flatMap(Collection::stream))
+        .hasSize(TEXTS.size())
+        .noneMatch(AnswerStore.Pursuit::isWorthAwaiting);
   }
 }

@@ -24,6 +24,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,9 @@ final class World implements AutoCloseable {
 
   /** What the ledgers passed on to the daily totals. */
   CallStats daily = CallStats.ZERO;
+
+  /** Each worker's calls, as other workers would see them. */
+  final List<Collection<? extends AnswerStore.Pursuit>> pursuits = new ArrayList<>();
 
   Bug bug = Bug.NONE;
 
@@ -181,6 +185,11 @@ final class World implements AutoCloseable {
       loop.schedule(
           () -> fixed.complete(spaces.computeIfAbsent(key, _ -> offered)), vectorSpaceNanos);
       return fixed;
+    }
+
+    @Override
+    public void pursues(Map<CallKey, ? extends AnswerStore.Pursuit> calls) {
+      pursuits.add(calls.values());
     }
 
     @Override
