@@ -9,4 +9,4 @@ numbers are ignored, as PostgreSQL does.
 
 Samples had the same fault, which showed while reading for this fix. They were numbered for each distinct term, so two WITH steps that sampled one column both had number 1,
 and became one call once the column's aliases were removed. They now share the statement's numbering, and such a query pays for both samples.
-`ai_error` still finds the first call that is written like its argument, also in a subquery in FROM.
+That first broke how `ai_error` finds its call: see [Z111](Z111-tested-sample-drawn-again.md).

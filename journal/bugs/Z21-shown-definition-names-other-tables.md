@@ -10,5 +10,5 @@ The parser now notes where a query names relations and functions, and `ShownQuer
 keeps its old name as an alias. A table whose columns have changed in a way that the query would notice becomes a subquery with the old columns. That one form covers `*`,
 `NATURAL`, alias lists and renamed columns, so no SQL printer was needed. A text that still means the same is shown as typed, with its comments.
 
-Showing a definition now reads the metadata of its tables. In two rare cases the shown text is refused when it is saved: `TABLESAMPLE` on a table whose columns have changed,
-and a column written with its schema after such a change. A call of overloads from several schemas, and the columns of a file, are shown as typed.
+Showing a definition now reads the metadata of its tables. A column that is written with its schema is refused when the text is saved after such a change.
+The columns of a file are shown as typed. [Z115](Z115-shown-definitions-that-still-differ.md) has what a tester then found.

@@ -14,6 +14,7 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.Demand;
 import dev.lanternfish.planner.calls.LiftCalls;
+import dev.lanternfish.planner.calls.MatchTestedSamples;
 import dev.lanternfish.planner.calls.NameTestedSamples;
 import dev.lanternfish.planner.calls.OrderLabelLists;
 import dev.lanternfish.planner.calls.PaceCalls;
@@ -200,6 +201,7 @@ public final class Planner {
         everywhere(PushDownLimits::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         everywhere(SubqueriesToJoins::apply),
+        everywhere(MatchTestedSamples::apply),
         everywhere(NameTestedSamples::apply),
         rel -> OrderLabelLists.apply(rel, outputs),
         prune,

@@ -1,20 +1,35 @@
 package dev.lanternfish.sql;
 
 import dev.lanternfish.sql.statement.QualifiedName;
-import dev.lanternfish.sql.syntax.FromItem;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A place where a query's text names a relation or calls a function.
  *
  * @param start the offset of the name, or of the word TABLE before it
+ * @param aliasEnd where the alias ends, which is {@code end} if there is none
+ * @param sampleEnd where TABLESAMPLE ends, which is {@code aliasEnd} if there is none
+ * @param byPosition whether an alias list names the columns, its own or that of a join around it
  */
 public record Mention(
-    Kind kind, QualifiedName name, int start, int end, FromItem.@Nullable Alias alias) {
+    Kind kind,
+    QualifiedName name,
+    int start,
+    int end,
+    int aliasEnd,
+    int sampleEnd,
+    boolean byPosition) {
   public enum Kind {
     FROM_ITEM,
     /** {@code TABLE name}. */
     TABLE_QUERY,
     CALL
+  }
+
+  public Mention(Kind kind, QualifiedName name, int start, int end) {
+    this(kind, name, start, end, end, end, false);
+  }
+
+  public Mention readByPosition() {
+    return new Mention(kind, name, start, end, aliasEnd, sampleEnd, true);
   }
 }

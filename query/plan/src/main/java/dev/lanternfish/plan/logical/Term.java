@@ -62,6 +62,13 @@ public sealed interface Term
       int occurrence,
       @Nullable Agreement agreement)
       implements Term {
+    /** The occurrence of a call in {@code ai_error}, which is the first sample that is like it. */
+    public static final int FIRST_ALIKE = -1;
+
+    public ModelAnswer withOccurrence(int number) {
+      return new ModelAnswer(function, model, arguments, number, agreement);
+    }
+
     @Override
     public SqlType type() {
       return function.resultType();

@@ -4,6 +4,8 @@ import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Lazy;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
@@ -41,19 +43,25 @@ public final class NameTestedSamples {
     }
     List<Assignment> named = new ArrayList<>();
     if (renamed instanceof Rel.Filter filter) {
-      name(filter.condition(), named);
+      Logic.conjuncts(filter.condition()).forEach(conjunct -> name(conjunct, named));
     }
     return Rels.compute(renamed, named);
   }
 
-  private void name(Term term, List<Assignment> named) {
-    if (term instanceof Term.ModelError(Term call) && Terms.takesSample(call)) {
-      for (Term part : List.of(call, term)) {
-        named.add(Assignment.of("sample", part));
-        names.put(part, named.getLast().variable());
-      }
-    }
-    term.arguments().forEach(argument -> name(argument, named));
+  /** A test that some rows skip gets no name, which would take their samples too. */
+  private void name(Term conjunct, List<Assignment> named) {
+    new Lazy(
+            Term.ModelError.class::isInstance,
+            (error, guard) -> {
+              if (guard.isEmpty() && Terms.takesSample(error)) {
+                for (Term part : List.of(error.arguments().getFirst(), error)) {
+                  named.add(Assignment.of("sample", part));
+                  names.put(part, named.getLast().variable());
+                }
+              }
+              return error;
+            })
+        .walk(conjunct, Lazy.Wanted.WHETHER_TRUE);
   }
 
   private Term rename(Term term, Set<Variable> visible) {

@@ -12,6 +12,7 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,8 @@ public final class PushDownFilters {
                       && Equality.isSameForEquals(conjunct));
       case Rel.Limit _, Rel.FirstPassing _ ->
           through((Rel.Unary) rel, conjuncts, List.of(), _ -> false);
+      case Rel.Expand expand when Rels.anyTerm(expand.input(), Terms::takesSample) ->
+          through(forKeptSets(expand, conjuncts), conjuncts, List.of(), _ -> true);
       case Rel.Barrier barrier -> through(barrier, conjuncts, List.of(), Terms::cannotFail);
       case Rel.Unary unary -> through(unary, conjuncts, List.of(), _ -> true);
       case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.Recursive _ ->
@@ -125,6 +128,30 @@ public final class PushDownFilters {
       }
     }
     return Rels.filter(Rels.withInput(node, push(node.input(), below)), above);
+  }
+
+  /**
+   * Samples are taken before the rows are repeated, so a row that no set keeps is dropped first.
+   */
+  private static Rel.Unary forKeptSets(Rel.Expand expand, List<Term> conjuncts) {
+    Term condition =
+        Logic.and(where(conjuncts, conjunct -> Terms.uses(conjunct, Rels.defined(expand))));
+    List<Term> bySet = new ArrayList<>();
+    for (List<Integer> set : expand.sets()) {
+      Map<Variable, Term> values = new HashMap<>();
+      values.put(
+          expand.setIndex(), new Term.Literal(expand.setIndex().type(), (long) bySet.size()));
+      for (int i = 0; i < expand.keys().size(); i++) {
+        Assignment key = expand.keys().get(i);
+        values.put(
+            key.variable(), set.contains(i) ? key.value() : Terms.nullOf(key.variable().type()));
+      }
+      bySet.add(Terms.substitute(condition, values));
+    }
+    Term kept = Logic.or(bySet);
+    return isMovable(kept) && Terms.canInline(kept)
+        ? (Rel.Unary) Rels.withInput(expand, Rels.filter(expand.input(), List.of(kept)))
+        : expand;
   }
 
   private static Rel intoBranches(Rel.SetOperation union, List<Term> conjuncts) {

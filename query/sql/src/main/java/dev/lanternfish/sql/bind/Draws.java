@@ -1,15 +1,11 @@
 package dev.lanternfish.sql.bind;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Iterables;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -19,13 +15,9 @@ import java.util.stream.IntStream;
 final class Draws {
   private static final String NUMBERED = "numbered_draw";
 
-  /** For each call, the number of the first one written like it. */
+  /** For each call, the number of the first one that has been bound like it. */
   private final Map<Term, Integer> firsts = new HashMap<>();
 
-  /** The same by the names of the columns, for a call that a subquery in FROM has made. */
-  private final Map<Term, Integer> firstsByName = new HashMap<>();
-
-  private final Set<Term> sampled = new HashSet<>();
   private int count;
 
   /** How many draws have been bound. */
@@ -38,31 +30,14 @@ final class Draws {
   }
 
   Term newSample(Term.ModelAnswer call) {
-    int number = ++count;
-    if (sampled.add(call)) {
-      firsts.putIfAbsent(call, number);
-      number = requireNonNull(firsts.get(call));
-      firstsByName.putIfAbsent(byName(call), number);
-    }
-    return withOccurrence(call, number);
+    firsts.putIfAbsent(call, ++count);
+    return call.withOccurrence(count);
   }
 
-  /** The first sample written like this one, which may be yet to come. */
+  /** The planner finds one that comes later, or that reads the same columns through aliases. */
   Term firstSample(Term.ModelAnswer call) {
     count++;
-    return withOccurrence(
-        call, firsts.computeIfAbsent(call, _ -> firstsByName.getOrDefault(byName(call), count)));
-  }
-
-  private static Term byName(Term term) {
-    return term instanceof Variable column
-        ? Terms.text(column.name())
-        : term.mapArguments(Draws::byName);
-  }
-
-  private static Term withOccurrence(Term.ModelAnswer call, int number) {
-    return new Term.ModelAnswer(
-        call.function(), call.model(), call.arguments(), number, call.agreement());
+    return call.withOccurrence(firsts.getOrDefault(call, Term.ModelAnswer.FIRST_ALIKE));
   }
 
   /** A term with the same value, which equals none that has another number. */
@@ -101,7 +76,7 @@ final class Draws {
       case Term.Call(String function, List<Term> arguments, _)
           when function.equals(NUMBERED) && Typing.isDraw(arguments.getFirst()) ->
           arguments.getFirst();
-      case Term.ModelAnswer call -> withOccurrence(call, 0);
+      case Term.ModelAnswer call -> call.withOccurrence(0);
       default -> term;
     };
   }

@@ -60,7 +60,10 @@ final class TableBinder {
     if (!environment.stored()) {
       environment.findings().noteRelation(relation.name(), output.fields());
     }
-    return Source.of(output, relation.name(), table.alias());
+    // A view's text knows a table by the name that it wrote, whatever that is called now.
+    String schema =
+        table.name().schema() == null ? relation.name().schema() : table.name().schema();
+    return Source.of(output, new QualifiedName(schema, table.name().name()), table.alias());
   }
 
   private static Relation asOf(Relation relation, Expression time, Scope scope) {

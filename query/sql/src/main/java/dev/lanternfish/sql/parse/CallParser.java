@@ -40,9 +40,7 @@ final class CallParser {
         tokens.accept(".")
             ? new QualifiedName(first.text(), tokens.label())
             : new QualifiedName(null, first.text());
-    tokens
-        .mentions()
-        .add(new Mention(Mention.Kind.CALL, name, first.start(), tokens.offset(), null));
+    tokens.mentions().add(new Mention(Mention.Kind.CALL, name, first.start(), tokens.offset()));
     tokens.expect("(");
     Call call =
         switch (first.type() == Token.Type.WORD ? first.text() : "") {

@@ -94,12 +94,13 @@ final class FromParser {
     if (lateral) {
       throw tokens.syntaxError();
     }
+    int start = tokens.peek().start();
     if (tokens.at("(")) {
       FromItem join = tokens.parenthesized(this::item);
       Alias alias = alias();
+      tokens.mentions().noteAlias(alias, start);
       return alias == null ? join : new FromItem.AliasedJoin(join, alias);
     }
-    int start = tokens.peek().start();
     tokens.accept("only");
     QualifiedName name = tokens.qualifiedName();
     tokens.accept("*");
@@ -107,8 +108,15 @@ final class FromParser {
     Expression asOf =
         tokens.accept("for", "system_time", "as", "of") ? expressions.expression() : null;
     FromItem.TableName table = new FromItem.TableName(name, asOf, alias());
-    tokens.mentions().add(new Mention(Mention.Kind.FROM_ITEM, name, start, end, table.alias()));
-    return tokens.accept("tablesample") ? sample(table) : table;
+    int aliasEnd = tokens.offset();
+    FromItem item = tokens.accept("tablesample") ? sample(table) : table;
+    tokens
+        .mentions()
+        .add(
+            new Mention(
+                Mention.Kind.FROM_ITEM, name, start, end, aliasEnd, tokens.offset(), false));
+    tokens.mentions().noteAlias(table.alias(), start);
+    return item;
   }
 
   private FromItem sample(FromItem.TableName table) {

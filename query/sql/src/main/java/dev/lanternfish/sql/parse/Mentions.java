@@ -2,10 +2,12 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.FromItem;
 import dev.lanternfish.sql.syntax.With;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the names in a query that the catalog resolves, which those of WITH queries are not. */
 final class Mentions {
@@ -23,6 +25,13 @@ final class Mentions {
   void add(Mention mention) {
     if (recording) {
       all.add(mention);
+    }
+  }
+
+  /** Notes the alias of the item of FROM that started at an offset and has just ended. */
+  void noteAlias(FromItem.@Nullable Alias alias, int start) {
+    if (alias != null && !alias.columnNames().isEmpty()) {
+      all.replaceAll(mention -> mention.start() >= start ? mention.readByPosition() : mention);
     }
   }
 

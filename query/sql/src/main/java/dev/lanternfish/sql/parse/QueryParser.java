@@ -194,9 +194,7 @@ final class QueryParser {
     if (tokens.at("table")) {
       int start = tokens.next().start();
       QualifiedName name = tokens.qualifiedName();
-      tokens
-          .mentions()
-          .add(new Mention(Mention.Kind.TABLE_QUERY, name, start, tokens.offset(), null));
+      tokens.mentions().add(new Mention(Mention.Kind.TABLE_QUERY, name, start, tokens.offset()));
       return QueryBody.Select.all(name);
     }
     tokens.expect("select");

@@ -35,12 +35,27 @@ final class ShownQuery {
 
   static String of(Scope scope, RelationEntry.View view) {
     var shown = new ShownQuery(scope, view);
-    StringBuilder text = new StringBuilder(view.sql());
-    for (Mention mention : SqlParser.mentions(view.sql()).reversed()) {
-      (mention.kind() == Mention.Kind.CALL ? shown.function(mention) : shown.relation(mention))
-          .ifPresent(now -> text.replace(mention.start(), mention.end(), now));
+    String sql = view.sql();
+    StringBuilder text = new StringBuilder();
+    int copied = 0;
+    for (Mention mention : SqlParser.mentions(sql)) {
+      Optional<String> now =
+          mention.kind() == Mention.Kind.CALL ? shown.function(mention) : shown.relation(mention);
+      if (now.isPresent() && mention.start() >= copied) {
+        appendApart(text.append(sql, copied, mention.start()), now.get());
+        copied = mention.sampleEnd();
+        if (copied < sql.length() && Character.isLetter(sql.charAt(copied))) {
+          text.append(' ');
+        }
+      }
     }
-    return text.toString();
+    return text.append(sql, copied, sql.length()).toString();
+  }
+
+  /** A quoted name needs no space before it, but what replaces it may. */
+  private static void appendApart(StringBuilder text, String more) {
+    boolean afterWord = !text.isEmpty() && Character.isLetter(text.charAt(text.length() - 1));
+    text.append(afterWord ? " " : "").append(more);
   }
 
   /** Overloads in several schemas have no one name, and stay as written. */
@@ -69,17 +84,25 @@ final class ShownQuery {
   private Optional<String> relation(Mention mention, Dependency on) {
     boolean found = means(mention.name(), on.target(), this::exists);
     String table = quoted(found ? mention.name() : on.target());
-    Optional<String> projected =
-        selectList(mention, on).map(list -> "(SELECT %s FROM %s)".formatted(list, table));
-    if (found && projected.isEmpty()) {
+    Optional<String> columns = selectList(mention, on);
+    if (found && columns.isEmpty()) {
       return Optional.empty();
     }
-    String item = projected.orElse(table);
-    if (mention.alias() == null
-        && (projected.isPresent() || !mention.name().name().equals(on.target().name()))) {
-      item += " AS " + Quoting.identifier(mention.name().name());
+    String alias = view.sql().substring(mention.end(), mention.aliasEnd()).strip();
+    if (alias.isEmpty()
+        && (columns.isPresent() || !mention.name().name().equals(on.target().name()))) {
+      alias = "AS " + Quoting.identifier(mention.name().name());
     }
+    String sample = view.sql().substring(mention.aliasEnd(), mention.sampleEnd()).strip();
+    String item =
+        columns.isPresent()
+            ? spaced("(SELECT " + columns.get() + " FROM " + spaced(table, sample) + ")", alias)
+            : spaced(spaced(table, alias), sample);
     return Optional.of(mention.kind() == Mention.Kind.TABLE_QUERY ? "SELECT * FROM " + item : item);
+  }
+
+  private static String spaced(String first, String second) {
+    return second.isEmpty() ? first : first + " " + second;
   }
 
   /** The table's columns as the query knows them, if it would notice that they have changed. */
@@ -93,7 +116,7 @@ final class ShownQuery {
         Lists.transform(StatementCatalog.columns(scope, entry), ColumnDefinition::name);
     // A column of a table in our store keeps its place, and one of another engine's keeps its name.
     List<String> known = entry.body() instanceof RelationEntry.Stored ? on.remaining() : now;
-    boolean byPosition = mention.alias() != null && !mention.alias().columnNames().isEmpty();
+    boolean byPosition = mention.byPosition();
     boolean noticed =
         byPosition
             || on.unused().isEmpty()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,9 @@ class ShownDefinitionsTest {
           TABLE sales | ALTER TABLE sales RENAME TO old; ALTER TABLE old ADD card text
           SELECT * FROM east.sales s | ALTER TABLE sales ADD card text
           SELECT net FROM sales | ALTER TABLE sales RENAME net TO gross; ALTER TABLE sales RENAME tax TO net
+          SELECT z FROM (sales CROSS JOIN (SELECT 7) s) j (x, y, z) | ALTER TABLE sales ADD card int
+          SELECT * FROM sales s TABLESAMPLE BERNOULLI (100) REPEATABLE (1) WHERE s.net < rate() | ALTER TABLE sales ADD card int; SET search_path = west
+          SELECT net FROM"sales"WHERE true | ALTER TABLE sales RENAME TO old
           SELECT b FROM sales s (a, b) | ALTER TABLE sales DROP net; ALTER TABLE sales ADD card int
           SELECT (SELECT net + fee FROM sales) AS n FROM (VALUES (5)) v (fee) | ALTER TABLE sales ADD fee int
           """)
@@ -51,6 +55,38 @@ class ShownDefinitionsTest {
     sql.run("CREATE OR REPLACE VIEW east.report AS " + value("pg_get_viewdef('east.report')"));
 
     assertThat(sql.rows("TABLE east.report")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT f(1) AS x, f('a') AS y
+          SELECT f(1) ORDER BY f
+          """)
+  @KnownBug("Z115")
+  void aViewKeepsARenamedFunction(String query) throws Exception {
+    sql.run(
+        """
+        CREATE FUNCTION f(int) RETURNS int RETURN 1;
+        CREATE FUNCTION f(bigint) RETURNS int RETURN 2;
+        CREATE FUNCTION f(text) RETURNS int RETURN 3""");
+    aViewKeepsItsRows(query, "ALTER FUNCTION f(int) RENAME TO g");
+  }
+
+  @Test
+  void aQualifiedColumnFollowsItsTableThroughRenames() throws Exception {
+    String query = "SELECT sales.net - east.refunds.net AS n FROM sales, refunds";
+    sql.run(
+        """
+        CREATE TABLE refunds AS SELECT 100 AS net;
+        CREATE VIEW report AS %1$s; CREATE MATERIALIZED VIEW stored AS %1$s;
+        ALTER TABLE sales RENAME TO old; ALTER TABLE refunds RENAME TO sales; ALTER TABLE old RENAME TO refunds"""
+            .formatted(query));
+    sql.run("REFRESH MATERIALIZED VIEW stored");
+
+    assertThat(sql.rows("TABLE report UNION TABLE stored")).containsExactly(List.of("-99"));
   }
 
   @Test
