@@ -50,6 +50,6 @@ public interface Client {
   /** Whether the client's next message has arrived, and is a Sync. */
   boolean syncFollows();
 
-  /** Whether every message that has begun to arrive is answered. */
+  /** Whether every statement that has begun to arrive is answered. */
   boolean isQuiet();
 }

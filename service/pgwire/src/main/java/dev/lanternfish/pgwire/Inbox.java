@@ -47,6 +47,9 @@ final class Inbox implements AutoCloseable {
   private long taken;
   private long answered;
 
+  /** The number of the last message that prepares or runs a statement. */
+  private long lastStatement;
+
   private boolean reading;
   private boolean closed;
   private boolean ended;
@@ -97,11 +100,11 @@ final class Inbox implements AutoCloseable {
     answered = taken;
   }
 
-  /** Whether every message that has begun to arrive is answered. */
+  /** Whether every statement that has begun to arrive is answered. */
   boolean isQuiet() {
-    settleUnless(() -> begun > answered);
+    settleUnless(() -> lastStatement > answered);
     synchronized (this) {
-      return begun == answered;
+      return lastStatement <= answered;
     }
   }
 
@@ -153,9 +156,16 @@ final class Inbox implements AutoCloseable {
     notifyAll();
   }
 
-  private synchronized void setReading(boolean now) {
-    reading = now;
-    begun += now ? 1 : 0;
+  private synchronized void startReading(char type) {
+    reading = true;
+    begun++;
+    if ("QPBE".indexOf(type) >= 0) {
+      lastStatement = begun;
+    }
+  }
+
+  private synchronized void stopReading() {
+    reading = false;
   }
 
   private void readAll(DataInputStream in, Runnable onGone) {
@@ -163,13 +173,16 @@ final class Inbox implements AutoCloseable {
       boolean open = true;
       while (open) {
         char type = (char) in.readUnsignedByte();
-        setReading(true);
+        startReading(type);
         int length = Message.readLength(in, MAX_MESSAGE_BYTES);
         memory.cover(type, length);
         Message message = Message.readBody(type, in, length);
         // A close comes behind all that is unread, so only a write can show it meanwhile.
         while (!awaitRoom()) {
-          peer.probe();
+          // Some drivers take nothing else during a COPY, which makes no calls.
+          if (!hasCopyData()) {
+            peer.probe();
+          }
         }
         open = add(message);
       }
@@ -181,9 +194,13 @@ final class Inbox implements AutoCloseable {
       // The connection has closed, at one end or the other.
     } finally {
       onGone.run();
-      setReading(false);
+      stopReading();
       end();
     }
+  }
+
+  private synchronized boolean hasCopyData() {
+    return messages.peek() instanceof Message next && next.type() == 'd';
   }
 
   /** Waits a while, and says whether a message may be added. */

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
@@ -61,6 +62,9 @@ final class PortalRunner {
 
   /** While the client waits, this takes a cancel, even one that comes between two statements. */
   private volatile @Nullable CompletableFuture<SqlException> request;
+
+  /** A cancel for a request that has begun to arrive, and is not yet read. */
+  private @Nullable SqlException earlyCancel;
 
   PortalRunner(
       EngineSession session,
@@ -323,13 +327,17 @@ final class PortalRunner {
   synchronized void requestBegun() {
     if (request == null) {
       requestNanos = System.nanoTime();
-      request = new CompletableFuture<>();
+      request = earlyCancel == null ? new CompletableFuture<>() : completedFuture(earlyCancel);
+      earlyCancel = null;
     }
   }
 
   synchronized void requestAnswered() {
-    request = null;
-    answeredRequests++;
+    if (request != null) {
+      request = null;
+      answeredRequests++;
+    }
+    dropEarlyCancelIfQuiet();
   }
 
   /**
@@ -345,8 +353,19 @@ final class PortalRunner {
       if (answeredRequests != answeredBefore) {
         return;
       }
-      requestBegun();
-      cancel(reason);
+      if (hasRequest()) {
+        cancel(reason);
+      } else {
+        earlyCancel = reason;
+        dropEarlyCancelIfQuiet();
+      }
+    }
+  }
+
+  /** Its statement was skipped after an error, or refused before it began. */
+  private void dropEarlyCancelIfQuiet() {
+    if (earlyCancel != null && client.isQuiet()) {
+      earlyCancel = null;
     }
   }
 

@@ -252,4 +252,24 @@ class MessageOrderTest {
         .startsWith("ERROR");
     assertThat(wire.ask("SELECT 7")).startsWith("7");
   }
+
+  @Test
+  void aCancelBehindAnUnansweredCloseSparesTheNextStatement() throws Exception {
+    wire.send(Wire.message('C', "Sgone\0".getBytes(UTF_8)));
+    wire.cancel();
+    assertThat(wire.ask("SELECT 7")).startsWith("7");
+  }
+
+  /** The Close and the Sync wait behind nothing, so the cancel can come before or after them. */
+  @Test
+  void aCancelPassesACloseOnItsWayToTheStatement() throws Exception {
+    byte[] query = Wire.query("SELECT 7");
+    for (int i = 0; i < 200; i++) {
+      wire.send(Wire.message('C', "Sgone\0".getBytes(UTF_8)), Wire.sync(), Arrays.copyOf(query, 1));
+      wire.cancel();
+      wire.readUntil('Z');
+      assertThat(wire.ask(Arrays.copyOfRange(query, 1, query.length)))
+          .containsExactly("ERROR 57014");
+    }
+  }
 }
