@@ -380,6 +380,49 @@ class BackupTest {
   }
 
   @Test
+  void aStoreThatWasPutBackIsStillRefusedAfterOtherCommitsAndWithoutTheirLog() throws IOException {
+    copy(store, at("old"));
+    original.insert(List.of(row(4L)));
+    Backup.run(store, backup, LAYOUT);
+    destroyOriginal();
+    copy(at("old"), store);
+    commitAndPrune();
+
+    assertThatThrownBy(() -> Backup.run(store, backup, LAYOUT))
+        .hasMessageContaining("older version");
+    assertThat(restore(backup, "restored").read()).contains(row(4L));
+  }
+
+  @Test
+  void aStoreCarriesOnItsBackupAfterARestartAndWithoutTheLogSince() {
+    long first = Backup.run(store, backup, LAYOUT).version();
+    commitAndPrune();
+
+    assertThat(Backup.run(store, backup, LAYOUT).version()).isGreaterThan(first);
+  }
+
+  /** Commits as a new coordinator, until there are enough checkpoints to prune the log. */
+  private void commitAndPrune() {
+    var catalog = new Warehouse(store).catalog;
+    while (catalog.cached().version() < 200) {
+      catalog.commit(now -> Change.NONE.put("counter", now.version()));
+    }
+    catalog.pruneBefore(100);
+  }
+
+  @Test
+  void aDamagedInventoryIsReplacedByTheNextRun() {
+    Backup.run(store, backup, LAYOUT);
+    String key = backup.list("backup/inventories/").getLast().key();
+    byte[] content = backup.get(key).orElseThrow();
+    content[content.length / 2] ^= 1;
+    backup.put(key, content);
+
+    assertThat(Backup.run(store, backup, LAYOUT).copied().files()).isZero();
+    assertThat(restore(backup, "restored").read()).hasSize(3);
+  }
+
+  @Test
   void aCopyThatWasDamagedInTheBackupIsMadeAgain() {
     Backup.run(store, backup, LAYOUT);
     List<ObjectStore.Listed> copies = new ArrayList<>(backup.list("tables/"));

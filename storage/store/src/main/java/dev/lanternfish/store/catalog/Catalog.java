@@ -38,6 +38,7 @@ public final class Catalog {
   private final LogReader reader;
   private final Sleeper sleeper;
   private final Migration migration;
+  private final UUID writer = UUID.randomUUID();
   private final Queue<Request> waiting = new ConcurrentLinkedQueue<>();
   private final ReentrantLock writing = new ReentrantLock();
 
@@ -273,7 +274,7 @@ public final class Catalog {
         untilAnswered(
             patience, () -> Head.create(store, base.version(), CatalogSnapshot.ABSENT, null));
       }
-      Entry entry = Entry.of(base, combined);
+      Entry entry = Entry.of(base, combined.and(StoreIdentity.recordWriter(base, writer)));
       try {
         Entry winner = decide(base.version() + 1, entry);
         CatalogSnapshot result = confirm(base, winner);

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import com.google.common.collect.Sets;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -13,6 +14,13 @@ public record StoreIdentity(UUID id, String location) {
 
   /** For each store that this one was restored from, at any remove, the version that was taken. */
   private static final String ANCESTORS = "store/ancestor/";
+
+  /**
+   * A key for each process that has committed, written with its first commit. A store that is put
+   * back to an older copy goes on under new processes, so these tell the two histories apart, long
+   * after their logs are pruned.
+   */
+  private static final String WRITERS = "store/writer/";
 
   /** Empty in a catalog of format 1. */
   public static Optional<StoreIdentity> of(CatalogSnapshot catalog) {
@@ -30,10 +38,32 @@ public record StoreIdentity(UUID id, String location) {
         .orElse(Change.NONE);
   }
 
+  static Change recordWriter(CatalogSnapshot catalog, UUID writer) {
+    String key = WRITERS + writer;
+    return catalog.contains(KEY) && !catalog.contains(key)
+        ? Change.NONE.put(key, true)
+        : Change.NONE;
+  }
+
   /**
    * The last version of the other's store that a catalog goes on from. Empty if they are unrelated.
    */
   public static Optional<Long> lastShared(CatalogSnapshot catalog, CatalogSnapshot other) {
+    return lastInherited(catalog, other)
+        .map(last -> Math.min(last, firstUnsharedWriter(catalog, other) - 1));
+  }
+
+  /** The first version made by a process that only one of the two knows. */
+  private static long firstUnsharedWriter(CatalogSnapshot one, CatalogSnapshot other) {
+    return Sets.symmetricDifference(
+            one.list(WRITERS, Boolean.class).keySet(), other.list(WRITERS, Boolean.class).keySet())
+        .stream()
+        .mapToLong(id -> Math.max(one.version(WRITERS + id), other.version(WRITERS + id)))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static Optional<Long> lastInherited(CatalogSnapshot catalog, CatalogSnapshot other) {
     Optional<StoreIdentity> own = of(catalog);
     if (own.equals(of(other))) {
       return Optional.of(catalog.version());

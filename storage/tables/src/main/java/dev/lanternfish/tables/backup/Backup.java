@@ -65,7 +65,7 @@ public final class Backup {
 
   private Outcome run(Instant taken, Layout layout) {
     long number = Inventory.lastNumber(target) + 1;
-    Inventory.newest(target).ifPresent(this::carryOn);
+    restorable().ifPresent(this::carryOn);
     List<String> ours =
         Stream.concat(
                 Stream.of(FileNames.ROOT, Inventory.FOLDER, Inventory.VERSIONS),
@@ -95,6 +95,18 @@ public final class Backup {
         Sets.difference(
             present.keySet(), Sets.union(held.keySet(), versionKeys(source.catalog()))));
     return new Outcome(source.catalog().version(), Totals.of(held.values()), Totals.of(copied));
+  }
+
+  /** Nothing can be restored through a damaged inventory, so this run takes its place. */
+  private Optional<Inventory> restorable() {
+    try {
+      return Inventory.newest(target);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Refuses to replace a backup that has commits which the source lacks. */
