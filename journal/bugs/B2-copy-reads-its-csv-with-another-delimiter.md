@@ -10,5 +10,7 @@ the last line, which is cut off, broke the tie.
 delimiter must fit more of the text than the comma, and at least half of the lines. Shares of the text replace counts of lines, so a quoted text
 cannot outvote its own record. The guess could not simply go, since the manual promises files of semicolons with titles and footers.
 
+Shares of the text later gave way to lines again ([Z80](Z80-comma-in-a-note-outweighs-the-table.md)).
+
 The first version also took a delimiter that fitted half of the text, in however few lines. One long review with a semicolon then parted a
 column of short ones (`CsvShapeTest.oneLongLineDoesNotChooseTheDelimiterOfAColumnOfText`).

@@ -118,6 +118,42 @@ class CsvShapeTest extends FileReading {
     assertThat(copyCsv("x".repeat(255) + "ajustar el pedido\n", 1)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {";", "\t"})
+  void aCommaInALongTitleOrNoteDoesNotOutweighASmallTable(String delimiter) {
+    String table = "city;open\r\nOslo;12\r\nBern;7\r\n".replace(";", delimiter);
+    String note = "These numbers are provisional, and may change until the month is closed\r\n";
+    String[] rows = {"city|open", "Oslo|12", "Bern|7"};
+
+    assertThat(csv(note + "\r\n" + table)).containsExactly(rows);
+    assertThat(csv(table + "\r\n" + note, "footer", "skip")).containsExactly(rows);
+    assertFails(() -> csv(table + "\r\n" + note), SqlState.BAD_COPY_FILE_FORMAT, "footer");
+  }
+
+  @Test
+  void ofTwoDelimitersThatPartAsManyLinesTheOneWhoseLinesAdjoinIsTaken() {
+    assertThat(csv("Sales, May\n\nname;amount\nAna;12,50\nBo;3,10\n"))
+        .containsExactly("name|amount", "Ana|12.50", "Bo|3.10");
+    assertThat(csv("Open tickets; all teams and regions\n\nid,body\n1,a;b\n"))
+        .containsExactly("id|body", "1|a;b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "\t", "|"})
+  void aColumnOfTextIsReadWholeIfOnlyItsLongTextsHaveADelimiter(String delimiter) {
+    String review = "It came late" + delimiter + " the box was open and the cable was missing";
+    String rows = "ok\n\nfine\ngood\n" + review + "\n";
+
+    assertThat(csv("Body\n" + rows)).containsExactly("body", "ok", "NULL", "fine", "good", review);
+    assertThat(csv("Body\n" + rows.repeat(200))).hasSize(1_001).endsWith(review);
+  }
+
+  @Test
+  void aRowOfNullsThatIsSpelledOutIsData() {
+    assertThat(csv("id,word\r\n1,a\r\nNULL,NULL\r\n,\r\n2,b\r\n", "null", "NULL"))
+        .containsExactly("id|word", "1|a", "NULL|NULL", "2|b");
+  }
+
   @Test
   void oneLongLineDoesNotChooseTheDelimiterOfAColumnOfText() {
     String review = "It came late; the box was open and the cable was missing";

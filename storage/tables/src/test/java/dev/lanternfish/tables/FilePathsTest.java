@@ -12,6 +12,7 @@ import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
@@ -60,6 +61,37 @@ class FilePathsTest extends FileReading {
 
     assertFails(
         () -> Warehouse.drain(pages, scan.types()), SqlState.SERIALIZATION_FAILURE, "has changed");
+  }
+
+  @Test
+  void aFileThatGotAnotherNameOrModeIsStillRead() throws IOException {
+    Path path = file("id\n1\n");
+    ScanSource source = open("csv", path);
+    changeOnlyTheInode(path);
+
+    assertThat(warehouse.read(source)).containsExactly(row(1L));
+  }
+
+  @Test
+  @KnownBug("Z84")
+  void aLargeFileThatGotAnotherNameOrModeIsStillRead() throws IOException {
+    Path path = file("word\n" + ("a".repeat(999) + "\n").repeat(70_000));
+    Scan scan = scanAll(open("csv", path), null);
+    changeOnlyTheInode(path);
+
+    try (PageSource pages =
+        warehouse.storage.open(scan, warehouse.storage.splits(scan).getFirst())) {
+      assertThat(pages.next()).isNotNull();
+    }
+  }
+
+  /** The clock of a file system is coarse, so this goes on until the time of change has moved. */
+  private void changeOnlyTheInode(Path path) throws IOException {
+    Object before = Files.getAttribute(path, "unix:ctime");
+    Files.createLink(directory.resolve("link"), path);
+    do {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("r--r--r--"));
+    } while (before.equals(Files.getAttribute(path, "unix:ctime")));
   }
 
   @Test
@@ -115,6 +147,12 @@ class FilePathsTest extends FileReading {
             "t/_temporary/0/c.csv");
 
     assertThat(read("csv", archive)).containsExactly("name", "./a.csv", "_export.csv", "../b.csv");
+  }
+
+  @Test
+  void anArchivesNotesOnItsDataAreNotRead() throws IOException {
+    assertThat(read("csv", zip("_manifest.json", "a.csv", "t/_README.txt")))
+        .containsExactly("name", "a.csv");
   }
 
   @Test

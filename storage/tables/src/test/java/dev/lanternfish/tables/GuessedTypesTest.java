@@ -35,6 +35,12 @@ class GuessedTypesTest extends FileReading {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"2026-01-22 10:00-05", "2026-01-22 10:00-0500"})
+  void anOffsetMayFollowTheMinutes(String moment) {
+    assertThat(csv("at\n" + moment)).containsExactly("at", "2026-01-22 15:00:00+00");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "2026-01-01, 20260102-0001",
     "2026-01-01, 2026-01-02-01",

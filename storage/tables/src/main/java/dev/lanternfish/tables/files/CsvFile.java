@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,10 @@ final class CsvFile implements TextFile {
   private boolean isRow(Line empty) {
     if (empty.fields().size() != names.size()) {
       return false;
+    }
+    // A NULL that is spelled out is no layout.
+    if (!settled.text("null", "").isBlank() && empty.fields().stream().anyMatch(Objects::isNull)) {
+      return true;
     }
     if (settled.has("empty_rows")) {
       return !settled.skips("empty_rows");

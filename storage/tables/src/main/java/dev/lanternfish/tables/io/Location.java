@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.io;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
@@ -87,6 +85,7 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
     if (found == null) {
       return reader;
     }
+    FileVersion version = new FileVersion(this, found);
     return new ObjectStore.Reader() {
       @Override
       public void readFully(long position, byte[] buffer, int offset, int length) {
@@ -94,11 +93,11 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
           reader.readFully(position, buffer, offset, length);
         } catch (StoreException e) {
           if (e.state() == SqlState.DATA_CORRUPTED) {
-            requireUnchanged(found);
+            requireUnchanged(version);
           }
           throw e;
         }
-        requireUnchanged(found);
+        requireUnchanged(version);
       }
 
       @Override
@@ -108,20 +107,8 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
     };
   }
 
-  private void requireUnchanged(ScanSource.File then) {
-    ScanSource.File now = file(store.require(key, () -> store.stat(key)));
-    // S3 gives fractions of a second in a listing, and not for one object.
-    boolean same =
-        then.tag() == null || now.tag() == null
-            ? MICROSECONDS.toSeconds(then.version()) == MICROSECONDS.toSeconds(now.version())
-            : then.tag().equals(now.tag());
-    if (!same || then.bytes() != now.bytes()) {
-      throw StoreException.refused(
-          SqlState.SERIALIZATION_FAILURE,
-          "file \"%s\" has changed since the statement began, or is not the same file on every node; run the statement again, or drop its job and submit it again"
-              .formatted(uri()),
-          null);
-    }
+  private void requireUnchanged(FileVersion version) {
+    version.require(file(store.require(key, () -> store.stat(key))));
   }
 
   private <T> T insist(Supplier<T> request) {
@@ -166,9 +153,14 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
     // Some programs mark a folder on S3 with an empty object.
     Optional<ObjectStore.Listed> exact =
         key.isEmpty() || key.endsWith("/") ? Optional.empty() : store.stat(key);
-    return exact.map(List::of).orElseGet(() -> new FilePattern(store, key).matches()).stream()
-        .map(this::file)
-        .toList();
+    List<ObjectStore.Listed> listed =
+        exact.map(List::of).orElseGet(() -> new FilePattern(store, key).matches());
+    List<ScanSource.File> files = listed.stream().map(this::file).toList();
+    return isRemote() || !FileVersion.areWorthDigests(files)
+        ? files
+        : listed.stream()
+            .map(one -> FileVersion.withDigest(new Location(store, one.key()), file(one)))
+            .toList();
   }
 
   private ScanSource.File file(ObjectStore.Listed listed) {

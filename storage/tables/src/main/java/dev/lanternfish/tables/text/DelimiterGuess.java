@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.text;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lanternfish.core.SqlException;
@@ -9,19 +8,25 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Finds a file's delimiter from its first whole records. The comma comes first. */
 final class DelimiterGuess {
   private static final String OTHERS = ";\t|";
+  private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
 
   /** Neither a decimal comma nor one in prose. */
   private static final Pattern BARE_COMMA = Pattern.compile("\\D,\\S|,[^\\d\\s]");
 
+  /** A table's rows adjoin, while a title or a note stands apart. */
+  private static final Comparator<Fit> BY_EVIDENCE =
+      Comparator.comparingInt(Fit::share).thenComparingLong(Fit::adjoining);
+
   /**
    * The records as one delimiter parts them.
    *
-   * @param width the allowed number of fields that most of the text has, or 0
-   * @param share the characters in records of that width
+   * @param width the allowed number of fields that most lines have, or 0
+   * @param share the lines in records of that width, so a quoted text cannot outvote its record
    */
   private record Fit(char delimiter, List<Line> lines, boolean complete, int width, int share) {
     boolean isSteady() {
@@ -30,6 +35,18 @@ final class DelimiterGuess {
 
     boolean fitsAll() {
       return width > 0 && isSteady();
+    }
+
+    long adjoining() {
+      return IntStream.range(1, lines.size())
+          .filter(i -> adjoin(lines.get(i - 1), lines.get(i)))
+          .count();
+    }
+
+    private boolean adjoin(Line above, Line below) {
+      return above.fields().size() == width
+          && below.fields().size() == width
+          && above.number() + height(above) == below.number();
     }
 
     int firstWidth() {
@@ -61,8 +78,8 @@ final class DelimiterGuess {
     }
     Fit best =
         others.stream()
-            .filter(other -> other.share > comma.share && partsMost(other))
-            .max(Comparator.comparingInt(Fit::share))
+            .filter(other -> BY_EVIDENCE.compare(other, comma) > 0 && partsMost(other))
+            .max(BY_EVIDENCE)
             .orElse(comma);
     boolean steadyCommas =
         comma.isSteady() && (expected.header() || BARE_COMMA.matcher(head.text()).find());
@@ -88,19 +105,23 @@ final class DelimiterGuess {
     CsvHead.Parsed parsed = head.parse(delimiter, (_, _, field, _) -> field);
     List<Line> lines =
         parsed.lines().stream().filter(line -> line.number() > skip && !line.isBlank()).toList();
-    // Quotes do not count, since a wrong delimiter leaves them in the fields.
-    CharMatcher quote = CharMatcher.is(head.quote());
     Multiset<Integer> shares = HashMultiset.create();
-    for (Line line : lines) {
-      int quotes = line.fields().stream().filter(Objects::nonNull).mapToInt(quote::countIn).sum();
-      shares.add(line.fields().size(), line.characters() - quotes);
-    }
+    lines.forEach(line -> shares.add(line.fields().size(), height(line)));
     int width =
         shares.elementSet().stream()
             .filter(expected.widths()::test)
             .max(Comparator.comparingInt(shares::count))
             .orElse(0);
     return new Fit(delimiter, lines, parsed.complete(), width, shares.count(width));
+  }
+
+  /** The number of lines that a record takes up. */
+  private static int height(Line record) {
+    return 1
+        + record.fields().stream()
+            .filter(Objects::nonNull)
+            .mapToInt(field -> (int) LINE_BREAK.matcher(field).results().count())
+            .sum();
   }
 
   private static SqlException doubt(Fit comma, Fit other, String reason) {

@@ -48,7 +48,7 @@ public final class TypeGuess {
           """
           (?:WEEKDAY)?(?:
             (?:TIME[,\\x20]+)?DAY
-            | (?:DAY|\\d{8})(?:T|(?:[,:\\x20]+|\\x20at\\x20)(?!\\d\\d?:\\d\\d(?:-|\\x20-\\x20)))TIME
+            | (?:DAY|\\d{8})(?:T|(?:[,:\\x20]+|\\x20at\\x20)(?!\\d\\d?:\\d\\d(?:-(?!\\d\\d(?:\\d\\d)?$)|\\x20-\\x20)))TIME
             | MONTH\\x20+\\d\\d?\\x20TIME\\x20\\d{4}
           )(?:\\x20(?:BC|AD))?"""
               .replace("WEEKDAY", "(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,\\x20]+")

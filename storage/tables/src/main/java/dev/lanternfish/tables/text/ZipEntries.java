@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
  * for the end, so they are counted against the archive's last record.
  */
 final class ZipEntries extends AbstractIterator<Unpacking.Part> {
-  /** Hidden files, and what macOS, Spark and Hadoop put beside the data. */
+  /** Hidden files, and what macOS, Spark, Hadoop and exporters put beside the data. */
   private static final Pattern NOT_DATA =
       Pattern.compile(
-          "(?:^|[/\\\\])(?:\\.[^./\\\\]|(?:__MACOSX|_temporary|_SUCCESS|_(?:spark_|common_)?metadata|_(?:started|committed)_\\w+)(?:$|[/\\\\]))");
+          "(?:^|[/\\\\])(?:\\.[^./\\\\]|(?:__MACOSX|_temporary|_SUCCESS|_(?:spark_|common_)?metadata|_(?:started|committed)_\\w+"
+              + "|_(?i:readme|manifest|metadata|schema|license)(?:\\.\\w+)?)(?:$|[/\\\\]))");
 
   private static final String LAST_RECORD = "PK\5\6";
   private static final int LAST_RECORD_BYTES = 22;

@@ -33,6 +33,10 @@ record NumberFormat(Kind kind, int digits) {
   private static final Pattern NOT_PLACEHOLDERS =
       Pattern.compile("\"[^\"]*\"|\\[(?![hms]+])[^]]*]|[\\\\_*].|(?<=s|s])\\.0+");
 
+  /** After these, as in hh:mm:00, a zero is part of the date or time. */
+  private static final Pattern DATE_OR_TIME_PARTS =
+      Pattern.compile("yy|d[-/.]m|m[-/.]d|[hm]]?:[ms0]");
+
   private static final MathContext SHOWN_DIGITS = new MathContext(15);
   private static final double LARGEST_EXACT = 0x1p53;
   private static final LocalDate EPOCH_1900 = LocalDate.of(1899, 12, 30);
@@ -77,11 +81,13 @@ record NumberFormat(Kind kind, int digits) {
 
   static NumberFormat of(String code) {
     String format = NOT_PLACEHOLDERS.matcher(code.toLowerCase(Locale.ROOT)).replaceAll("");
-    boolean time = CharMatcher.anyOf("hs[").matchesAnyOf(format);
-    boolean date = CharMatcher.anyOf(time ? "yd" : "ymd").matchesAnyOf(format);
+    // The later sections are for negative numbers, zero and text.
+    String section = format.split(";", 2)[0];
+    boolean time = CharMatcher.anyOf("hs[").matchesAnyOf(section);
+    boolean date = CharMatcher.anyOf(time ? "yd" : "ymd").matchesAnyOf(section);
     if ((!date && !time)
-        || CharMatcher.anyOf("0#?").matchesAnyOf(format)
-        || format.contains("general")) {
+        || CharMatcher.anyOf("0#?").matchesAnyOf(DATE_OR_TIME_PARTS.split(section, 2)[0])
+        || section.contains("general")) {
       return new NumberFormat(Kind.NUMBER, format.matches("0{1,255}") ? format.length() : 0);
     }
     return new NumberFormat(!date ? Kind.TIME : time ? Kind.DATE_AND_TIME : Kind.DATE, 0);
