@@ -6,8 +6,8 @@ Test: `PromptsTest.listsThatAreCollectedWithLabelsStayInStep`, `PromptsTest.list
 With `array_agg(name)` and `array_agg(code)` from one group, and the names given to `ai_classify`, `codes[array_position(names, label)]` was another label's code.
 `OrderLabelLists` sorted the one aggregate that fed the question, for all its readers, and left its siblings as they came.
 
-Now, if the query uses such a list in any other way than as the whole of a question, every list of that aggregate gets the same sort keys. A list that only feeds
-questions is sorted by itself, as before. The suggested fix, a sorted copy inside the call, was not taken: it would still have torn the labels from a second list in
+Now, if the query uses any list of that aggregate in another way than as the whole of a question, they all get the same sort keys. If they all only feed
+questions, each is sorted by itself, as before. The first version of this rule missed [Z117](Z117-answer-indexes-another-list.md). The suggested fix, a sorted copy inside the call, was not taken: it would still have torn the labels from a second list in
 the same question, such as codes in `instructions`.
 
 The labels' order is part of an answer's key, and it is unchanged. The exception is a second list of the same aggregate that also feeds a question and is paired

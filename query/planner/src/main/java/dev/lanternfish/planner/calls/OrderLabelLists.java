@@ -106,21 +106,21 @@ public final class OrderLabelLists {
   }
 
   private Rel orderLists(Rel.Aggregate aggregate) {
+    // An answer can be a position, so even a list that only a model sees pairs with the others.
+    boolean inStep =
+        aggregate.calls().stream()
+            .anyMatch(call -> followsRows(call) && pairable.contains(call.variable()));
     List<Ordering> common =
         aggregate.calls().stream()
-            .filter(call -> isAsked(call) && !standsAlone(call))
+            .filter(call -> inStep && followsRows(call) && isAsked(call))
             .map(OrderLabelLists::byValue)
             .toList();
     List<Rel.AggregateValue> calls = new ArrayList<>();
     for (Rel.AggregateValue call : aggregate.calls()) {
-      if (isAsked(call) && standsAlone(call)) {
-        calls.add(thenBy(call, List.of(byValue(call)), aggregate.input()));
-      } else if (!common.isEmpty()
-          && !call.distinct()
-          && SpellOutOrder.listsRows(call.function(), call.arguments())) {
+      if (!common.isEmpty() && followsRows(call)) {
         calls.add(thenBy(call, common, aggregate.input()));
       } else {
-        calls.add(call);
+        calls.add(isAsked(call) ? thenBy(call, List.of(byValue(call)), aggregate.input()) : call);
       }
     }
     return new Rel.Aggregate(aggregate.input(), aggregate.keys(), calls);
@@ -132,8 +132,8 @@ public final class OrderLabelLists {
         && TEXTS.contains(call.arguments().getFirst().type().kind());
   }
 
-  private boolean standsAlone(Rel.AggregateValue call) {
-    return call.distinct() || !pairable.contains(call.variable());
+  private static boolean followsRows(Rel.AggregateValue call) {
+    return !call.distinct() && SpellOutOrder.listsRows(call.function(), call.arguments());
   }
 
   private static Ordering byValue(Rel.AggregateValue call) {

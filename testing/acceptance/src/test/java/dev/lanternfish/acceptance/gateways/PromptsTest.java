@@ -139,6 +139,21 @@ class PromptsTest {
                     + " AS label FROM tickets) t WHERE id <= 20"));
   }
 
+  /** The model is shown a to e in that order, so a label tells its own position in the question. */
+  @Test
+  void anAnswerCanIndexAListThatIsCollectedWithItsQuestion() throws Exception {
+    sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{e,c,a,d,b}'::text[]) AS topic");
+    String query = "SELECT id, %s FROM tickets%s WHERE id <= 20";
+
+    assertThat(
+            sql.rows(
+                query.formatted(
+                    "codes[ascii(ai_classify(body, labels)) - ascii('a') + 1]",
+                    ", (SELECT array_agg(topic) AS labels, array_agg(upper(topic)) AS codes FROM topics) l")))
+        .containsExactlyInAnyOrderElementsOf(
+            sql.rows(query.formatted("upper(ai_classify(body, '{a,b,c,d,e}'))", "")));
+  }
+
   @Test
   void listsForSeparateQuestionsAreEachSorted() throws Exception {
     sql.run(
