@@ -9,3 +9,5 @@ early commit for the gateway reset `Rerun`, which forgot that the running statem
 
 The fix of [K1](K1-failed-query-string-commits.md) removes that commit, the only one in the middle of a statement. The test's last
 case shows that the string is refused.
+
+The tester's script waits for the string's last call, which is now never made, so it stops at its own assertion. The test above replaces it.
