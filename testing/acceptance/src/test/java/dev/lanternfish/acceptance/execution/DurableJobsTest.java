@@ -397,9 +397,10 @@ class DurableJobsTest {
       try (Transaction transaction = tables.begin()) {
         source = transaction.table(new TableName("public", "source")).orElseThrow();
       }
-      int files = store.list("tables/").size();
+      List<ObjectStore.Listed> files = store.list("tables/");
       assertThat(tables.vacuum(source, Duration.ZERO)).hasValue("a job that has not committed");
-      assertThat(store.list("tables/")).hasSizeLessThan(files);
+      // The cluster may add files to other tables meanwhile, so their number says nothing.
+      assertThat(files).anyMatch(file -> store.stat(file.key()).isEmpty());
     }
 
     sql.run("RESUME JOB pinned");
