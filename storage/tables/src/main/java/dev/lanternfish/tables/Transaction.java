@@ -164,6 +164,11 @@ public final class Transaction implements AutoCloseable {
     return version.table();
   }
 
+  /** Adds to its {@link #pin} the versions that another has read apart from its snapshot. */
+  public void pinPastOf(Transaction other) {
+    held.addAll(other.held);
+  }
+
   /** Keeps the files that it has read so far, even after it is closed. */
   public Tables.Hold hold() {
     return tables.hold(oldestRead);

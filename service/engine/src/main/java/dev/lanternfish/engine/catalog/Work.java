@@ -154,6 +154,9 @@ public final class Work implements AutoCloseable {
 
   /** See {@link Transaction#pin}. */
   public Change pin(String job) {
+    if (earlier != null) {
+      staged.pinPastOf(earlier);
+    }
     return staged.pin(job);
   }
 
