@@ -28,6 +28,8 @@ final class JobBudget implements DailyLimits.JobLimit {
     }
   }
 
+  private static final int RENEWALS_AHEAD = 8;
+
   private final JobEntry job;
   private final Amount budget;
 
@@ -37,6 +39,10 @@ final class JobBudget implements DailyLimits.JobLimit {
   private Amount lost;
   private Amount spent = Amount.ZERO;
   private Amount ahead;
+  private Amount spentAtRenewal = Amount.ZERO;
+
+  /** What it will soon spend. Quick answers leave too little outstanding to tell by that. */
+  private Amount pace = Amount.ZERO;
 
   /** Lowered before the catalog, and raised after it. */
   private Amount ceiling = Amount.ZERO;
@@ -54,7 +60,7 @@ final class JobBudget implements DailyLimits.JobLimit {
   @Override
   public synchronized Deductions deductions(Amount left, Amount outstanding) {
     spent = own.minus(limited(left));
-    ahead = limited(outstanding).times(AHEAD).max(leastAhead());
+    ahead = limited(outstanding).times(AHEAD).max(leastAhead()).max(pace);
     ceiling = ceiling.min(spent.plus(ahead.times(2)));
     return new Deductions(lost, own.minus(ceiling).max(lost));
   }
@@ -62,6 +68,9 @@ final class JobBudget implements DailyLimits.JobLimit {
   /** The ceiling to write, if the recorded one is far from it. */
   synchronized Optional<Amount> renewal(Draft catalog) {
     lost = lostIn(catalog);
+    pace = spent.minus(spentAtRenewal).times(RENEWALS_AHEAD).max(share(pace, 0.5));
+    spentAtRenewal = spent;
+    ahead = ahead.max(pace);
     Amount most = own.minus(lost).max(Amount.ZERO);
     Amount target = spent.plus(ahead).min(most);
     Amount least = spent.plus(share(ahead, 0.5)).min(most);

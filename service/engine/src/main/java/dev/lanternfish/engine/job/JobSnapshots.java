@@ -26,6 +26,9 @@ import java.util.Set;
  * does a temporary one, since it may hold the next job's input by now.
  */
 final class JobSnapshots {
+  /** Marks the pin of the past versions that a move found through the first snapshot. */
+  private static final String EARLIER = "-earlier";
+
   private JobSnapshots() {}
 
   static Work begin(Services services, JobDefinition job) {
@@ -53,8 +56,15 @@ final class JobSnapshots {
     Map<RelationEntry, Table> rows = new HashMap<>();
     Set<RelationEntry> sources = sources(job, first.catalog());
     for (RelationEntry source : sources) {
+      // The old rows would delete what was added to the target with the new, and the new may be
+      // another job's input.
+      if (deletesRows(job.statement()) && wasReplaced(source, work.catalog())) {
+        throw new ConflictException(
+            "%s \"%s\" was truncated or replaced while the job ran, and its target changed too"
+                .formatted(source.kind(), source.qualifiedName()));
+      }
       if (source.body() instanceof RelationEntry.Stored) {
-        rows.put(source, rowsOf(source, first, work, job.statement()));
+        rows.put(source, rowsOf(source, first, work));
       }
     }
     sources.forEach(work::show);
@@ -76,7 +86,7 @@ final class JobSnapshots {
     return sources;
   }
 
-  private static Table rowsOf(RelationEntry source, Work first, Work later, DataStatement job) {
+  private static Table rowsOf(RelationEntry source, Work first, Work later) {
     Table then = first.table(source);
     if (source.temporary()) {
       return then;
@@ -87,14 +97,22 @@ final class JobSnapshots {
     if (same.isPresent()) {
       return later.table(same.get()).shownAs(then).orElseThrow(() -> changed(then.name()));
     }
-    // The old rows would delete what was added to the target with the new, and the new may be
-    // another job's input.
-    if (catalog.contains(Keyspace.RELATIONS, source.key()) && deletesRows(job)) {
-      throw new ConflictException(
-          "table \"%s\" was truncated or made anew while the job ran, and its target changed too"
-              .formatted(then.name()));
-    }
     return then;
+  }
+
+  /** Whether its name now stands for other contents or another query. */
+  private static boolean wasReplaced(RelationEntry source, Draft later) {
+    return !source.temporary()
+        && later
+            .get(Keyspace.RELATIONS, source.key())
+            .filter(
+                now ->
+                    now.oid() != source.oid()
+                        || truncations(now) != truncations(source)
+                        || !now.query()
+                            .map(RelationEntry.View::sql)
+                            .equals(source.query().map(RelationEntry.View::sql)))
+            .isPresent();
   }
 
   private static long truncations(RelationEntry table) {
@@ -123,14 +141,16 @@ final class JobSnapshots {
 
   /** Pins the tables that a trial on a later snapshot has used. */
   static void pinLater(Draft catalog, String job, Work trial) {
-    catalog.add(trial.pin(holder(job, trial.catalogVersion())));
+    String holder = holder(job, trial.catalogVersion());
+    catalog.add(trial.pin(holder).and(trial.pinEarlier(holder + EARLIER)));
   }
 
   static void unpin(Draft catalog, String job) {
     catalog.add(Tables.unpin(job));
     catalog.get(JobDefinition.KEYSPACE, job).stream()
         .flatMap(definition -> definition.laterVersions().stream())
-        .forEach(version -> catalog.add(Tables.unpin(holder(job, version))));
+        .map(version -> holder(job, version))
+        .forEach(holder -> catalog.add(Tables.unpin(holder).and(Tables.unpin(holder + EARLIER))));
   }
 
   /** No job's name can hold U+0000. */

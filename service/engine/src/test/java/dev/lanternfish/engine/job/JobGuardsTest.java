@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
@@ -148,6 +150,26 @@ class JobGuardsTest {
     var restored = new Draft(backup.with(JobRestore.pauseAll(backup)));
 
     assertThat(restored.require(JobDefinition.KEYSPACE, "nightly").files()).isEmpty();
+  }
+
+  @Test
+  void aCeilingSoonKeepsUpWithAnswersThatComeAtOnce() {
+    first.run(SUBMIT);
+    var catalog = new Draft(first.catalog.snapshot());
+    var budget =
+        new JobBudget(
+            first.job("nightly"),
+            new ModelSettings.Budget(400, Long.MAX_VALUE, Double.MAX_VALUE),
+            catalog);
+    long spent = 0;
+    for (int renewal = 0; renewal < 4; renewal++) {
+      budget.renewal(catalog).ifPresent(ceiling -> budget.write(catalog, ceiling));
+      budget.written(catalog);
+      var one = new Amount(1, 0, 0);
+      spent = 400 - budget.deductions(new Amount(400 - spent, 0, 0), one).withheld().calls();
+      budget.deductions(new Amount(400 - spent, 0, 0), one);
+    }
+    assertThat(spent).isEqualTo(400);
   }
 
   @Test

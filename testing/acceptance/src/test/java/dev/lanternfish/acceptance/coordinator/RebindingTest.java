@@ -114,6 +114,7 @@ class RebindingTest {
       strings = {
         "TRUNCATE tickets",
         "DROP TABLE tickets; CREATE TABLE tickets (id int)",
+        "ALTER TABLE tickets RENAME TO older; ALTER TABLE notes RENAME TO tickets",
         "ALTER TABLE tickets DROP id"
       })
   void aJobThatDeletesDoesNotGoOnWithASourceThatIsNoLongerItsOwn(String change) throws Exception {
@@ -146,6 +147,50 @@ class RebindingTest {
       wait.execute("WAIT FOR JOB " + name);
       assertThat(String.valueOf(wait.getWarnings())).contains("met another writer");
     }
+  }
+
+  @Test
+  void aJobThatDeletesDoesNotGoOnWithAViewThatWasReplaced() throws Exception {
+    owner.run("ALTER TABLE tickets RENAME TO older; CREATE VIEW tickets AS SELECT id FROM older");
+    assertThat(
+            race(
+                asJob(SYNC),
+                "CREATE OR REPLACE VIEW tickets AS SELECT 4 AS id; UPDATE digest SET body = 'new'"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+  }
+
+  @Test
+  void aMovedJobKeepsTheVersionThatItReadsAsOfItsNewTime() throws Exception {
+    owner.run("SET max_model_calls = 10; SET model_hedging = off");
+    assertThat(
+            race(
+                asJob(
+                    "UPDATE digest d SET body = t.body FROM tickets FOR SYSTEM_TIME AS OF now() t WHERE t.id = 1 AND $slow(d.id)"),
+                "UPDATE tickets SET body = 'then'; UPDATE digest SET body = 'new'; INSERT INTO digest SELECT generate_series(5, 50)"))
+        .hasFieldOrPropertyWithValue("SQLState", "53400");
+    other.run("UPDATE tickets SET body = 'later'");
+    other.run("VACUUM tickets RETAIN '0 hours'");
+
+    other.run("RESUME JOB %1$s; WAIT FOR JOB %1$s".formatted(name));
+
+    assertThat(other.rows("SELECT DISTINCT body FROM digest")).containsExactly(List.of("then"));
+  }
+
+  @Test
+  @KnownBug("Z122")
+  void aColumnThatIsAddedToTheTargetCapturesNoName() throws Exception {
+    race(
+        asJob(
+            "INSERT INTO digest (id) SELECT k FROM generate_series(1, 3) k WHERE NOT EXISTS (SELECT FROM digest WHERE id = k) AND $slow(k)"),
+        "ALTER TABLE digest ADD k int; INSERT INTO digest VALUES (1, 'new')");
+    assertThat(other.number("SELECT count(*) - count(DISTINCT id) FROM digest")).isZero();
+  }
+
+  @Test
+  @KnownBug("Z123")
+  void aJobGoesOnIfASourceLosesAColumnThatItDoesNotRead() throws Exception {
+    assertThat(race(asJob(SYNC), "ALTER TABLE tickets DROP body; UPDATE digest SET body = 'new'"))
+        .isNull();
   }
 
   @Test
