@@ -12,4 +12,4 @@ run ends in order. `DailyLimits` does the same with a lost coordinator's reserva
 are now four times what the nodes hold, and at least 1% of the limit.
 
 Cost: a commit every second or two while a limit binds, a short ramp at the start, and a pause while the store is silent. A crash
-forfeits the unspent part, so a job can fail with 53400 somewhat under its budget.
+forfeits the unspent part, so a job can fail with 53400 under its budget, by [as much as half](Z125-crash-forfeits-whole-budget.md).

@@ -160,11 +160,6 @@ public final class Work implements AutoCloseable {
     return staged.pin(job);
   }
 
-  /** The same, for what it has read through {@link #readEarlierFrom}. */
-  public Change pinEarlier(String holder) {
-    return earlier == null ? Change.NONE : earlier.pin(holder);
-  }
-
   /** The way to stage changes to tables. */
   public Transaction changeTables() {
     writeHeldRows();

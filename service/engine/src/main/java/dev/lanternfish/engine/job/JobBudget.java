@@ -38,6 +38,7 @@ final class JobBudget implements DailyLimits.JobLimit {
 
   private Amount lost;
   private Amount spent = Amount.ZERO;
+  private Amount needed = Amount.ZERO;
   private Amount ahead;
   private Amount spentAtRenewal = Amount.ZERO;
 
@@ -60,6 +61,7 @@ final class JobBudget implements DailyLimits.JobLimit {
   @Override
   public synchronized Deductions deductions(Amount left, Amount outstanding) {
     spent = own.minus(limited(left));
+    needed = limited(outstanding);
     ahead = limited(outstanding).times(AHEAD).max(leastAhead()).max(pace);
     ceiling = ceiling.min(spent.plus(ahead.times(2)));
     return new Deductions(lost, own.minus(ceiling).max(lost));
@@ -69,11 +71,14 @@ final class JobBudget implements DailyLimits.JobLimit {
   synchronized Optional<Amount> renewal(Draft catalog) {
     lost = lostIn(catalog);
     pace = spent.minus(spentAtRenewal).times(RENEWALS_AHEAD).max(share(pace, 0.5));
+    Amount floor = spent.equals(spentAtRenewal) ? needed : Amount.ZERO;
     spentAtRenewal = spent;
     ahead = ahead.max(pace);
     Amount most = own.minus(lost).max(Amount.ZERO);
-    Amount target = spent.plus(ahead).min(most);
-    Amount least = spent.plus(share(ahead, 0.5)).min(most);
+    // A crash must leave half of what is left, unless the run stands still for lack of more.
+    Amount wanted = ahead.min(share(most.minus(spent), 0.5));
+    Amount target = spent.plus(wanted.max(floor)).min(most);
+    Amount least = spent.plus(share(wanted, 0.5).max(floor)).min(most);
     boolean off = !least.fits(ceiling) || !recorded.fits(spent.plus(ahead.times(AHEAD)));
     return off ? Optional.of(target.max(ceiling)) : Optional.empty();
   }

@@ -26,8 +26,6 @@ import java.util.Set;
  * does a temporary one, since it may hold the next job's input by now.
  */
 final class JobSnapshots {
-  /** Marks the pin of the past versions that a move found through the first snapshot. */
-  private static final String EARLIER = "-earlier";
 
   private JobSnapshots() {}
 
@@ -141,8 +139,7 @@ final class JobSnapshots {
 
   /** Pins the tables that a trial on a later snapshot has used. */
   static void pinLater(Draft catalog, String job, Work trial) {
-    String holder = holder(job, trial.catalogVersion());
-    catalog.add(trial.pin(holder).and(trial.pinEarlier(holder + EARLIER)));
+    catalog.add(trial.pin(holder(job, trial.catalogVersion())));
   }
 
   static void unpin(Draft catalog, String job) {
@@ -150,7 +147,7 @@ final class JobSnapshots {
     catalog.get(JobDefinition.KEYSPACE, job).stream()
         .flatMap(definition -> definition.laterVersions().stream())
         .map(version -> holder(job, version))
-        .forEach(holder -> catalog.add(Tables.unpin(holder).and(Tables.unpin(holder + EARLIER))));
+        .forEach(holder -> catalog.add(Tables.unpin(holder)));
   }
 
   /** No job's name can hold U+0000. */

@@ -169,7 +169,25 @@ class JobGuardsTest {
       spent = 400 - budget.deductions(new Amount(400 - spent, 0, 0), one).withheld().calls();
       budget.deductions(new Amount(400 - spent, 0, 0), one);
     }
-    assertThat(spent).isEqualTo(400);
+    assertThat(spent).isGreaterThan(300);
+  }
+
+  @Test
+  void aCeilingLeavesHalfOfTheBudgetUnlessOneRequestNeedsMore() {
+    first.run(SUBMIT);
+    var catalog = new Draft(first.catalog.snapshot());
+    var budget =
+        new JobBudget(
+            first.job("nightly"),
+            new ModelSettings.Budget(Long.MAX_VALUE, Long.MAX_VALUE, 60),
+            catalog);
+    var left = new Amount(0, 0, 60);
+
+    budget.deductions(left, new Amount(0, 0, 20));
+    assertThat(budget.renewal(catalog)).hasValue(new Amount(0, 0, 30));
+
+    budget.deductions(left, new Amount(0, 0, 45));
+    assertThat(budget.renewal(catalog)).hasValue(new Amount(0, 0, 45));
   }
 
   @Test
