@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -152,6 +153,21 @@ class PromptsTest {
                     ", (SELECT array_agg(topic) AS labels, array_agg(upper(topic)) AS codes FROM topics) l")))
         .containsExactlyInAnyOrderElementsOf(
             sql.rows(query.formatted("upper(ai_classify(body, '{a,b,c,d,e}'))", "")));
+  }
+
+  @Test
+  @KnownBug("Z126")
+  void aSampleOfAConstantIsOneArgument() throws Exception {
+    sql.run(
+        """
+        CREATE MODEL argument WITH (gateway = 'main', temperature = 1);
+        CREATE FUNCTION values_of(x text) RETURNS bigint
+          RETURN (SELECT count(DISTINCT x || id * 0) FROM tickets WHERE id <= 5)
+        """);
+
+    sql.run("SELECT values_of(ai_complete('a', model => 'argument'))");
+
+    assertThat(cluster.gateway().stats().arrivals).isEqualTo(1);
   }
 
   @Test
