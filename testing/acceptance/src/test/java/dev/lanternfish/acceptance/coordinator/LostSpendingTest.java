@@ -12,6 +12,7 @@ import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -74,8 +75,10 @@ class LostSpendingTest {
       admin.run("RESET max_model_calls");
       admin.run(
           "SUBMIT JOB limited AS CREATE TABLE limited AS SELECT id, row_number() OVER () FROM numbers WHERE random() < 0.5 AND ai_filter('[tag:limited] ' || id, 'Is it?') LIMIT 900");
-      await().atMost(PATIENCE).until(() -> arrivals("limited") > 300);
+      await().atMost(PATIENCE).until(() -> arrivals("limited") > 300 && arrivals("counted") > 300);
       progressBefore = admin.number(progress);
+      assertThat(admin.rows("SELECT state FROM system.jobs WHERE name = 'counted'"))
+          .containsExactly(List.of("running"));
     }
     cluster.nodes().nodes(Member.Role.COORDINATOR).getFirst().kill();
     cluster.nodes().up();

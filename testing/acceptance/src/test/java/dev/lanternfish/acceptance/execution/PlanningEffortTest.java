@@ -83,6 +83,14 @@ class PlanningEffortTest {
 
   @Test
   @KnownBug("H6")
+  void definingAViewObeysTheTimeout() throws Exception {
+    wire.ask("SET statement_timeout = '1s'");
+
+    assertThat(wire.ask("CREATE VIEW slow_view AS SELECT " + SLOW_CONSTANT).getLast())
+        .isIn("CREATE VIEW", "ERROR 57014");
+  }
+
+  @Test
   void checkingAJobObeysTheTimeout() throws Exception {
     wire.ask("SET statement_timeout = '1s'");
 
