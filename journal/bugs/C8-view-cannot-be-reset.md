@@ -7,3 +7,5 @@ A new view takes up the answers of an earlier one of its name. It did so even af
 
 `CLEAR MODEL CACHE` now sets those answers aside. Living views keep theirs, as promised, and so does a job that is making one, but a new view starts afresh. The error for vectors that do not
 match says to make the view anew. Erasing the answers at once was rejected, since an open transaction may be about to commit a view that has them.
+
+`ModelDefinitionsTest` showed that a view keeps its answers by making the view again after a clear, which is this very bug. It now adds an equal row and refreshes.

@@ -149,17 +149,18 @@ class ModelDefinitionsTest {
     long before = vectorSpaces();
     for (int life = 0; life < 2; life++) {
       sql.run("CREATE MODEL viewed WITH (gateway = 'main', kind = 'embedding')");
-      String create = "CREATE MATERIALIZED VIEW kept AS SELECT ai_embed('a', model => 'viewed')";
+      sql.run("CREATE TABLE texts AS SELECT 'a' AS body");
       long arrivals = arrivals();
-      sql.run(create);
+      sql.run("CREATE MATERIALIZED VIEW kept AS SELECT ai_embed(body, model => 'viewed') AS v FROM texts");
       assertThat(arrivals()).isGreaterThan(arrivals);
 
       arrivals = arrivals();
-      sql.run("CLEAR MODEL CACHE FOR MODEL viewed; DROP MATERIALIZED VIEW kept");
-      sql.run(create);
+      sql.run("CLEAR MODEL CACHE FOR MODEL viewed; INSERT INTO texts VALUES ('a')");
+      sql.run("REFRESH MATERIALIZED VIEW kept");
+      assertThat(sql.number("SELECT count(v) FROM kept")).isEqualTo(2);
       assertThat(arrivals()).isEqualTo(arrivals);
 
-      sql.run("DROP MATERIALIZED VIEW kept; DROP MODEL viewed");
+      sql.run("DROP MATERIALIZED VIEW kept; DROP TABLE texts; DROP MODEL viewed");
       assertThat(vectorSpaces()).isEqualTo(before);
     }
   }
