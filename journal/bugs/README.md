@@ -23,7 +23,7 @@ VACUUM's fixes held through 684 writes beside 167 VACUUMs on two coordinators. T
 J6, J8, J9, K13 to K15, O1, P6, R4, R12, S1, S4, S6, U1, Z1, Z5, Z7, Z8, Z45 and Z92; daily limits; and the mends of Z80 and later.
 
 **Tests that were not seen to fail first:** those of A7, A14, A19, F7, H15, O5, O6, O16, O17, S4, S11 and Y5, parts of those of A8, E3, U2 and Z23, and most of
-those for stored answers, upserts, VACUUM and the planner's smaller bugs. They were written together with their fixes; the finders' scripts showed most of those bugs.
+those for jobs, budgets, stored answers, upserts, VACUUM and the planner's smaller bugs. They were written together with their fixes; the finders' scripts showed most of those bugs.
 
 ## What the fixes cost
 

@@ -151,7 +151,8 @@ class ModelDefinitionsTest {
       sql.run("CREATE MODEL viewed WITH (gateway = 'main', kind = 'embedding')");
       sql.run("CREATE TABLE texts AS SELECT 'a' AS body");
       long arrivals = arrivals();
-      sql.run("CREATE MATERIALIZED VIEW kept AS SELECT ai_embed(body, model => 'viewed') AS v FROM texts");
+      sql.run(
+          "CREATE MATERIALIZED VIEW kept AS SELECT ai_embed(body, model => 'viewed') AS v FROM texts");
       assertThat(arrivals()).isGreaterThan(arrivals);
 
       arrivals = arrivals();

@@ -86,7 +86,8 @@ class LongRunTest {
         "SUBMIT JOB forgotten AS CREATE TABLE late AS SELECT id, ai_summarize('late ' || id) AS s FROM source");
     assertFails(sql, "WAIT FOR JOB forgotten", "53400");
     sql.run("RESET max_model_calls; DROP TABLE source, dropped; CREATE TABLE unchanged (n int)");
-    List<String> rolledBack = filesMadeBy("BEGIN; INSERT INTO unchanged SELECT n FROM generate_series(1, 9) n; ROLLBACK");
+    List<String> rolledBack =
+        filesMadeBy("BEGIN; INSERT INTO unchanged SELECT n FROM generate_series(1, 9) n; ROLLBACK");
     String foreign = "tables/orders/data/00000-0-orders.parquet";
     store.put(foreign, new byte[1]);
     String yesterday = now();
