@@ -9,3 +9,4 @@ A transaction that ends without a commit now deletes the folders of the tables t
 and nothing of a job, whose next run uses them. The files of a failed write to an existing table go at `VACUUM ... RETAIN`, as they did before.
 
 `LongRunTest` took such a table's files as its example of garbage that waits a day. It now uses a rolled-back insert into an existing table.
+A reviewer (a model) saw that this left a crashed transaction's folder untested, so `CollectorTest` has that case.

@@ -9,3 +9,5 @@ for simple plans, up to 16 MB, in the coordinator's memory.
 
 They would have to be spooled to disk, and for a job to the store. Not tried, for lack of time. The result is right; only the
 bound on calls is passed.
+
+The test does not check that its job is still running at the kill. Add that with the fix, or it could pass by chance.

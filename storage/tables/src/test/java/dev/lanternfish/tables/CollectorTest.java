@@ -259,4 +259,20 @@ class CollectorTest {
     }
     await().until(() -> store.list("tables/").equals(before));
   }
+
+  /** A transaction that is left open stands for a coordinator that has crashed. */
+  @Test
+  void aFolderThatNoCommitEverNamedWaitsForADay() {
+    TableName made = new TableName("public", "made");
+    try (Transaction lost = one.tables.begin()) {
+      Table table = lost.create(made, List.of(column("id", SqlType.BIGINT)), Map.of());
+      one.write(table, List.of(row(2L)));
+
+      other.collect(now);
+      assertThat(dataFiles()).isEqualTo(2);
+
+      runForDays(other);
+      assertThat(dataFiles()).isEqualTo(1);
+    }
+  }
 }

@@ -31,6 +31,7 @@ class ShelfGateTest {
   @AutoClose private final Transport transport = new Transport("test", 1);
   private final EventLoop loop = transport.group().next();
   private final Map<AnswerStore.Lookup, Integer> passedInRound = new ConcurrentHashMap<>();
+  private final List<AnswerStore.Lookup> passed = new CopyOnWriteArrayList<>();
   private final AtomicInteger round = new AtomicInteger();
 
   @Test
@@ -71,6 +72,7 @@ class ShelfGateTest {
       await().until(() -> passedInRound.remove(LARGE) != null);
     }
 
+    assertThat(passed).containsExactly(LARGE, LARGE);
     assertThat(loads).hasSize(2).allMatch(shards -> shards.get(LARGE.key().shard()));
   }
 
@@ -99,7 +101,10 @@ class ShelfGateTest {
         () -> owned,
         loader,
         new NoLenders(),
-        lookup -> passedInRound.put(lookup.isOneOfMany() ? LARGE : SMALL, round.get()));
+        lookup -> {
+          passed.add(lookup);
+          passedInRound.put(lookup.isOneOfMany() ? LARGE : SMALL, round.get());
+        });
   }
 
   private static final class NoLenders implements ShelfGate.Lenders {
