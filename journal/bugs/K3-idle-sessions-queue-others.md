@@ -12,3 +12,5 @@ it takes the reserve for small statements.
 **A fix would** treat any statement with a large result as a cursor, and have idle ones give back their memory while others wait. None has been tried.
 
 **The test** covers one user's stalled clients, and not two users' cursors.
+
+The test with clients that do not read showed the bug in two runs of the whole suite under load, and not in a third on an idle machine. It is marked as intermittent; the reason was not traced.

@@ -90,7 +90,7 @@ class AdmissionTest {
   }
 
   @Test
-  @KnownBug("K3")
+  @KnownBug(value = "K3", intermittent = true)
   void aSmallQueryRunsBesideOneUsersClientsThatDoNotRead() throws Exception {
     for (int client = 0; client < 120; client++) {
       login("ana").send(Wire.query("SELECT * FROM big"));

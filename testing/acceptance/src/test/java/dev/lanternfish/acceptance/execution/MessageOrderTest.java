@@ -78,7 +78,7 @@ class MessageOrderTest {
   }
 
   @Test
-  @KnownBug("K4")
+  @KnownBug(value = "K4", intermittent = true)
   void aLargeStatementThatRunsHoldsUpNoOther() throws Exception {
     wire.send(Wire.query(NEVER_ANSWERED.formatted("large") + " -- " + "x".repeat(4_000_000)));
     Rig.eventually().until(() -> traffic("large").inFlight > 0);

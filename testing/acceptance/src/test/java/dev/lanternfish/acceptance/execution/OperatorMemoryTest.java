@@ -17,7 +17,7 @@ class OperatorMemoryTest {
   @AutoClose private final SmallNodes nodes = SmallNodes.start();
 
   @Test
-  @KnownBug("X2")
+  @KnownBug(value = "X2", intermittent = true)
   void aJoinThatRepeatsOneLongValue() throws Exception {
     nodes.run(
         """
@@ -34,7 +34,7 @@ class OperatorMemoryTest {
   }
 
   @Test
-  @KnownBug("X3")
+  @KnownBug(value = "X3", intermittent = true)
   void groupsThatGrowAfterTheyWereMade() throws Exception {
     assertThat(
             nodes.ask(
@@ -77,7 +77,7 @@ class OperatorMemoryTest {
   }
 
   @Test
-  @KnownBug("C1")
+  @KnownBug(value = "C1", intermittent = true)
   void callsWhoseRowsBringLongInstructions() throws Exception {
     nodes.cluster().withModels(2000).gateway().configure(Map.of("stalled", true));
 

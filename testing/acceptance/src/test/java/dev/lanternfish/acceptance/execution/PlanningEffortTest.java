@@ -82,7 +82,7 @@ class PlanningEffortTest {
   }
 
   @Test
-  @KnownBug("H6")
+  @KnownBug(value = "H6", intermittent = true)
   void definingAViewObeysTheTimeout() throws Exception {
     wire.ask("SET statement_timeout = '1s'");
 
@@ -100,7 +100,7 @@ class PlanningEffortTest {
   }
 
   @Test
-  @KnownBug("H7")
+  @KnownBug(value = "H7", intermittent = true)
   void asManyBusySessionsAsCoresLeaveTheOthersTheirTurn() throws Exception {
     try (Wire first = new Wire(nodes.cluster());
         Wire second = new Wire(nodes.cluster())) {

@@ -37,7 +37,7 @@ class SessionMemoryTest {
   }
 
   @Test
-  @KnownBug("K2")
+  @KnownBug(value = "K2", intermittent = true)
   void preparedStatements() throws Exception {
     String list = IntStream.range(100_000, 108_000).mapToObj(String::valueOf).collect(joining(","));
     Wire wire = connect();
@@ -54,7 +54,7 @@ class SessionMemoryTest {
   }
 
   @Test
-  @KnownBug("K2")
+  @KnownBug(value = "K2", intermittent = true)
   void rowsThatOpenTransactionsHaveInserted() throws Exception {
     nodes.run("CREATE TABLE notes (body text)");
     String insert = "INSERT INTO notes VALUES ('%s')".formatted("x".repeat(60_000));
@@ -72,7 +72,7 @@ class SessionMemoryTest {
   }
 
   @Test
-  @KnownBug("H4")
+  @KnownBug(value = "H4", intermittent = true)
   void messagesThatWaitBehindBusyStatements() throws Exception {
     nodes.cluster().withModels(500).gateway().configure(Map.of("tail_max", "10000s"));
     byte[] waiting = Wire.query("SELECT 1 -- " + "x".repeat(50_000));

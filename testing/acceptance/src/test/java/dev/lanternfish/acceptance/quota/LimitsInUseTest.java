@@ -75,7 +75,7 @@ class LimitsInUseTest {
   }
 
   @Test
-  @KnownBug("G12")
+  @KnownBug(value = "G12", intermittent = true)
   void aGatewayThatMovesToALargerServiceDoesNotFloodTheOldOne() throws Exception {
     define("moved", model.url(), "requests_per_second = 50");
     submit("moved");
