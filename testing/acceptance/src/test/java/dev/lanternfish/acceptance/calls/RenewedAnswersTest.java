@@ -6,7 +6,8 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.knownbugs.KnownBug;
-import java.io.IOException;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -14,7 +15,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,10 +50,11 @@ class RenewedAnswersTest {
     return cluster.gateway().stats().arrivals;
   }
 
-  private static List<Path> answerFiles() throws IOException {
-    Path folder = cluster.dir().resolve("store/answers");
-    try (Stream<Path> files = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
-      return files.filter(Files::isRegularFile).toList();
+  /** The store's own listing leaves out uploads that are under way, which are then renamed. */
+  private static List<Path> answerFiles() {
+    Path root = cluster.dir().resolve("store");
+    try (ObjectStore store = new DirectoryStore(root)) {
+      return store.list("answers/").stream().map(file -> root.resolve(file.key())).toList();
     }
   }
 

@@ -10,6 +10,8 @@ import dev.lanternfish.acceptance.execution.Rig;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -122,9 +123,11 @@ class VacuumTest {
   /** A Parquet file has its least and greatest values in its footer, uncompressed. */
   private static List<Path> filesWith(String text) throws IOException {
     List<Path> found = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(cluster.dir().resolve("store/tables"))) {
-      for (Path file : files.filter(each -> each.toString().endsWith(".parquet")).toList()) {
-        if (Files.readString(file, ISO_8859_1).contains(text)) {
+    Path root = cluster.dir().resolve("store");
+    try (ObjectStore store = new DirectoryStore(root)) {
+      for (ObjectStore.Listed each : store.list("tables/")) {
+        Path file = root.resolve(each.key());
+        if (each.key().endsWith(".parquet") && Files.readString(file, ISO_8859_1).contains(text)) {
           found.add(file);
         }
       }
