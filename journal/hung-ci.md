@@ -21,3 +21,9 @@ another, and prints all stacks when that passes. A test process that ignores it 
 
 `PlanningEffortTest.theSampleOfExplainObeysTheTimeout` expects a timeout of 1 s to end an `EXPLAIN`, and once got the plan. Its sample alone took 0.9 to 1.5 s, so the test was wrong: nothing had overrun.
 It now samples twenty such terms. Those took 27 s without a timeout, and were ended after 1.1 s with it. The client still waits only 6 s.
+
+## A test that took another model's file for its own
+
+`RenewedAnswersTest.aClearErasesTheAnswersThatItsCommitRetires` failed once in a full run, and its report was lost. The first guess, a new test in that class, was wrong: it runs last.
+The test takes any new folder under `answers/` for its statement's. The test before it buys answers from another model, and can end before the second's upload. Repeated as a pair, they failed 3 times in 30,
+and one report listed two folders, of which the clear had rightly erased one. Each test now begins by clearing every model's answers, which also ends their uploads. The pair then passed 70 times in 70. No assertion changed.
