@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
@@ -76,13 +75,39 @@ class RecreatedTableTest {
   }
 
   @Test
+  void aTableIsReadAfterManyWereDroppedOrIfItDeletesItsOldMetadata(@TempDir Path directory)
+      throws Exception {
+    Python.run(
+        directory,
+        """
+        import os, pyarrow
+        from pyiceberg.catalog.sql import SqlCatalog
+        catalog = SqlCatalog('other', uri='sqlite:///catalog.db', warehouse='file://' + os.getcwd())
+        catalog.create_namespace('n')
+        tidy = {'write.metadata.delete-after-commit.enabled': 'true', 'write.metadata.previous-versions-max': '1'}
+        for folder, appends, properties in ('often', (1,) * 7 + (3,), {}), ('tidy', (3,), tidy):
+            for generation, count in enumerate(appends):
+                rows = pyarrow.table({'generation': [generation]})
+                location = 'file://' + os.path.abspath(folder)
+                table = catalog.create_table('n.t', rows.schema, location=location, properties=properties)
+                for _ in range(count):
+                    table.append(rows)
+                catalog.drop_table('n.t')""");
+    Warehouse reader = new Warehouse(new DirectoryStore(directory));
+
+    assertThat(reader.read(reader.files("iceberg", directory.resolve("often"))))
+        .containsExactly(row(7L), row(7L), row(7L));
+    assertThat(reader.read(reader.files("iceberg", directory.resolve("tidy"))))
+        .containsExactly(row(0L), row(0L), row(0L));
+  }
+
+  @Test
   void aRenamedTableThatGoesOnWritingIsNotTakenForItsSuccessor(@TempDir Path directory)
       throws Exception {
     assertRenamedTableIsRefused(directory, "{}");
   }
 
   @Test
-  @KnownBug("Z474")
   void norIsOneThatDeletesItsOldMetadata(@TempDir Path directory) throws Exception {
     assertRenamedTableIsRefused(
         directory,

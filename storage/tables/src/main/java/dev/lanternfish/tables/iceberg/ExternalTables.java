@@ -72,12 +72,13 @@ public final class ExternalTables {
       throw ambiguous("only the table's catalog knows which of these is current", highest);
     }
     // A table that is dropped and made again in the same folder counts from the start.
-    Stream<Version> latestWritten =
-        versions.stream().sorted(Comparator.comparing(Version::modified).reversed());
+    Comparator<Version> latestFirst = Comparator.comparing(Version::modified).reversed();
+    Stream<Version> latestWritten = versions.stream().sorted(latestFirst);
+    Stream<Version> lowest = byNumber.firstEntry().getValue().stream().sorted(latestFirst);
     Stream<Version> repeatedNumbers =
         byNumber.values().stream().filter(same -> same.size() > 1).flatMap(List::stream);
     List<Version> suspects =
-        Stream.of(latestWritten, repeatedNumbers, byNumber.firstEntry().getValue().stream())
+        Stream.of(latestWritten, repeatedNumbers, lowest)
             .flatMap(kind -> kind.limit(SAMPLED))
             .filter(version -> !highest.contains(version))
             .distinct()
@@ -85,12 +86,14 @@ public final class ExternalTables {
     Map<Version, TableMetadata> sampled =
         Maps.toMap(suspects, suspect -> metadata.table(metadata.pin(suspect.uri())));
     // One that was renamed stays in the folder, and may go on writing after its successor is made.
+    // Only a table's first file dates it, so without that it may be older than any other.
     long made =
         Stream.concat(Stream.of(table), sampled.values().stream())
             .filter(version -> Objects.equals(version.uuid(), table.uuid()))
+            .filter(version -> version.previousFiles().isEmpty())
             .mapToLong(TableMetadata::lastUpdatedMillis)
             .min()
-            .orElseThrow();
+            .orElse(Long.MIN_VALUE);
     sampled.forEach(
         (suspect, other) -> {
           if (!Objects.equals(other.uuid(), table.uuid()) && other.lastUpdatedMillis() >= made) {

@@ -43,7 +43,8 @@ class RenewedAnswersTest {
   void startAfresh() throws Exception {
     cluster.gateway().configure(Map.of("stalled", false));
     sql.run("SET model_hedging = off; DROP TABLE IF EXISTS notes CASCADE; DROP MODEL IF EXISTS m");
-    // Another model's answers may still be on their way to the store, where filesOf would find them.
+    // Another model's answers may still be on their way to the store, where filesOf would find
+    // them.
     sql.run("CLEAR MODEL CACHE");
     sql.run(
         "CREATE MODEL m WITH (gateway = 'main', name = 'quill-small'); GRANT USAGE ON MODEL m TO PUBLIC");
