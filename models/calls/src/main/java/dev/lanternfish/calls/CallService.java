@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class CallService implements ModelCalls, AutoCloseable {
   private static final Method<Shelf, Void> ERASE =
       new Method<>("calls.erase", Shelf.class, Void.class, Duration.ofSeconds(10));
+  private static final Method<String, Void> AWAIT_UPLOAD =
+      new Method<>("calls.await-upload", String.class, Void.class, Duration.ofSeconds(60));
 
   /**
    * @param directory for a worker's answers
@@ -98,6 +100,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
           (_, shelf) ->
               CompletableFuture.supplyAsync(() -> kept.erase(shelf), thread)
                   .thenCompose(Function.identity()));
+      rpc.handle(AWAIT_UPLOAD, (_, _) -> kept.uploaded());
     } else {
       answers = null;
       Detours.forwardOn(rpc);
@@ -156,6 +159,11 @@ public final class CallService implements ModelCalls, AutoCloseable {
   @Override
   public void reportTo(DailySpending daily) {
     path.ledgers.reportTo(daily);
+  }
+
+  @Override
+  public CompletableFuture<Void> answersUploaded(Peer worker) {
+    return rpc.call(worker, AWAIT_UPLOAD, "");
   }
 
   @Override

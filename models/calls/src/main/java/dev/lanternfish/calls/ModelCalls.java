@@ -5,6 +5,8 @@ import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.calls.spending.Pace;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.net.Peer;
+import java.util.concurrent.CompletableFuture;
 
 /** What the rest of a node sees of the model calls. */
 public interface ModelCalls {
@@ -26,6 +28,9 @@ public interface ModelCalls {
 
   /** Has the statements that are opened from now on report there, and keep within its limits. */
   void reportTo(DailySpending daily);
+
+  /** Completes once the store has every answer that the worker has given out so far. */
+  CompletableFuture<Void> answersUploaded(Peer worker);
 
   /** Deletes the answers of a model's past generation from the store and the nodes. Blocks. */
   void erase(Shelf retired);

@@ -195,7 +195,7 @@ public final class Planner {
   private List<UnaryOperator<Rel>> rules(
       StatementContext context, Estimator estimator, List<Variable> outputs, Demand demand) {
     UnaryOperator<Rel> prune = rel -> NarrowShared.columns(rel, outputs);
-    Decorrelate decorrelate = new Decorrelate(estimator, context);
+    Decorrelate decorrelate = new Decorrelate(estimator);
     return List.of(
         // Leave fewer kinds of node for the other rules to know.
         everywhere(new FoldConstants(context)::apply),
@@ -216,13 +216,12 @@ public final class Planner {
         prune,
         everywhere(SealViews::apply),
         everywhere(PushDownFilters::apply),
-        everywhere(rel -> RaiseCostlyExists.laterals(rel, context.job())),
+        everywhere(RaiseCostlyExists::laterals),
         everywhere(new SubqueryByRow(estimator)::apply, demand),
         rel ->
-            decorrelate.apply(
-                SharedQueries.rewrite(
-                    rel, shared -> decorrelate.apply(shared, Decorrelate.Wanted.THOSE_THAT_PASS)),
-                demand.isPaced() ? Decorrelate.Wanted.THE_FIRST : Decorrelate.Wanted.ALL),
+            demand.isPaced()
+                ? everywhere(decorrelate::apply).apply(rel)
+                : decorrelate.applyToWhole(SharedQueries.rewrite(rel, decorrelate::apply)),
         everywhere(InlineAliases::apply),
         everywhere(PushDownFilters::apply),
         rel -> NarrowShared.rowsAndColumns(rel, outputs),

@@ -9,7 +9,6 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
@@ -23,9 +22,11 @@ import dev.lanternfish.plan.logical.Variable;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Where calls stand in a plan. EXPLAIN prints parents first, so what is printed later runs earlier.
@@ -54,37 +55,37 @@ class CallPlacementTest {
             "  total: calls 1000000000, input tokens 116800000000, output tokens 9500000000, cost 23220.0000, time at the quota 18.5 h");
   }
 
-  /** A job's stages can outlive the outcomes of their calls, so two runs of one may disagree. */
+  /**
+   * Only a marked call's pieces wait for the store to have their answers, so that two runs agree.
+   */
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          1 | SELECT id FROM %s WHERE NOT EXISTS (SELECT %s)
-          1 | SELECT id FROM %s WHERE (SELECT count(*) %s) < 2
-          1 | SELECT sum((SELECT max(team_id) %2$s)) FROM %1$s
-          1 | SELECT * FROM (SELECT team, (SELECT count(*) %2$s) FROM %1$s) c JOIN teams ON team = team_id
-          2 | SELECT id FROM %s WHERE EXISTS (SELECT %s)
-          2 | SELECT id FROM %s WHERE (SELECT count(*) %s) > 2
-          2 | SELECT id FROM %s WHERE id < (SELECT max(team_id) %s)
-          """)
-  void aJobRunsAPredicateTwiceOnlyIfRowsWithoutPartnersAreDropped(int runs, String query) {
+  @ValueSource(
+      strings = {
+        "SELECT id FROM %s WHERE NOT EXISTS (SELECT %s)",
+        "SELECT id FROM %s WHERE NOT EXISTS (SELECT %s) LIMIT 1000",
+        "SELECT id FROM %s WHERE (SELECT count(*) %s) < 2",
+        "SELECT sum((SELECT max(team_id) %2$s)) FROM %1$s",
+        "SELECT * FROM (SELECT team, (SELECT count(*) %2$s) FROM %1$s) c JOIN teams ON team = team_id",
+        "SELECT id FROM %s WHERE EXISTS (SELECT %s)",
+        "SELECT id FROM %s WHERE (SELECT count(*) %s) > 2",
+        "SELECT id FROM %s WHERE id < (SELECT max(team_id) %s)",
+        "SELECT id FROM %s WHERE EXISTS (SELECT 1 %2$s UNION SELECT 2 %2$s)",
+        "SELECT id FROM %s, LATERAL (SELECT count(*) %s HAVING count(*) < 2) few",
+        "SELECT CASE WHEN ai_filter(body, 'Is it?') THEN (SELECT count(*) %2$s) END FROM tickets t"
+      })
+  void everyRunOfAPredicateThatAJobRepeatsIsMarkedAsACopy(String query) {
     String sql =
         query.formatted(
             "(SELECT * FROM tickets WHERE ai_filter(body, 'Is it?')) t",
             "FROM teams WHERE topic::int > t.id");
 
-    assertThat(Quillfield.planJob(sql).explain(_ -> OptionalDouble.empty()))
-        .filteredOn(line -> line.contains("ModelCall"))
-        .hasSize(runs);
-  }
-
-  @Test
-  @KnownBug("Z382")
-  void soItDoesUnderALimit() {
-    aJobRunsAPredicateTwiceOnlyIfRowsWithoutPartnersAreDropped(
-        1, "SELECT id FROM %s WHERE NOT EXISTS (SELECT %s) LIMIT 1000");
+    assertThat(
+            Quillfield.planJob(sql).plan().fragments().stream()
+                .flatMap(fragment -> fragment.root().descendants())
+                .flatMap(
+                    node -> node instanceof ModelCall call ? call.asks().stream() : Stream.empty()))
+        .hasSizeGreaterThan(1)
+        .allMatch(ask -> ask.site().original() != null);
   }
 
   @Test

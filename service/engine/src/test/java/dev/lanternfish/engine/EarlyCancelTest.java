@@ -16,6 +16,7 @@ import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.session.CollectingClient;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.pgwire.Client;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,6 +184,11 @@ class EarlyCancelTest {
 
     @Override
     public void reportTo(DailySpending daily) {}
+
+    @Override
+    public CompletableFuture<Void> answersUploaded(Peer worker) {
+      throw new UnsupportedOperationException();
+    }
 
     @Override
     public void erase(Shelf retired) {}

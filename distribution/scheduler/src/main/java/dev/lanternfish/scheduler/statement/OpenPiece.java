@@ -9,8 +9,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** A piece that has been dealt and has not ended. Its statement's lock guards it. */
+/** A piece that has been dealt and does not count yet. Its statement's lock guards it. */
 final class OpenPiece {
   final Placement placement;
   final Coverage.Line line;
@@ -28,6 +29,12 @@ final class OpenPiece {
 
   /** Its part of a LIMIT. */
   Allowance allowance = Allowance.NONE;
+
+  /** Null if it counts as soon as its task has finished. */
+  @Nullable UploadWait uploads;
+
+  /** Its task's last report, while it waits for those. */
+  @Nullable Report finished;
 
   OpenPiece(Placement placement, Coverage.Line line, boolean fed) {
     this.placement = placement;

@@ -226,6 +226,9 @@ final class StagedStatement implements Execution {
               .allMatch(this::isSettled)) {
         stages.put(fragment.id(), newStage(fragment));
       }
+      if (stages.get(fragment.id()) instanceof PieceStage stage) {
+        List.copyOf(stage.open).forEach(piece -> followUploads(stage, piece));
+      }
       if (stages.get(fragment.id()) instanceof PieceStage stage && !stage.isComplete()) {
         stage
             .openPieces(nodesFor(stage.input), this::nextSplit)
@@ -301,6 +304,9 @@ final class StagedStatement implements Execution {
   }
 
   private void start(PieceStage stage, OpenPiece piece) {
+    if (log != null && UploadWait.isNeededFor(stage.input.fragment)) {
+      piece.uploads = new UploadWait(statement);
+    }
     Placement placement = piece.placement;
     RootTies ties = new RootTies(statement.rows, null, Demand.all(), LimitHistory.none());
     CompletableFuture.completedFuture(ties)
@@ -354,19 +360,43 @@ final class StagedStatement implements Execution {
   }
 
   private synchronized void onEnded(PieceStage stage, OpenPiece piece, Report report) {
-    if (statement.cancelled.isDone() || !stage.open.remove(piece)) {
+    if (statement.cancelled.isDone() || !stage.open.contains(piece)) {
       return;
     }
     if (report.failure() instanceof Failure failure) {
-      stage.coverage.giveBack(piece.units, Coverage.Line.LOST);
+      redo(stage, piece);
       onLost(stage, piece, failure);
+    } else if (piece.uploads instanceof UploadWait uploads) {
+      uploads.noteWorkers();
+      piece.finished = report;
     } else {
       onFinished(stage, piece, report);
     }
     news.release();
   }
 
+  private void followUploads(PieceStage stage, OpenPiece piece) {
+    if (!(piece.uploads instanceof UploadWait uploads) || !stage.open.contains(piece)) {
+      return;
+    }
+    if (piece.finished instanceof Report report) {
+      switch (uploads.poll()) {
+        case WAITING -> {}
+        case UPLOADED -> onFinished(stage, piece, report);
+        case LOST -> redo(stage, piece);
+      }
+    } else {
+      uploads.noteWorkers();
+    }
+  }
+
+  private static void redo(PieceStage stage, OpenPiece piece) {
+    stage.open.remove(piece);
+    stage.coverage.giveBack(piece.units, Coverage.Line.LOST);
+  }
+
   private void onFinished(PieceStage stage, OpenPiece open, Report report) {
+    stage.open.remove(open);
     Report.Task task = report.tasks().getFirst();
     Piece piece =
         new Piece(
@@ -479,7 +509,13 @@ final class StagedStatement implements Execution {
             .anyMatch(silence -> silence.compareTo(NOTABLE_SILENCE) > 0);
     return Optional.ofNullable(storeFailure)
         .or(() -> recorder == null ? Optional.empty() : recorder.trouble())
-        .or(() -> Optional.of("it does not answer").filter(_ -> silent));
+        .or(() -> Optional.of("it does not answer").filter(_ -> silent))
+        .or(
+            () ->
+                openPieces()
+                    .flatMap(piece -> Stream.ofNullable(piece.uploads))
+                    .flatMap(uploads -> uploads.trouble().stream())
+                    .findAny());
   }
 
   @Override

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The workers that one statement may use: the active ones, less those that just failed it. */
@@ -61,6 +63,14 @@ final class Workers {
     return Stream.of(blamed, blamedByAll)
         .flatMap(blames -> Stream.ofNullable(blames.get(peer)))
         .anyMatch(blame -> blame.isNewerThan(desperate ? IF_NO_OTHER : blame.lasts()));
+  }
+
+  /** Also those that are draining, or that it may not use. */
+  Set<Peer> all() {
+    return membership.members().stream()
+        .filter(member -> member.role() == Member.Role.WORKER)
+        .map(Member::peer)
+        .collect(Collectors.toSet());
   }
 
   int active() {

@@ -231,6 +231,11 @@ public final class AnswerStore implements AutoCloseable {
     return replicated.thenRunAsync(() -> {}, loop);
   }
 
+  /** Completes once the store has every answer that has left this node. Any thread may call it. */
+  public CompletableFuture<Void> uploaded() {
+    return upkeep.writer.nextUpload();
+  }
+
   long replicaBytes() {
     return replicas.bytes();
   }

@@ -6,11 +6,9 @@ import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.planner.algebra.ModelPredicates;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.rewrite.PruneUnused;
-import dev.lanternfish.planner.subquery.Domain;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -35,36 +33,25 @@ public final class RaiseCostlyExists {
       Set.of(JoinKind.INNER, JoinKind.SEMI, JoinKind.ANTI);
 
   private final Predicate<Rel.Join> costly;
-  private final boolean pastPredicates;
 
-  private RaiseCostlyExists(Predicate<Rel.Join> costly, boolean pastPredicates) {
+  private RaiseCostlyExists(Predicate<Rel.Join> costly) {
     this.costly = costly;
-    this.pastPredicates = pastPredicates;
   }
 
   public static Rel apply(Rel rel) {
-    return new RaiseCostlyExists(RaiseCostlyExists::isCostly, false).raise(rel);
+    return new RaiseCostlyExists(RaiseCostlyExists::isCostly).raise(rel);
   }
 
   /**
    * The same for a lateral join that takes answers, since all its left rows will be asked about
-   * once it is decorrelated. In a job that also holds for one whose left rows a model filters.
+   * once it is decorrelated.
    */
-  public static Rel laterals(Rel rel, boolean job) {
-    Rel raised =
-        new RaiseCostlyExists(
-                join ->
-                    !Collections.disjoint(Rels.free(join.right()), Rels.answers(join.left()))
-                        && !Rels.draws(join),
-                false)
-            .raise(rel);
-    return job
-        ? new RaiseCostlyExists(
-                join ->
-                    Rels.isLateral(join) && !Rels.draws(join) && Domain.dependsOnPredicates(join),
-                true)
-            .raise(raised)
-        : raised;
+  public static Rel laterals(Rel rel) {
+    return new RaiseCostlyExists(
+            join ->
+                !Collections.disjoint(Rels.free(join.right()), Rels.answers(join.left()))
+                    && !Rels.draws(join))
+        .raise(rel);
   }
 
   private Rel raise(Rel rel) {
@@ -191,9 +178,8 @@ public final class RaiseCostlyExists {
   }
 
   /** Other calls can wait for the costly join, unless the rest needs them to find its rows. */
-  private boolean isJoinedOnAnswers(Rel rest) {
-    return Rels.hasCalls(
-        PruneUnused.apply(pastPredicates ? ModelPredicates.leftOut(rest) : rest, List.of()));
+  private static boolean isJoinedOnAnswers(Rel rest) {
+    return Rels.hasCalls(PruneUnused.apply(rest, List.of()));
   }
 
   /** Whether a node may see the rows that the costly join would have dropped. */

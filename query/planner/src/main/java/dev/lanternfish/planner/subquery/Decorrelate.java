@@ -1,103 +1,58 @@
 package dev.lanternfish.planner.subquery;
 
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.JoinKind;
-import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.EmptyGroups;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
-import dev.lanternfish.planner.rewrite.FoldConstants;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Removes lateral joins, innermost first. Most become plain joins when their correlated conditions
  * are pulled up. The rest run once for all the distinct outer values, by {@link DomainJoin}.
  */
-public record Decorrelate(Estimator estimator, StatementContext context) {
+public record Decorrelate(Estimator estimator) {
   /**
    * Grouping only the wanted keys pays when the table has this many times more rows than there are
    * keys.
    */
   private static final double WORTHWHILE_REDUCTION = 100;
 
-  /** Which of a relation's rows are wanted. */
-  public enum Wanted {
-    ALL,
-    THOSE_THAT_PASS,
-    THE_FIRST
-  }
-
-  public Rel apply(Rel rel, Wanted wanted) {
-    return apply(rel, wanted, Logic.TRUE);
-  }
-
-  private static Wanted ofInputs(Rel node, Wanted wanted) {
-    return switch (node) {
-      case Rel.Limit limit when limit.count() != Limit.ALL -> Wanted.THE_FIRST;
-      case Rel.Cutoff _ -> Wanted.THE_FIRST;
-      case Rel.Compute _, Rel.Sort _ -> wanted;
-      default -> wanted == Wanted.ALL ? Wanted.THOSE_THAT_PASS : wanted;
-    };
+  public Rel apply(Rel rel) {
+    return Rels.rewrite(
+        rel,
+        node ->
+            node instanceof Rel.Join join
+                ? decorrelate(join, lateral -> DomainJoin.apply(lateral, estimator))
+                : node);
   }
 
   /**
-   * @param above the condition of a filter just above
+   * The same for a relation whose rows are all wanted. Down to the first node that drops rows,
+   * every row meets its model predicates anyway, so it costs no call to test them once, beforehand.
    */
-  private Rel apply(Rel rel, Wanted wanted, Term above) {
-    Wanted below = ofInputs(rel, wanted);
-    if (!(rel instanceof Rel.Join join)) {
-      Term condition = rel instanceof Rel.Filter filter ? filter.condition() : Logic.TRUE;
-      return Rels.mapInputs(rel, input -> apply(input, below, condition));
-    }
-    boolean wholeLeft =
-        wanted == Wanted.ALL && join.kind() != JoinKind.FULL && join.kind().keepsEveryLeftRow();
-    Rel.Join plain =
-        Rels.rejoin(
-            join, apply(join.left(), wholeLeft ? Wanted.ALL : below), apply(join.right(), below));
-    if (!Rels.isLateral(plain)) {
-      return plain;
-    }
-    // Testing the model predicates beforehand costs no call if every row is wanted. Otherwise it
-    // may, which is worth it only in a job, whose stages can outlive the outcomes of their calls.
-    // Under a LIMIT it could cost any number.
-    boolean settles =
-        wholeLeft || (context.job() && wanted != Wanted.THE_FIRST && keepsUnmatched(plain, above));
-    return graft(plain)
-        .or(() -> pullUp(plain))
-        .orElseGet(
-            () ->
-                DomainJoin.apply(settles ? Domain.withPredicatesSettled(plain) : plain, estimator));
+  public Rel applyToWhole(Rel rel) {
+    return switch (rel) {
+      case Rel.Compute _, Rel.Sort _ -> Rels.mapInputs(rel, this::applyToWhole);
+      case Rel.Join join when join.kind() != JoinKind.FULL && join.kind().keepsEveryLeftRow() ->
+          decorrelate(
+              Rels.rejoin(join, applyToWhole(join.left()), apply(join.right())),
+              lateral -> DomainJoin.apply(Domain.withPredicatesSettled(lateral), estimator));
+      default -> apply(rel);
+    };
   }
 
-  /** Whether a left row that finds no partner may pass the join and the condition above it. */
-  private boolean keepsUnmatched(Rel.Join join, Term above) {
-    if (!join.kind().keepsEveryLeftRow()) {
-      return join.kind() == JoinKind.ANTI;
-    }
-    Map<Variable, Term> unmatched = new HashMap<>();
-    Rels.variables(join.right())
-        .forEach(column -> unmatched.put(column, Terms.nullOf(column.type())));
-    if (join.right() instanceof Rel.Aggregate aggregate && aggregate.keys().isEmpty()) {
-      EmptyGroups.of(aggregate)
-          .counts()
-          .forEach(count -> unmatched.put(count.variable(), Terms.bigint(0)));
-    }
-    if (join.mark() instanceof Variable mark) {
-      unmatched.put(mark, Logic.FALSE);
-    }
-    return Logic.conjuncts(above).stream()
-        .map(conjunct -> new FoldConstants(context).fold(Terms.substitute(conjunct, unmatched)))
-        .noneMatch(value -> value instanceof Term.Literal && !value.equals(Logic.TRUE));
+  private Rel decorrelate(Rel.Join join, Function<Rel.Join, Rel> byDomain) {
+    return !Rels.isLateral(join)
+        ? join
+        : graft(join).or(() -> pullUp(join)).orElseGet(() -> byDomain.apply(join));
   }
 
   /** A set-returning function in FROM needs no join: it runs on the rows to its left. */

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * The distinct values that the right side of a lateral join takes from the left. They come from a
  * second run of part of the left side, so they may be more than the join meets, but never fewer.
  */
-public final class Domain {
+final class Domain {
 
   private final List<Variable> outer;
   private final Rel source;
@@ -84,7 +84,7 @@ public final class Domain {
   }
 
   /** Whether a lateral join's values are only those of the left rows that a model accepts. */
-  public static boolean dependsOnPredicates(Rel.Join join) {
+  private static boolean dependsOnPredicates(Rel.Join join) {
     return Rels.hasCalls(PruneUnused.apply(join.left(), List.of()))
         && Rels.hasCalls(PruneUnused.apply(source(join, List.of()), outer(join)));
   }

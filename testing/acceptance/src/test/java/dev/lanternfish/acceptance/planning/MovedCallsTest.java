@@ -136,14 +136,6 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z382")
-  void andSoItIsWhereTheSubqueryDropsRows() throws Exception {
-    anAnswerThatASubqueryUsesIsComputedOnce(
-        "SELECT id FROM tickets t WHERE ai_filter(body, 'Is it?') AND " + FALLIBLE_COUNT + " = 0");
-  }
-
-  @Test
-  @KnownBug("Z472")
   void aJobsPredicateBesideASubqueryWaitsForAJoinAboveItsGroups() throws Exception {
     sql.run(
         """
