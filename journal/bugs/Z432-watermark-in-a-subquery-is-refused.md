@@ -4,5 +4,4 @@ Found by: an independent tester (a model), on the fixes of restores, the audit, 
 Test: `VolatileFunctionsTest.otherWritesGoThrough`
 
 The fix of [Z341](Z341-volatile-function-misses-its-own-rows.md) caused this, and no release had it. It looked only at the innermost clause, which is a select list in any subquery.
-A call is no longer counted inside a condition at any depth, in a query without `FROM`, or in a view.
-That leaves part of Z341 open.
+A call now counts only if its result reaches a written row, as that entry tells.

@@ -35,7 +35,8 @@ final class InsertBinder {
         append(
             target,
             insert.columns(),
-            input.over(scope.findings().volatileReads().guardInserts(input.rel(), target)));
+            input.over(
+                scope.findings().volatileReads().guardInserts(input.rel(), input.query(), target)));
     if (insert.returning().isEmpty()) {
       return append;
     }

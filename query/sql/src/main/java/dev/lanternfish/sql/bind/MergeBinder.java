@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -97,15 +98,14 @@ final class MergeBinder {
         new Rel.Filter(
             new Rel.Compute(pairs, List.of(new Assignment(action, chosen))),
             Terms.compare("<>", action, NO_ACTION));
+    List<Term> newRow = Streams.zip(branches.stream(), oldRow.stream(), Terms::choose).toList();
+    Query written = new Query(withSubqueries(acting), newRow);
     VolatileReads reads = outer.findings().volatileReads();
     acting =
-        inserted.isEmpty() && deletes.isEmpty()
-            ? reads.guardUpdates(acting, target, updated)
-            : reads.guardInserts(acting, target);
-    for (UnaryOperator<Rel> join : subqueries) {
-      acting = join.apply(acting);
-    }
-    List<Term> newRow = Streams.zip(branches.stream(), oldRow.stream(), Terms::choose).toList();
+        withSubqueries(
+            inserted.isEmpty() && deletes.isEmpty()
+                ? reads.guardUpdates(acting, written, target, updated)
+                : reads.guardInserts(acting, written, target));
     Term deleted = Terms.or(deletes);
     Term actionName =
         Terms.choose(
@@ -123,6 +123,14 @@ final class MergeBinder {
         Returning.bind(
             merge, target, acting, newRow, withAction, own -> source.with(own, own.rel()));
     return ChangedRows.rewrite(merge, target, returning, place, deleted, inserted);
+  }
+
+  private Rel withSubqueries(Rel acting) {
+    Rel joined = acting;
+    for (UnaryOperator<Rel> join : subqueries) {
+      joined = join.apply(joined);
+    }
+    return joined;
   }
 
   private static List<Term> nulls(List<Term> terms) {

@@ -137,14 +137,6 @@ record Scope(
     return read(table(name).orElseThrow().parts(), owner(name));
   }
 
-  /** Whether the value goes into a condition of this query or of one around it. */
-  boolean isInCondition() {
-    return clause == Clause.WHERE
-        || clause == Clause.JOIN
-        || clause == Clause.HAVING
-        || (outer != null && outer.isInCondition());
-  }
-
   private List<String> tableName(Expression expression) {
     return switch (expression) {
       case Expression.Star star -> star.qualifier();

@@ -2,6 +2,7 @@ package dev.lanternfish.sql.bind;
 
 import com.google.common.collect.Streams;
 import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.BoundStatement;
@@ -43,10 +44,12 @@ final class UpdateBinder {
                 binder.rows.values().stream(),
                 assigned.values()::getOrDefault)
             .toList();
+    Rel matched = binder.withOneMatch();
+    Query written = new Query(assigned.over(matched, Terms.TRUE), newRow);
     Rel changed =
         root.findings()
             .volatileReads()
-            .guardUpdates(binder.withOneMatch(), target, assigned.values().keySet());
+            .guardUpdates(matched, written, target, assigned.values().keySet());
     return binder.rewrite(assigned.over(changed, Terms.TRUE), Terms.FALSE, newRow);
   }
 

@@ -19,7 +19,6 @@ import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import dev.lanternfish.sql.syntax.With;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -176,17 +175,6 @@ final class UserCallBinder {
         arguments);
   }
 
-  /**
-   * PostgreSQL may test a condition on all rows before it writes any, and runs a query without FROM
-   * once. A view's column may not be read at all.
-   */
-  private boolean isForEachWrittenRow() {
-    return EnumSet.of(Clause.SELECT, Clause.VALUES, Clause.ASSIGNMENT).contains(scope.clause())
-        && !scope.isInCondition()
-        && !scope.environment().stored()
-        && (scope.outer() == null || scope.source() != Source.NONE);
-  }
-
   private static Parameters.Arguments argumentsOf(Scope inside) {
     return (Parameters.Arguments) inside.environment().parameters();
   }
@@ -198,12 +186,12 @@ final class UserCallBinder {
     int readsBefore = reads.count();
     int aggregatesBefore = scope.findings().aggregates();
     Term value = bind.apply(body(definition.sql()), inside);
+    boolean correlated =
+        argumentsOf(inside).values().stream().flatMap(Terms::inputs).findAny().isPresent();
     // What a look-up of one row sees in PostgreSQL depends on the order of the writes.
-    boolean looksUp =
-        scope.findings().aggregates() == aggregatesBefore
-            && argumentsOf(inside).values().stream().flatMap(Terms::inputs).findAny().isPresent();
-    if (definition.unstable() && !looksUp && isForEachWrittenRow()) {
-      reads.markVolatileSince(readsBefore);
+    boolean looksUp = correlated && scope.findings().aggregates() == aggregatesBefore;
+    if (definition.unstable() && !looksUp) {
+      reads.noteCall(value, correlated, readsBefore);
     }
     if (scope.findings().draws().count() > drawsBefore) {
       checkDrawsForEachRow(value, argumentsOf(inside));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -60,6 +59,10 @@ class VolatileFunctionsTest {
         "INSERT INTO notes SELECT next_row(), id FROM other WHERE id > (SELECT min(n) FROM all_notes)",
         "WITH new AS (SELECT next_id(), id FROM other) INSERT INTO notes TABLE new",
         "UPDATE notes SET id = next_id()",
+        "UPDATE notes SET (id, n) = (SELECT next_id(), n + 1)",
+        "INSERT INTO notes SELECT next_id(), count(*) FROM other GROUP BY id",
+        "INSERT INTO notes SELECT next_id(), rank() OVER (ORDER BY id) FROM other ORDER BY 2 LIMIT 2",
+        "INSERT INTO notes SELECT coalesce(next_id(), 1), generate_series(1, 2) FROM other",
         "INSERT INTO notes SELECT next_in(id / 9), id / 9 FROM other",
         "MERGE INTO notes USING other ON false WHEN NOT MATCHED THEN INSERT VALUES (next_id(), 1)",
         "MERGE INTO notes USING other ON notes.id = other.id WHEN MATCHED THEN UPDATE SET id = next_id()"
@@ -86,6 +89,11 @@ class VolatileFunctionsTest {
           INSERT INTO notes SELECT id + 5, 0 FROM other, watermark WHERE id < mark | 1:0 2:0 6:0 7:0
           INSERT INTO notes SELECT id + mark, 0 FROM other, (SELECT next_id() AS mark) w | 1:0 2:0 4:0 5:0 6:0
           WITH w (mark) AS (VALUES (next_id())) INSERT INTO notes SELECT id + mark, 0 FROM other, w | 1:0 2:0 4:0 5:0 6:0
+          INSERT INTO notes SELECT id + 5, 0 FROM numbered | 1:0 2:0 6:0 7:0 8:0
+          INSERT INTO notes SELECT id + mark, 0 FROM other, next_id() mark | 1:0 2:0 4:0 5:0 6:0
+          INSERT INTO notes SELECT id + 5, 1 FROM other, next_in(id / 9) mark WHERE id < mark | 1:0 2:0 6:1 7:1
+          INSERT INTO notes SELECT next_id(), 1 UNION ALL SELECT 9, 2 | 1:0 2:0 3:1 9:2
+          WITH w AS (SELECT next_id() AS mark) INSERT INTO notes SELECT mark, 1 FROM w UNION ALL SELECT mark + 1, 2 FROM w | 1:0 2:0 3:1 4:2
           UPDATE notes SET id = id + (SELECT next_id()) | 4:0 5:0
           INSERT INTO notes SELECT id + 5, before(id) FROM other WHERE id > 1 | 1:0 2:0 7:1 8:2
           UPDATE notes SET id = next_id() WHERE id = 1 | 2:0 3:0
@@ -114,7 +122,6 @@ class VolatileFunctionsTest {
   }
 
   @ParameterizedTest
-  @KnownBug("Z341")
   @ValueSource(
       strings = {
         "INSERT INTO notes TABLE numbered",
@@ -125,10 +132,12 @@ class VolatileFunctionsTest {
   }
 
   @ParameterizedTest
-  @KnownBug("Z471")
   @ValueSource(
       strings = {
         "INSERT INTO notes SELECT (SELECT next_in(id / 9)), 0 FROM other",
+        "INSERT INTO notes SELECT (SELECT next_id() + id * 0), 0 FROM other",
+        "INSERT INTO notes SELECT * FROM (VALUES (next_id(), 1), (next_id(), 2)) v",
+        "INSERT INTO notes SELECT number, 0 FROM other, LATERAL (SELECT next_in(id / 9) AS number) l",
         "INSERT INTO notes SELECT number, 0 FROM other, next_in(id / 9) number"
       })
   void soIsOneThroughACorrelatedSubqueryOrFrom(String write) {
