@@ -16,4 +16,7 @@ also takes one that was replaced over 10 s after its `now()`. That margin keeps 
 during a rerun, a job that is submitted within that difference can use the replaced answers.
 
 **Why the rest stays open.** A query's `now()` is its transaction's, so a rerun earlier in that transaction would look like a later one. It needs its own start in what the nodes are told, and would have to use one call twice, over 10 s apart, across a change of owners. A miss leaves nothing to go back to, and
-a test of times would let two clocks decide whether a paid answer exists, which M2 rejected. Neither was tried.
+a test of times would let two clocks decide whether a paid answer exists, which M2 rejected. The misses were not tried.
+
+**What failed.** A query was then given the job's rule, with its own start. That passed `aQueryDoesToo`. But a query that began just after a rerun, at a coordinator whose clock was 60 s behind, got the replaced answers, with no node lost
+(`aLaterQueryDoesSoHoweverFarBehindItsClockIs`). That is a likelier wrong answer than the one that it cured, so it was taken out, and the test stays.

@@ -9,3 +9,6 @@ is read twice, or unnest them in a `MERGE ... BY SOURCE`. It then leaves the oth
 
 Fewer source rows change such a result, so the later reading cannot be narrowed to the rows that were paid for. Narrowing it to whole groups
 was rejected: a next load with the same keys would be paid for, and could fail the job on its budget.
+
+Taking the whole later reading wherever it cannot be narrowed was then tried. This test passed, and two of the three cases of `aJobBuysNoValuesForTheNextLoad` failed on their budget, which is [Z235](Z235-next-load-fails-a-job.md) again. It was taken out.
+The test's present result is that of the job and then the other writer, so it is a serial order, though not the one that the manual gives.

@@ -56,6 +56,17 @@ class ReplacedAnswersTest extends Simulated {
     assertThat(ask(keptOpen(job))).isEqualTo(fresh);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "-9", "-60", "-7200"})
+  void aLaterQueryDoesSoHoweverFarBehindItsClockIs(int seconds) {
+    askAfresh();
+    List<Answer> fresh = askAfresh();
+    Run query = world.query(List.of());
+    query.clockSkewMillis = 1000L * seconds;
+
+    assertThat(ask(keptOpen(query))).isEqualTo(fresh);
+  }
+
   private void assertKeepsItsOutcomes(Run run) {
     List<Answer> first = ask(run);
     for (World.Node worker : List.copyOf(world.workers)) {
