@@ -116,4 +116,9 @@ public enum SqlState {
   public String code() {
     return code;
   }
+
+  /** Whether a value was at fault, as in a cast or a division. */
+  public boolean isDataException() {
+    return code.startsWith("22");
+  }
 }

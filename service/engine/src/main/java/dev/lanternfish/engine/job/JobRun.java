@@ -280,6 +280,9 @@ final class JobRun {
                       now.releaseClaim(catalog);
                     } else {
                       now.stop(catalog, error);
+                      if (error.state().isDataException() && activity.reusesAllAnswers()) {
+                        files.forgetPieces(catalog);
+                      }
                     }
                   });
         };

@@ -187,7 +187,8 @@ public record Scope(
                 .flatMap(RelationEntry::materialized)
                 .map(RelationEntry.Materialized::asker)
                 .filter(first -> !first.equals(ownAsker()))
-                .orElse(null)));
+                .orElse(null),
+            caller.startedAfresh().orElse(null)));
   }
 
   String ownAsker() {

@@ -109,7 +109,6 @@ class RenewedAnswersTest {
   }
 
   @Test
-  @KnownBug("Z470")
   void aJobThatFailedOnAnAnswerResumesWithItsReplacement() throws Exception {
     var reply = new AtomicReference<>("about four");
     try (var fickle = new ScriptedGateway(_ -> Reply.answer(reply.get(), 1))) {
@@ -131,6 +130,57 @@ class RenewedAnswersTest {
       } finally {
         sql.run("DROP JOB wordy");
       }
+    }
+  }
+
+  @Test
+  void itThenRedoesTheStagesThatHadTheOldAnswer() throws Exception {
+    assertResumesWithTheReplacement("staged", "id");
+  }
+
+  @Test
+  @KnownBug("Z470")
+  void soDoesOneThatAlsoTakesSamples() throws Exception {
+    sql.run("ALTER MODEL m SET (temperature = 1)");
+    try {
+      assertResumesWithTheReplacement("sampling", "ai_complete('' || id, model => 'm')");
+    } finally {
+      sql.run("DROP JOB sampling");
+    }
+  }
+
+  /** Its first stage has finished, and it is over 10 s old when the answers are replaced. */
+  private void assertResumesWithTheReplacement(String name, String beside) throws Exception {
+    var reply = new AtomicReference<>("about four");
+    try (var fickle = new ScriptedGateway(_ -> Reply.answer(reply.get(), 1));
+        Sql other = cluster.connect()) {
+      sql.run("CREATE GATEWAY %s WITH (url = '%s')".formatted(name, fickle.url()));
+      sql.run("CREATE MODEL %1$s WITH (gateway = '%1$s')".formatted(name));
+      String answers =
+          "SELECT id, ai_complete(body, model => '%s') AS a FROM notes".formatted(name);
+      sql.run(answers);
+      sql.run(
+          "SUBMIT JOB %1$s AS CREATE TABLE %1$s AS SELECT (first_value(a) OVER (ORDER BY id))::int AS n, %2$s AS beside FROM (%3$s) asked"
+              .formatted(name, beside, answers));
+      assertThatThrownBy(() -> sql.run("WAIT FOR JOB " + name))
+          .hasMessageContaining("invalid input");
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  sql.number(
+                          "SELECT extract(epoch FROM now() - submitted_at) FROM system.jobs WHERE name = '%s'"
+                              .formatted(name))
+                      > 11);
+      reply.set("4");
+      other.run("SET model_cache = 'off'");
+      other.run(answers);
+      reply.set("5");
+
+      sql.run("RESUME JOB " + name);
+      sql.run("WAIT FOR JOB " + name);
+
+      assertThat(sql.number("SELECT sum(n) FROM " + name)).isEqualTo(4 * ROWS);
     }
   }
 
