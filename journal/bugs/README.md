@@ -43,10 +43,8 @@ The promise check ran eleven times there. At 5e44a2d9 it ran on six profiles, wi
 Z270 to Z274, Z283, Z285, Z293, Z301 to Z303, Z310, Z314, Z316, Z325 to Z327, Z329, Z330, Z440 to Z444, Z450 and Z451.
 Of the earlier fixes, no tester names A1, A5, A6, C20, E1, E3, G1, G13, H17, J4, J8, J9, K14, K15, O1, P6, R4, R12, S6, U1, Z7, Z8, Z45, Z92, or most of the mends from Z80 to Z125.
 
-**Leads, each seen once or only read:** `COPY`'s text format drops U+FEFF from its first value; a `char(3)` default keeps its padding after the column becomes `text`; `pg_get_viewdef` of a whole-row view shows only the old columns;
-a refresh after `VACUUM` of a materialized view bought its samples again; `SAVEPOINT` in a new `REPEATABLE READ` transaction waits for a silent store; `SELECT a FROM v UNION ALL SELECT a FROM v` counts 6 failed rows for 12 NULLs;
-a nested subquery gives a false 22P02 if the middle one has no row; one slow write of the audit's file holds each paid query of that coordinator for 5 s; another owner may not wait for a refused call that awaits its verdict;
-after a race, a job whose source has `UNION ALL`, or which sets a value by an answer `IN` a subquery, skipped a row on which both sources agree.
+**Leads, each seen once or only read:** a refresh after `VACUUM` of a materialized view bought its samples again; `SAVEPOINT` in a new `REPEATABLE READ` transaction waits for a silent store; `SELECT a FROM v UNION ALL SELECT a FROM v` counts 6 failed rows for 12 NULLs;
+one slow write of the audit's file holds each paid query of that coordinator for 5 s; another owner may not wait for a refused call that awaits its verdict.
 Up to 32 statements at once with lists of 100,000 items did not give "no worker is up" again.
 
 ## Leads of wrong or lost rows that were tried
@@ -64,6 +62,11 @@ Up to 32 statements at once with lists of 100,000 items did not give "no worker 
 | A library swallows an `OutOfMemoryError` | Not shown. For 45 s, 186 statements that would fill a heap failed with 53200 or 54000, and 34 joins beside them were right. No node logged that error |
 | With `pack_rows`, one user's rows sway an answer that others then share | The sharing is real: a second user got all 3,000 packed answers from the store. Swaying needs a real model, and was not tried. [Packing](../../docs/packing.md) is off by default for it |
 | `verify` misses a flipped bit in a file of answers | Each bit of a file of 60 answers was flipped. In format 2 it found all 125,632. In format 1 it missed 413 of 81,312, all in the header, which has no checksum, and each such file still gave every answer |
+| After a race, a job with answers in a `UNION ALL`, or before `IN`, skips a row on which both sources agree | Both are Z420 |
+| `COPY` drops U+FEFF from its first value | It does, in text and CSV, as a byte order mark. PostgreSQL keeps it. Later values keep theirs |
+| A `char(3)` default keeps its padding after the column becomes `text` | Not shown: it gave what PostgreSQL gives |
+| `pg_get_viewdef` of a whole-row view shows only the old columns | Z600 |
+| A nested subquery gives a false 22P02 if the middle one has no row | F14 |
 | An external table reads a renamed table that shares its folder | Z408 |
 | PyIceberg misses the least integers under `truncate`, and X4's timestamps | Z407, which is open, and Z163 |
 

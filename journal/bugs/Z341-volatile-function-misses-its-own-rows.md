@@ -1,7 +1,7 @@
 # Z341. A volatile function does not see its statement's rows, so `next_id()` stores duplicates
-Status: fixed
+Status: open
 Found by: an independent tester (a model), on what programs write and read back
-Test: `VolatileFunctionsTest.aWriteOfSeveralRowsThatItWouldHaveSeenIsRefused`, `VolatileFunctionsTest.otherWritesGoThrough`, `VolatileFunctionsTest.soIsOneThroughAViewOrAUnion`
+Test: `VolatileFunctionsTest.aWriteOfSeveralRowsThatItWouldHaveSeenIsRefused`, `VolatileFunctionsTest.otherWritesGoThrough`, `VolatileFunctionsTest.soIsOneThroughAViewOrAUnion`; for the open part, `VolatileFunctionsTest.soIsOneThroughAnAggregateOrAViewThatIsReadTwice`
 
 **How it showed.** With `next_id()` as `max(id) + 1` of the target, an `INSERT` of three rows stored 1, 1, 1. PostgreSQL stores 1, 2, 3. All eight cases of the first test committed.
 
@@ -17,6 +17,9 @@ The first guard also refused a function that looks one row up by its argument. `
 
 **Which calls count.** Two versions judged a call by its clause. The first refused ordinary loads ([Z432](Z432-watermark-in-a-subquery-is-refused.md)), and the second missed views, `UNION ALL` and [Z471](Z471-volatile-call-in-a-correlated-subquery.md).
 Now `RepeatedSubqueries` traces each written value back through the bound statement. A call counts if its result reaches a written row, and it runs for each row of a query, has a column for an argument, or stands in a later branch of `UNION ALL` or row of `VALUES`.
-A view is taken to run once for all its uses, as a `WITH` query does, so a view of one such value that two branches read gives both the same. `RETURNING next_id()` sees the table as it was, and stores nothing.
+
+**What stays open.** 272 writes, of 17 shapes with 16 ways to call, were compared with PostgreSQL 16: 106 agreed, 140 were refused and 26 differed. Twelve of those were a window's argument, which is now traced too.
+The others call it in a correlated aggregate, in a condition, through a `STABLE` function in `LATERAL`, or in a one-row view that a later branch reads. Following aggregates would refuse a watermark such as `max(last_loaded(key))`, and the binder shares a view as it does a `WITH` query, which does run once.
+`RETURNING next_id()` sees the table as it was, and stores nothing.
 
 **It costs** the word `STABLE` on a new function that is meant to see the table as it was. Earlier releases did not keep the label, so their functions count as stable until they are replaced.

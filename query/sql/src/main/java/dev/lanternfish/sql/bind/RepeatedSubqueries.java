@@ -83,6 +83,14 @@ final class RepeatedSubqueries {
         }
         define(generate.input());
       }
+      case Rel.Window window -> {
+        for (Rel.WindowValue call : window.calls()) {
+          call.arguments()
+              .forEach(
+                  each -> definitions.put(call.variable(), new Definition(each, Timing.EACH_ROW)));
+        }
+        define(window.input());
+      }
       case Rel.Rows(List<Variable> columns, List<List<Term>> rows) when !columns.isEmpty() ->
           defineInTurn(columns, rows.stream().map(row -> new Query(Rel.ONE_ROW, row)).toList());
       case Rel.SetOperation union when union.kind() == Rel.SetKind.UNION_ALL ->

@@ -290,6 +290,22 @@ class OvertakenJobsTest extends RaceFixture {
     assertThat(contents("digest")).isEqualTo("2true 3true 4new");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE digest d SET body = ok FROM (SELECT id, $slow(id) AS ok FROM tickets UNION ALL SELECT 99, false) t WHERE t.id = d.id",
+        "UPDATE digest d SET body = (($slow(t.id)) IN (SELECT n > 0 FROM notes)) FROM tickets t WHERE t.id = d.id"
+      })
+  @KnownBug("Z420")
+  void soDoesOneWithAnswersInAUnionOrBeforeIn(String write) throws Exception {
+    assertThat(
+            race(
+                asJob(write),
+                "INSERT INTO tickets VALUES (9, 'next'); UPDATE digest SET body = 'new'"))
+        .isNull();
+    assertThat(contents("digest")).isEqualTo("2true 3true 4new");
+  }
+
   @KnownBug("Z421")
   @Test
   void aJobThatOuterJoinsDistinctOnByAnotherColumnCommitsAfterARace() throws Exception {

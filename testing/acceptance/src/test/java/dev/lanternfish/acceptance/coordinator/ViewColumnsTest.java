@@ -11,6 +11,7 @@ import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import java.nio.file.Files;
@@ -164,6 +165,20 @@ class ViewColumnsTest {
     String doc = "{\"id\": 1, \"body\": \"new\", \"words\": \"x\"}";
     assertThat(sql.rows("SELECT *, all_rows() FROM whole, kept"))
         .containsExactly(List.of("1", "x", doc, "(1,x,new)", doc, "[" + doc + "]"));
+  }
+
+  @Test
+  @KnownBug("Z600")
+  void soHasThatOfAViewThatIsMadeFromItsShownDefinition() throws Exception {
+    sql.run(
+        """
+        CREATE TABLE t AS SELECT 1 AS id;
+        CREATE VIEW whole AS SELECT to_jsonb(t)::text FROM t;
+        ALTER TABLE t ADD COLUMN label text DEFAULT 'new'""");
+
+    String shown = sql.rows("SELECT pg_get_viewdef('whole')").getFirst().getFirst();
+
+    assertThat(sql.rows(shown)).isEqualTo(sql.rows("TABLE whole"));
   }
 
   @Test

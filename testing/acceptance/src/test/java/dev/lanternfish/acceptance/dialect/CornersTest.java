@@ -164,6 +164,18 @@ class CornersTest {
     }
   }
 
+  @Test
+  @KnownBug("F14")
+  void norDoesOneInsideASubqueryThatHasNoRow() throws Exception {
+    try (SideBySide both = SideBySide.connect(CLUSTER, POSTGRES, "public")) {
+      assertThat(
+              both.ours(
+                      "SELECT (SELECT (SELECT max(v::int) FROM attr WHERE attr.kid = o.kid) FROM t WHERE t.id = -o.kid) FROM kinds o")
+                  .message())
+          .isEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -59,6 +60,7 @@ class VolatileFunctionsTest {
         "INSERT INTO notes SELECT next_row(), id FROM other WHERE id > (SELECT min(n) FROM all_notes)",
         "WITH new AS (SELECT next_id(), id FROM other) INSERT INTO notes TABLE new",
         "UPDATE notes SET id = next_id()",
+        "INSERT INTO notes SELECT first_value(next_id()) OVER (PARTITION BY id), id FROM other",
         "UPDATE notes SET (id, n) = (SELECT next_id(), n + 1)",
         "INSERT INTO notes SELECT next_id(), count(*) FROM other GROUP BY id",
         "INSERT INTO notes SELECT next_id(), rank() OVER (ORDER BY id) FROM other ORDER BY 2 LIMIT 2",
@@ -141,6 +143,17 @@ class VolatileFunctionsTest {
         "INSERT INTO notes SELECT number, 0 FROM other, next_in(id / 9) number"
       })
   void soIsOneThroughACorrelatedSubqueryOrFrom(String write) {
+    assertThatThrownBy(() -> sql.run(write)).hasMessageContaining("STABLE");
+  }
+
+  @ParameterizedTest
+  @KnownBug("Z341")
+  @ValueSource(
+      strings = {
+        "INSERT INTO notes SELECT (SELECT max(next_id()) FROM other x WHERE x.id = other.id), 0 FROM other",
+        "INSERT INTO notes SELECT mark, 1 FROM watermark UNION ALL SELECT mark, 2 FROM watermark"
+      })
+  void soIsOneThroughAnAggregateOrAViewThatIsReadTwice(String write) {
     assertThatThrownBy(() -> sql.run(write)).hasMessageContaining("STABLE");
   }
 }
