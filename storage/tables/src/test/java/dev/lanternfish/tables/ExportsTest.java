@@ -9,6 +9,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.copy.ParquetExport;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -205,6 +206,19 @@ class ExportsTest extends FileReading {
         "Notes");
     assertThat(read("csv", directory.resolve("two.xlsx"), "sheet", "notes"))
         .containsExactly("note", "x; y");
+  }
+
+  @Test
+  @KnownBug("Z536")
+  void aCodeInAFoldersNameKeepsItsZero() throws Exception {
+    Python.run(
+        directory,
+        """
+        import pandas
+        pandas.DataFrame({'id': [1, 2], 'state': ['06', '36']}).to_parquet('states', partition_cols=['state'])""");
+
+    assertThat(read("parquet", directory.resolve("states")))
+        .containsExactlyInAnyOrder("id|state", "1|06", "2|36");
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,8 +89,28 @@ final class SchemaCheck {
         .filter(Objects::nonNull)
         .min(
             Comparator.<JsonNode>comparingLong(fit -> -values(fit))
+                .thenComparing(fit -> isMended(fit, value))
                 .thenComparing(fit -> !fit.toString().equals(value.toString())))
         .orElse(null);
+  }
+
+  /** Whether any value that was kept has changed. */
+  private static boolean isMended(JsonNode fit, JsonNode given) {
+    return switch (fit.getNodeType()) {
+      case OBJECT ->
+          fit.propertyStream()
+              .anyMatch(each -> isMended(each.getValue(), given.path(each.getKey())));
+      case ARRAY ->
+          IntStream.range(0, fit.size()).anyMatch(i -> isMended(fit.get(i), given.path(i)));
+      default -> !fit.toString().equals(given.toString());
+    };
+  }
+
+  /** A schema's fractions are read as doubles, but its integers may be too long for one. */
+  private static int compare(BigDecimal number, JsonNode ofSchema) {
+    return ofSchema.isIntegralNumber()
+        ? number.compareTo(ofSchema.decimalValue())
+        : (int) Math.signum(number.doubleValue() - ofSchema.asDouble());
   }
 
   /** How many values other than null it is and holds. */
@@ -100,7 +121,7 @@ final class SchemaCheck {
   private static @Nullable JsonNode choice(JsonNode choices, JsonNode value) {
     for (JsonNode choice : choices) {
       if (choice.isNumber() && value.isNumber()
-          ? choice.asDouble() == value.asDouble()
+          ? compare(value.decimalValue(), choice) == 0
           : choice.equals(value)) {
         return value;
       }
@@ -171,13 +192,19 @@ final class SchemaCheck {
       }
       array.add(fitted);
     }
-    return isWithin(schema, "minItems", "maxItems", array.size()) ? array : null;
+    return isWithin(schema, "minItems", "maxItems", BigDecimal.valueOf(array.size()))
+        ? array
+        : null;
   }
 
   private static boolean isGoodText(JsonNode schema, String text) {
     String format = schema.path("format").asText();
     Pattern pattern = FORMATS.get(format);
-    return isWithin(schema, "minLength", "maxLength", text.codePointCount(0, text.length()))
+    return isWithin(
+            schema,
+            "minLength",
+            "maxLength",
+            BigDecimal.valueOf(text.codePointCount(0, text.length())))
         && (pattern == null || pattern.matcher(text).matches())
         && (pattern == null || !format.startsWith("date") || isDay(text.substring(0, 10)));
   }
@@ -191,11 +218,10 @@ final class SchemaCheck {
   }
 
   private static boolean isGoodNumber(JsonNode schema, BigDecimal number) {
-    double value = number.doubleValue();
     return isSane(number)
-        && isWithin(schema, "minimum", "maximum", value)
-        && value > schema.path("exclusiveMinimum").asDouble(Double.NEGATIVE_INFINITY)
-        && value < schema.path("exclusiveMaximum").asDouble(Double.POSITIVE_INFINITY)
+        && isWithin(schema, "minimum", "maximum", number)
+        && (!schema.has("exclusiveMinimum") || compare(number, schema.get("exclusiveMinimum")) > 0)
+        && (!schema.has("exclusiveMaximum") || compare(number, schema.get("exclusiveMaximum")) < 0)
         && isBelowMagnitude(schema, number)
         && (!schema.has(REAL) || isHeldAs(number.floatValue(), number));
   }
@@ -221,8 +247,8 @@ final class SchemaCheck {
     return Double.isFinite(rounded) && (rounded != 0 || number.signum() == 0);
   }
 
-  private static boolean isWithin(JsonNode schema, String least, String most, double value) {
-    return value >= schema.path(least).asDouble(Double.NEGATIVE_INFINITY)
-        && value <= schema.path(most).asDouble(Double.POSITIVE_INFINITY);
+  private static boolean isWithin(JsonNode schema, String least, String most, BigDecimal value) {
+    return (!schema.has(least) || compare(value, schema.get(least)) >= 0)
+        && (!schema.has(most) || compare(value, schema.get(most)) <= 0);
   }
 }

@@ -63,7 +63,17 @@ final class SchemaReader {
     require(characters <= MAX_CHARACTERS, "is over 1 MB once its references are filled in");
     require(given.isObject(), "must be a JSON object, as must each of its parts");
     ObjectNode schema = JsonNodeFactory.instance.objectNode();
-    given.forEachEntry((keyword, value) -> add(schema, keyword, value, depth + 1));
+    given.forEachEntry(
+        (keyword, value) -> {
+          ObjectNode part = schema.objectNode();
+          add(part, keyword, value, depth + 1);
+          merge(part, schema);
+        });
+    // Each alternative would keep, and ask for, only its own properties.
+    if ((schema.has("properties") || hasProperties(schema.path("items")))
+        && hasProperties(schema.path("anyOf"))) {
+      throw SqlException.unsupported("a schema with properties both beside and inside anyOf");
+    }
     if (!schema.has("type") && (schema.has("properties") || schema.has("items"))) {
       schema.putArray("type").add(schema.has("properties") ? "object" : "array");
     }
@@ -74,6 +84,23 @@ final class SchemaReader {
       require(schema.path("properties").has(name.asText()), "requires the undefined " + name);
     }
     return schema;
+  }
+
+  private static boolean hasProperties(JsonNode schemas) {
+    return schemas.findValue("properties") != null;
+  }
+
+  /** A reference brings its own keywords, and const stands for enum, so one can come twice. */
+  private static void merge(ObjectNode part, ObjectNode schema) {
+    part.forEachEntry(
+        (keyword, value) -> {
+          JsonNode earlier = schema.replace(keyword, value);
+          if (earlier != null && !earlier.equals(value) && !keyword.equals("description")) {
+            throw SqlException.unsupported(
+                "a schema that gives \"%s\" two values, as beside $ref or const,"
+                    .formatted(keyword));
+          }
+        });
   }
 
   private void add(ObjectNode schema, String keyword, JsonNode value, int depth) {

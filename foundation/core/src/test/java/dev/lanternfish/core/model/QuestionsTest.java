@@ -138,6 +138,15 @@ class QuestionsTest {
           {'items':{'enum':['Red',1]},'maxItems':2}               | ['red',1.0]      | ['Red', 1.0]
           {'items':{'enum':['Red',1]},'maxItems':2}               | [1,1,1]          |
           {'anyOf':[{'type':'string'},{'type':'integer'}]}        | 5                | 5
+          {'anyOf':[{'properties':{'v':{'type':'integer'},'n':{}}},{'properties':{'n':{'type':'string'},'v':{'type':'string'}}}]} | {'v':'007','n':'x','z':null} | {'n': 'x', 'v': '007'}
+          {'anyOf':[{'properties':{'v':{'type':'integer'},'n':{'type':'string'}}},{'properties':{'v':{'type':'string'}}}]} | {'v':'007','n':null} | {'v': '007'}
+          {'enum':[1234567890123456789]} | 1234567890123456800 |
+          {'enum':[1234567890123456789]} | 1234567890123456789 | 1234567890123456789
+          {'enum':[0.1]} | 0.10 | 0.1
+          {'maximum':1234567890123456789} | 1234567890123456790 |
+          {'exclusiveMinimum':1234567890123456789} | 1234567890123456790 | 1234567890123456790
+          {'minimum':0.1,'maximum':0.1} | 0.1 | 0.1
+          {'$defs':{'p':{'maximum':9}},'description':'d','$ref':'#/$defs/p','maximum':9,'minimum':5} | 4 |
           {'type':'number','exclusiveMaximum':5}                  | 5                |
           {'type':'string','minLength':2}                         | '😀'             |
           """)
@@ -165,6 +174,19 @@ class QuestionsTest {
         {'anyOf':[{'properties':{'name':{'type':'string'}}},
           {'properties':{'name':{'type':'string'},'vat':{'type':'string'},'note':{'type':'string'}}}]}""";
     assertThat(fit(json(schema), value)).isEqualTo(json("{'vat': 'DE1', 'name': 'A'}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'$defs':{'p':{'maximum':1000}},'maximum':5,'$ref':'#/$defs/p'}",
+        "{'$defs':{'p':{'properties':{'a':{}}}},'$ref':'#/$defs/p','properties':{'b':{}}}",
+        "{'const':1,'enum':[1,2]}",
+        "{'properties':{'kind':{},'who':{}},'anyOf':[{'properties':{'kind':{'const':'sale'}}}]}",
+        "{'items':{'properties':{'kind':{},'who':{}}},'anyOf':[{'items':{'properties':{'kind':{}}}}]}"
+      })
+  void keywordsThatWouldUndoEachOtherAreRefused(String schema) {
+    assertThatThrownBy(() -> document(json(schema))).hasMessageContaining("not supported");
   }
 
   @Test

@@ -13,9 +13,13 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Makes a list of labels or fields come out the same in every run, since its order is part of the
@@ -28,8 +32,8 @@ import java.util.Set;
  * </pre>
  *
  * If the query can pair such a list with others by position, all the lists of its aggregate are
- * ordered alike. Values that the query itself lists keep their order, and so do labels with
- * descriptions beside them.
+ * ordered alike, and so are those of other aggregates over the same table. Values that the query
+ * itself lists keep their order, and labels with descriptions beside them keep their table's.
  */
 public final class OrderLabelLists {
   private static final Set<String> COLLECTORS = Set.of("array_agg", "string_agg");
@@ -38,6 +42,12 @@ public final class OrderLabelLists {
       new Term.Literal(SqlType.TEXT, PromptArgument.DESCRIPTIONS.sqlName());
 
   private final Set<Variable> asked = new HashSet<>();
+
+  /** Those of questions with descriptions, which may be written out in the rows' present order. */
+  private final Set<Variable> described = new HashSet<>();
+
+  /** For each aggregate that must keep in step with another, its first list and their keys. */
+  private final Map<Variable, List<TableLists.Key>> tableOrders = new HashMap<>();
 
   /** The variables that are used in another way than as all that a question takes from the rows. */
   private final Set<Variable> pairable;
@@ -50,7 +60,43 @@ public final class OrderLabelLists {
   public static Rel apply(Rel rel, List<Variable> outputs) {
     var rule = new OrderLabelLists(outputs);
     SharedQueries.nodes(rel).forEach(rule::trace);
-    return rule.asked.isEmpty() ? rel : rule.order(SharedQueries.rewrite(rel, rule::order));
+    if (rule.asked.isEmpty() && rule.described.isEmpty()) {
+      return rel;
+    }
+    SharedQueries.nodes(rel).stream()
+        .flatMap(node -> TableLists.of(node).stream())
+        .filter(lists -> rule.isPairable(lists.aggregate()))
+        .collect(Collectors.groupingBy(lists -> lists.scan().source()))
+        .values()
+        .forEach(rule::align);
+    return rule.order(SharedQueries.rewrite(rel, rule::order));
+  }
+
+  /** Chooses one order for the aggregates over a table, if any of their lists is in a question. */
+  private void align(List<TableLists> siblings) {
+    List<Optional<TableLists.Key>> labels =
+        siblings.stream()
+            .flatMap(
+                lists ->
+                    lists.aggregate().calls().stream()
+                        .filter(call -> followsRows(call) && isAsked(call))
+                        .map(call -> lists.columnOf(call.arguments().getFirst())))
+            .toList();
+    boolean hasDescriptions =
+        siblings.stream()
+            .flatMap(lists -> lists.aggregate().calls().stream())
+            .anyMatch(call -> described.contains(call.variable()));
+    if (siblings.size() < 2
+        || labels.contains(Optional.empty())
+        || (labels.isEmpty() && !hasDescriptions)) {
+      return;
+    }
+    List<TableLists.Key> keys =
+        labels.isEmpty()
+            ? TableLists.STORED_ORDER
+            : labels.stream().flatMap(Optional::stream).distinct().toList();
+    siblings.forEach(
+        lists -> tableOrders.put(lists.aggregate().calls().getFirst().variable(), keys));
   }
 
   /** Sees each node before those that define its variables. */
@@ -69,6 +115,9 @@ public final class OrderLabelLists {
       if (asked.contains(assignment.variable())) {
         asked.addAll(Terms.variables(assignment.value()));
       }
+      if (described.contains(assignment.variable())) {
+        described.addAll(Terms.variables(assignment.value()));
+      }
       Set<Variable> used = outsideQuestions(assignment.value());
       if (used.size() > 1 || pairable.contains(assignment.variable())) {
         pairable.addAll(used);
@@ -80,9 +129,7 @@ public final class OrderLabelLists {
   private void findQuestions(Term term) {
     if (term instanceof Term.ModelAnswer call) {
       Set<Variable> used = Terms.variables(call.arguments().subList(1, call.arguments().size()));
-      if (!call.arguments().contains(DESCRIPTIONS)) {
-        asked.addAll(used);
-      }
+      (call.arguments().contains(DESCRIPTIONS) ? described : asked).addAll(used);
       if (used.size() > 1) {
         pairable.addAll(used);
       }
@@ -105,16 +152,31 @@ public final class OrderLabelLists {
                 : node);
   }
 
+  /** An answer can be a position, so even a list that only a model sees pairs with the others. */
+  private boolean isPairable(Rel.Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .anyMatch(call -> followsRows(call) && pairable.contains(call.variable()));
+  }
+
   private Rel orderLists(Rel.Aggregate aggregate) {
-    // An answer can be a position, so even a list that only a model sees pairs with the others.
-    boolean inStep =
-        aggregate.calls().stream()
-            .anyMatch(call -> followsRows(call) && pairable.contains(call.variable()));
-    List<Ordering> common =
+    boolean inStep = isPairable(aggregate);
+    if (inStep
+        && tableOrders.get(aggregate.calls().getFirst().variable())
+            instanceof List<TableLists.Key> keys) {
+      TableLists lists = TableLists.of(aggregate).orElseThrow().reading(keys);
+      return orderLists(
+          lists.aggregate(),
+          keys.stream().map(lists::variableOf).map(Ordering::ascending).toList());
+    }
+    return orderLists(
+        aggregate,
         aggregate.calls().stream()
             .filter(call -> inStep && followsRows(call) && isAsked(call))
             .map(OrderLabelLists::byValue)
-            .toList();
+            .toList());
+  }
+
+  private Rel orderLists(Rel.Aggregate aggregate, List<Ordering> common) {
     List<Rel.AggregateValue> calls = new ArrayList<>();
     for (Rel.AggregateValue call : aggregate.calls()) {
       if (!common.isEmpty() && followsRows(call)) {

@@ -8,6 +8,7 @@ import dev.lanternfish.acceptance.quota.ScriptedGateway;
 import dev.lanternfish.acceptance.quota.ScriptedGateway.Reply;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -173,6 +174,86 @@ class PromptsTest {
             sql.rows(
                 "SELECT id, label, ascii(label) FROM (SELECT id, ai_classify(body, '{a,b,c,d,e}')"
                     + " AS label FROM tickets) t WHERE id <= 20"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ORDER BY code > 0", "WHERE code > 0"})
+  void soDoThoseOfAnotherSubqueryOnTheSameTable(String rest) throws Exception {
+    sql.run(
+        "CREATE TEMP TABLE topics AS SELECT topic, ascii(topic) AS code FROM unnest('{e,c,a,d,b}'::text[]) topic");
+
+    assertThat(
+            sql.rows(
+                """
+                SELECT id, codes[array_position(labels, ai_classify(body, labels))]
+                FROM tickets, (SELECT ARRAY(SELECT topic FROM topics %1$s) AS labels, ARRAY(SELECT code FROM topics %1$s) AS codes) l
+                WHERE id <= 20
+                """
+                    .formatted(rest)))
+        .containsExactlyInAnyOrderElementsOf(
+            sql.rows(
+                "SELECT id, ascii(ai_classify(body, '{a,b,c,d,e}')) FROM tickets WHERE id <= 20"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "ai_classify(body, labels) <> ''"})
+  void labelsFromManyFilesKeepTheirDescriptions(String beside) throws Exception {
+    sql.run("CREATE TEMP TABLE topics (topic text, meaning text)");
+    for (int code = 'z'; code > 'n'; code--) {
+      sql.run("INSERT INTO topics VALUES (chr(%1$d), upper(chr(%1$d)))".formatted(code));
+    }
+    String query =
+        """
+        SELECT ai_classify(body, labels, descriptions => meanings), %s, labels::text, lower(meanings::text)
+        FROM tickets, (SELECT ARRAY(SELECT topic FROM topics) AS labels, ARRAY(SELECT meaning FROM topics) AS meanings) l
+        WHERE id = 1"""
+            .formatted(beside);
+
+    List<String> first = sql.rows(query).getFirst();
+
+    assertThat(first.get(2)).isEqualTo(first.get(3));
+    for (int run = 0; run < 5; run++) {
+      assertThat(sql.rows(query)).containsExactly(first);
+    }
+  }
+
+  @Test
+  @KnownBug("Z537")
+  void soDoThoseBesideComputedLabels() throws Exception {
+    sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{E,C,A}'::text[]) AS topic");
+
+    List<String> row =
+        sql.rows(
+                """
+        SELECT labels::text, lower(codes::text), ai_classify('a', labels)
+        FROM (SELECT ARRAY(SELECT lower(topic) FROM topics) AS labels, ARRAY(SELECT topic FROM topics) AS codes) l""")
+            .getFirst();
+
+    assertThat(row.get(0)).isEqualTo(row.get(1));
+  }
+
+  @ParameterizedTest
+  @KnownBug("Z535")
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT array_agg(topic) OVER () FROM topics",
+        "SELECT ARRAY(SELECT unnest(ls)) FROM (SELECT array_agg(topic) AS ls FROM topics) v"
+      })
+  void labelsFromAWindowOrAnotherListComeInOneOrderToo(String labels) throws Exception {
+    labelsFromAQueryComeInOneOrder(
+        "SELECT ai_classify(t, (%s)) FROM texts".formatted(labels), "a,b,c,d,e");
+  }
+
+  @Test
+  @KnownBug("Z533")
+  void aListOfExamplesThatHasNoTypeIsStillAList() throws Exception {
+    String query = "SELECT ai_summarize('a', examples => %s)";
+    sql.run("SET model_cache = 'on'");
+    sql.run(query.formatted("ARRAY['one', 'two']"));
+
+    sql.run(query.formatted("'{one,two}'"));
+
+    assertThat(cluster.gateway().stats().arrivals).isEqualTo(1);
   }
 
   /** The model is shown a to e in that order, so a label tells its own position in the question. */
