@@ -62,7 +62,7 @@ Up to 32 statements at once with lists of 100,000 items did not give "no worker 
 | A library swallows an `OutOfMemoryError` | Not shown. For 45 s, 186 statements that would fill a heap failed with 53200 or 54000, and 34 joins beside them were right. No node logged that error |
 | With `pack_rows`, one user's rows sway an answer that others then share | The sharing is real: a second user got all 3,000 packed answers from the store. Swaying needs a real model, and was not tried. [Packing](../../docs/packing.md) is off by default for it |
 | `verify` misses a flipped bit in a file of answers | Each bit of a file of 60 answers was flipped. In format 2 it found all 125,632. In format 1 it missed 413 of 81,312, all in the header, which has no checksum, and each such file still gave every answer |
-| After a race, a job with answers in a `UNION ALL`, or before `IN`, skips a row on which both sources agree | Both are Z420 |
+| After a race, a job with answers in a `UNION ALL`, or before `IN`, skips a row on which both sources agree | Both are Z575 |
 | `COPY` drops U+FEFF from its first value | It does, in text and CSV, as a byte order mark. PostgreSQL keeps it. Later values keep theirs |
 | A `char(3)` default keeps its padding after the column becomes `text` | Not shown: it gave what PostgreSQL gives |
 | `pg_get_viewdef` of a whole-row view shows only the old columns | Z600 |

@@ -86,7 +86,7 @@ public final class Decisions {
    * </ul>
    */
   public Query list(String label) {
-    return list(label, candidates.rel(), new SortedLists());
+    return list(label, purchases, new SortedLists());
   }
 
   /**
@@ -98,20 +98,20 @@ public final class Decisions {
     return list(label, purchases.narrowedTo(questions), new SortedLists());
   }
 
-  private Query list(String label, Rel rows, SortedLists sorted) {
+  private Query list(String label, Purchases rows, SortedLists sorted) {
     List<Assignment> columns =
-        Stream.of(text(label), action, key, grounds, purchases.questions(), change)
+        Stream.of(text(label), action, key, grounds, rows.questions(), change)
             .map(term -> Assignment.of("column", term))
             .toList();
     return new Query(
-        sorted.apply(new Rel.Compute(rows, columns)),
+        sorted.apply(new Rel.Compute(rows.rel(), columns)),
         columns.stream().<Term>map(Assignment::variable).toList());
   }
 
   /** It cannot if its own run may list a group's rows in another order. */
   public boolean canLeaveOut() {
     var sorted = new SortedLists();
-    var _ = list("", candidates.rel(), sorted);
+    var _ = list("", purchases, sorted);
     return !sorted.found();
   }
 

@@ -10,6 +10,9 @@ import java.util.List;
 final class Hashes {
   private static final long LENGTH = 32;
 
+  /** It takes the room of a hash, and equals none. */
+  static final Term NONE = new Term.Literal(SqlType.TEXT, "-".repeat((int) LENGTH));
+
   private Hashes() {}
 
   static Term of(Collection<? extends Term> values) {
