@@ -43,10 +43,6 @@ The promise check ran eleven times there. At 5e44a2d9 it ran on six profiles, wi
 Z270 to Z274, Z283, Z285, Z293, Z301 to Z303, Z310, Z314, Z316, Z325 to Z327, Z329, Z330, Z440 to Z444, Z450 and Z451.
 Of the earlier fixes, no tester names A1, A5, A6, C20, E1, E3, G1, G13, H17, J4, J8, J9, K14, K15, O1, P6, R4, R12, S6, U1, Z7, Z8, Z45, Z92, or most of the mends from Z80 to Z125.
 
-**Leads, each seen once or only read:** a refresh after `VACUUM` of a materialized view bought its samples again; `SAVEPOINT` in a new `REPEATABLE READ` transaction waits for a silent store; `SELECT a FROM v UNION ALL SELECT a FROM v` counts 6 failed rows for 12 NULLs;
-one slow write of the audit's file holds each paid query of that coordinator for 5 s; another owner may not wait for a refused call that awaits its verdict.
-Up to 32 statements at once with lists of 100,000 items did not give "no worker is up" again.
-
 ## Leads of wrong or lost rows that were tried
 
 | Lead | Result |
@@ -67,6 +63,7 @@ Up to 32 statements at once with lists of 100,000 items did not give "no worker 
 | A `char(3)` default keeps its padding after the column becomes `text` | Not shown: it gave what PostgreSQL gives |
 | `pg_get_viewdef` of a whole-row view shows only the old columns | Z600 |
 | A nested subquery gives a false 22P02 if the middle one has no row | F14 |
+| `SELECT a FROM v UNION ALL SELECT a FROM v` counts 6 failed rows for 12 NULLs | Reproduced, and as the manual says: a row that the plan reads twice counts once ([K22](K22-failed-rows-counted-twice.md)). With the call written twice, it counted 12 |
 | An external table reads a renamed table that shares its folder | Z408 |
 | PyIceberg misses the least integers under `truncate`, and X4's timestamps | Z407, which is open, and Z163 |
 
@@ -82,6 +79,16 @@ Up to 32 statements at once with lists of 100,000 items did not give "no worker 
 | A query hangs after its frozen owner is killed | Z391 |
 | `checkOverdraft` allows 125% to each statement | Z211 had fixed it. `MemoryPoolTest` now has the case |
 | A model that is dropped and created again "was cleared" | Z390 |
+| Another owner does not wait for a refused call that awaits its verdict | Z586 |
+| A refresh after `VACUUM` of a materialized view buys its samples again | Z585 |
+| One slow write of the audit's file holds each paid query of that coordinator for 5 s | Reproduced, and as [the manual](../../docs/audit.md#keeping-and-losing-records) says. With one write held for 8 or 20 s, four sessions' paid queries took at most 5.1 s and warned. A plain query took at most 0.07 s, and all 567 paid ones had their record |
+
+## Other leads that were tried
+
+| Lead | Result |
+|---|---|
+| `SAVEPOINT` in a new `REPEATABLE READ` transaction waits for a silent store | It does, at either level, as `SELECT 1` does: it takes the transaction's first snapshot. `statement_timeout` ended it on time |
+| 16 statements with lists of 100,000 items at once give "no worker is up" | Not shown again, with up to 32 |
 
 ## Whether the tests show their bugs
 
@@ -120,6 +127,20 @@ K20's test, which was skipped on older kernels, was reported as restored too, bu
 
 A third read the changes from ad65fbf6 to 5e44a2d9. The tests of Z202, Q3 and M13 had got 20 or 30 s in place of 3 when they lost their marks, and have 3 s again. `JobEndingsTest` has its job without a model back, and two Python clients flush before they exit.
 Before Linux 6.15, K20's test is an expected failure, so nothing checks the four minutes that hold there. The rest are as strict.
+
+A fourth read the changes from 5e44a2d9 to d20fa891, but for `RenewedAnswersTest`. Each expected failure that was added up to ec40ced0 was run, and failed for its bug's reason.
+
+| Test or mark | Verdict |
+|---|---|
+| `PlanningEffortTest`'s larger sample | Stricter. The timeout and the client's 6 s are the same, and a sample that ignored the timeout now overruns them |
+| `LostCoordinatorTest`'s narrower trigger | As strict. It now takes only the statement's own commit, and the test fails if that never comes. It passed 20 times in 20 |
+| `CallPlacementTest`'s cases of Z382 | Weaker: any number of runs above one passed. Each has its exact number again. Those that asked for a single run went with [that rule](Z382-predicate-runs-twice-under-a-subquery.md), and `LostOutcomesTest` checks the rows in their place |
+| Z492's `intermittent` | Needless, and it would have hidden a fix: the simulation is seeded, and gave the same share five times. Removed |
+| Z406's and Z473's `intermittent` | Kept. The reader may find the other coordinator alive and have it flush, and Z473 depends on the timing of a kill. Z473's test threw its query's result away, and now checks it |
+| F14's mark | Back with its fix undone, on the same assertions |
+| Z455's test, and Z490's | The same result in 20 and 40 runs. Z490's does not wait for its 20 statements to queue, so it could miss the bug by chance, but that cannot fail it |
+| The restored limits of 3 s | Those cases took at most 0.7 s on a busy machine |
+| The rest | They only add checks, or follow a signature. None was seen to leave anything on a shared cluster that harms another test |
 
 ## What the fixes cost
 

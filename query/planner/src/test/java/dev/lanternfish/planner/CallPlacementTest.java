@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Where calls stand in a plan. EXPLAIN prints parents first, so what is printed later runs earlier.
@@ -59,21 +58,24 @@ class CallPlacementTest {
    * Only a marked call's pieces wait for the store to have their answers, so that two runs agree.
    */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT id FROM %s WHERE NOT EXISTS (SELECT %s)",
-        "SELECT id FROM %s WHERE NOT EXISTS (SELECT %s) LIMIT 1000",
-        "SELECT id FROM %s WHERE (SELECT count(*) %s) < 2",
-        "SELECT sum((SELECT max(team_id) %2$s)) FROM %1$s",
-        "SELECT * FROM (SELECT team, (SELECT count(*) %2$s) FROM %1$s) c JOIN teams ON team = team_id",
-        "SELECT id FROM %s WHERE EXISTS (SELECT %s)",
-        "SELECT id FROM %s WHERE (SELECT count(*) %s) > 2",
-        "SELECT id FROM %s WHERE id < (SELECT max(team_id) %s)",
-        "SELECT id FROM %s WHERE EXISTS (SELECT 1 %2$s UNION SELECT 2 %2$s)",
-        "SELECT id FROM %s, LATERAL (SELECT count(*) %s HAVING count(*) < 2) few",
-        "SELECT CASE WHEN ai_filter(body, 'Is it?') THEN (SELECT count(*) %2$s) END FROM tickets t"
-      })
-  void everyRunOfAPredicateThatAJobRepeatsIsMarkedAsACopy(String query) {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          2 | SELECT id FROM %s WHERE NOT EXISTS (SELECT %s)
+          2 | SELECT id FROM %s WHERE NOT EXISTS (SELECT %s) LIMIT 1000
+          2 | SELECT id FROM %s WHERE (SELECT count(*) %s) < 2
+          2 | SELECT sum((SELECT max(team_id) %2$s)) FROM %1$s
+          2 | SELECT * FROM (SELECT team, (SELECT count(*) %2$s) FROM %1$s) c JOIN teams ON team = team_id
+          2 | SELECT id FROM %s WHERE EXISTS (SELECT %s)
+          2 | SELECT id FROM %s WHERE (SELECT count(*) %s) > 2
+          2 | SELECT id FROM %s WHERE id < (SELECT max(team_id) %s)
+          3 | SELECT id FROM %s WHERE EXISTS (SELECT 1 %2$s UNION SELECT 2 %2$s)
+          3 | SELECT id FROM %s, LATERAL (SELECT count(*) %s HAVING count(*) < 2) few
+          4 | SELECT CASE WHEN ai_filter(body, 'Is it?') THEN (SELECT count(*) %2$s) END FROM tickets t
+          """)
+  void everyRunOfAPredicateThatAJobRepeatsIsMarkedAsACopy(int runs, String query) {
     String sql =
         query.formatted(
             "(SELECT * FROM tickets WHERE ai_filter(body, 'Is it?')) t",
@@ -84,7 +86,7 @@ class CallPlacementTest {
                 .flatMap(fragment -> fragment.root().descendants())
                 .flatMap(
                     node -> node instanceof ModelCall call ? call.asks().stream() : Stream.empty()))
-        .hasSizeGreaterThan(1)
+        .hasSize(runs)
         .allMatch(ask -> ask.site().original() != null);
   }
 

@@ -231,7 +231,7 @@ class RateTest {
   }
 
   @Test
-  @KnownBug(value = "Z492", intermittent = true)
+  @KnownBug("Z492")
   void aRealLimitThatFollowsHeavyNoiseAtOnceIsFound() {
     start(perSecond(300), 8, () -> 100);
     world.gateway.refuseAtRandom(0.5);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
@@ -90,6 +91,21 @@ class MaterializedViewsTest {
     sql.run("CLEAR MODEL CACHE; OPTIMIZE tickets; OPTIMIZE digest");
     assertThat(callsOf(refresh)).isZero();
     assertShows("digest", query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VACUUM", "OPTIMIZE"})
+  @KnownBug("Z585")
+  void aViewKeepsItsSamplesWhenItIsCompacted(String command) throws Exception {
+    sql.run("CREATE MODEL IF NOT EXISTS sampler WITH (gateway = 'main', temperature = 0.7)");
+    sql.run(
+        "CREATE MATERIALIZED VIEW jokes AS SELECT id, ai_complete(body, model => 'sampler') FROM tickets");
+    sql.run("INSERT INTO tickets VALUES (201, 'new')");
+    assertThat(callsOf("REFRESH MATERIALIZED VIEW jokes")).isEqualTo(1);
+
+    sql.run(command + " jokes");
+
+    assertThat(callsOf("REFRESH MATERIALIZED VIEW jokes")).as("samples bought again").isZero();
   }
 
   @ParameterizedTest

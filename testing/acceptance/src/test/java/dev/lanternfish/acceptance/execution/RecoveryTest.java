@@ -193,10 +193,9 @@ class RecoveryTest {
     Future<List<List<String>>> result =
         startAndRunAWhile(
             "SELECT count(ai_summarize(body)) FROM wide WHERE id IN (SELECT id FROM wide WHERE random() < 0.008 LIMIT %d)"
-                .formatted(limit),
-            "SELECT 1");
+                .formatted(limit));
     victim.kill();
-    assertThat(result.get(3, MINUTES)).hasSize(1);
+    assertThat(result.get(3, MINUTES)).containsExactly(List.of(String.valueOf(limit)));
     assertThat(cluster.gateway().stats().distinctInputs).isLessThanOrEqualTo(limit + 3 * 16);
   }
 
