@@ -117,8 +117,8 @@ public enum SqlState {
     return code;
   }
 
-  /** Whether a value was at fault, as in a cast or a division. */
-  public boolean isDataException() {
-    return code.startsWith("22");
+  /** Whether a value was at fault, as in a cast, a NOT NULL column or a subquery with two rows. */
+  public boolean isFaultOfAValue() {
+    return code.startsWith("21") || code.startsWith("22") || code.startsWith("23");
   }
 }

@@ -136,7 +136,7 @@ final class Flight implements AnswerStore.Pursuit {
   }
 
   private boolean isLeaving() {
-    return !carriers.isEmpty() || loop.nanos() - lookedUpAt < SOON_NANOS;
+    return isUnderWay() || loop.nanos() - lookedUpAt < SOON_NANOS;
   }
 
   boolean isBuying() {

@@ -24,6 +24,25 @@ class MovedShardsTest extends Simulated {
     assertThat(strand(2).finish().assertRight().stats().calls()).isEqualTo(ROWS + 2);
   }
 
+  /** A new owner that is told not to wait buys the call, and may get another outcome. */
+  @Test
+  void aNewOwnerIsToldToWaitUntilASlowCallsFailureIsStored() {
+    gateway.medianSeconds = 5;
+    gateway.spread = 0;
+    Run job = world.job(with(rows("row", ROWS), "CUTOFF row")).start();
+
+    boolean toldToBuy =
+        world.time.runUntil(
+            () ->
+                world.pursuits.stream()
+                    .flatMap(calls -> calls.values().stream())
+                    .anyMatch(call -> !call.isWorthAwaiting()),
+            60);
+
+    job.finish().assertRight();
+    assertThat(toldToBuy).as("a rival is told to buy a call that was paid for").isFalse();
+  }
+
   @Test
   void aWorkerThatCannotLookUpAnswersGivesUpItsShards() {
     world.workers.getFirst().impaired = true;

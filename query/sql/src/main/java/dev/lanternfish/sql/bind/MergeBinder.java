@@ -40,6 +40,7 @@ final class MergeBinder {
 
   private final List<List<Term>> inserted = new ArrayList<>();
   private final List<ColumnDefinition> updated = new ArrayList<>();
+  private final List<Term> writtenValues = new ArrayList<>();
   private final List<Term> deletes = new ArrayList<>();
   private final List<UnaryOperator<Rel>> subqueries = new ArrayList<>();
 
@@ -99,7 +100,7 @@ final class MergeBinder {
             new Rel.Compute(pairs, List.of(new Assignment(action, chosen))),
             Terms.compare("<>", action, NO_ACTION));
     List<Term> newRow = Streams.zip(branches.stream(), oldRow.stream(), Terms::choose).toList();
-    Query written = new Query(withSubqueries(acting), newRow);
+    Query written = new Query(withSubqueries(acting), writtenValues);
     VolatileReads reads = outer.findings().volatileReads();
     acting =
         withSubqueries(
@@ -162,6 +163,7 @@ final class MergeBinder {
                 (column, value) ->
                     branches.get(target.columns().indexOf(column)).addAll(List.of(applies, value)));
         updated.addAll(assigned.values().keySet());
+        writtenValues.addAll(assigned.values().values());
         subqueries.add(input -> assigned.over(input, applies));
       }
       case Change.InsertRow(List<String> names, List<Expression> values) -> {
@@ -177,6 +179,7 @@ final class MergeBinder {
                         (column, value) -> target.value(column, value, inValues))
                     .toList());
         inserted.add(row);
+        writtenValues.addAll(row);
         Streams.forEachPair(
             branches.stream(),
             row.stream(),

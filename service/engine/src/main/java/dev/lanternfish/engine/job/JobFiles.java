@@ -171,7 +171,7 @@ final class JobFiles {
             && failure.message().contains(folder(job));
     boolean afresh =
         job.failure() instanceof Failure failure
-            && failure.state().isDataException()
+            && failure.state().isFaultOfAValue()
             && entry.segments().isEmpty();
     catalog.put(
         Entry.KEYSPACE,

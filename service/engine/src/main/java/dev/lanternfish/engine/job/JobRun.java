@@ -280,7 +280,7 @@ final class JobRun {
                       now.releaseClaim(catalog);
                     } else {
                       now.stop(catalog, error);
-                      if (error.state().isDataException() && activity.reusesAllAnswers()) {
+                      if (error.state().isFaultOfAValue() && activity.reusesAllAnswers()) {
                         files.forgetPieces(catalog);
                       }
                     }

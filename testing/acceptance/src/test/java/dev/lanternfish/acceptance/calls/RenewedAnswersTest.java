@@ -134,6 +134,29 @@ class RenewedAnswersTest {
   }
 
   @Test
+  void soDoesOneThatFailedOnANotNullColumn() throws Exception {
+    var reply = new AtomicReference<>("about four");
+    try (var fickle = new ScriptedGateway(_ -> Reply.answer(reply.get(), 1));
+        Sql other = cluster.connect()) {
+      sql.run("CREATE GATEWAY digits WITH (url = '%s')".formatted(fickle.url()));
+      sql.run(
+          "CREATE MODEL digits WITH (gateway = 'digits'); CREATE TABLE digits (n text NOT NULL)");
+      String answers =
+          "SELECT substring(ai_complete(body, model => 'digits') FROM '[0-9]+') FROM notes";
+      sql.run("SUBMIT JOB digits AS INSERT INTO digits " + answers);
+      assertThatThrownBy(() -> sql.run("WAIT FOR JOB digits")).hasMessageContaining("null");
+      reply.set("4");
+      other.run("SET model_cache = 'off'");
+      other.run(answers);
+
+      sql.run("RESUME JOB digits");
+      sql.run("WAIT FOR JOB digits");
+
+      assertThat(sql.number("SELECT sum(n::int) FROM digits")).isEqualTo(4 * ROWS);
+    }
+  }
+
+  @Test
   void itThenRedoesTheStagesThatHadTheOldAnswer() throws Exception {
     assertResumesWithTheReplacement("staged", "id");
   }

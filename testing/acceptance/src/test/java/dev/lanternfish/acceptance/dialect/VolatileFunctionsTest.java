@@ -38,6 +38,7 @@ class VolatileFunctionsTest {
           CREATE VIEW numbered AS SELECT next_id(), id FROM other;
           CREATE FUNCTION next_in(list int) RETURNS int RETURN (SELECT max(id) + 1 FROM notes WHERE n = list);
           CREATE FUNCTION before(note int) RETURNS int RETURN (SELECT id FROM notes WHERE id = note - 1);
+          CREATE FUNCTION after_last(list int) RETURNS int RETURN (SELECT id + 1 FROM notes WHERE n = list ORDER BY id DESC LIMIT 1);
           CREATE FUNCTION others() RETURNS int RETURN (SELECT count(*) FROM other)""");
     }
   }
@@ -96,6 +97,7 @@ class VolatileFunctionsTest {
           INSERT INTO notes SELECT id + 5, 1 FROM other, next_in(id / 9) mark WHERE id < mark | 1:0 2:0 6:1 7:1
           INSERT INTO notes SELECT next_id(), 1 UNION ALL SELECT 9, 2 | 1:0 2:0 3:1 9:2
           WITH w AS (SELECT next_id() AS mark) INSERT INTO notes SELECT mark, 1 FROM w UNION ALL SELECT mark + 1, 2 FROM w | 1:0 2:0 3:1 4:2
+          MERGE INTO notes t USING other s ON t.id = s.id WHEN MATCHED AND s.id < next_id() THEN UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1) | 1:7 2:7 3:1
           UPDATE notes SET id = id + (SELECT next_id()) | 4:0 5:0
           INSERT INTO notes SELECT id + 5, before(id) FROM other WHERE id > 1 | 1:0 2:0 7:1 8:2
           UPDATE notes SET id = next_id() WHERE id = 1 | 2:0 3:0
@@ -155,5 +157,12 @@ class VolatileFunctionsTest {
       })
   void soIsOneThroughAnAggregateOrAViewThatIsReadTwice(String write) {
     assertThatThrownBy(() -> sql.run(write)).hasMessageContaining("STABLE");
+  }
+
+  @Test
+  @KnownBug("Z581")
+  void soIsOneThatFindsItsGroupsLastRowBySorting() {
+    assertThatThrownBy(() -> sql.run("INSERT INTO notes SELECT after_last(id / 9), 0 FROM other"))
+        .hasMessageContaining("STABLE");
   }
 }
