@@ -25,13 +25,13 @@ regressions, or holes in a fix. Every group had some, so a fix that nobody has t
 | Z230 to Z236, Z137, Z138, Z166, Z180, Z141, Z142, Z144, Z145, Z134, Z252, P10 | Z280 to Z285 | |
 | Q8, F14, K21, H6, H11, Z260, Z261, F8, V5, V11, Z181, M14, K4 | Z290 to Z293 | |
 | K20, K28, G11, Z135, Z139, Z161, Z242, Z244, and seven runs of the promise check | Z300 (in G11's entry) to Z303 | G11 |
-| Z280 to Z284, Z290 to Z292, Z6, Z182, Z190, Z201, Z210, Z211, Z220 to Z223, Z251, K24, M10, H16, F9 | Z360 to Z364, and Z382 again | Z363, Z364, Z382 |
+| Z280 to Z284, Z290 to Z292, Z6, Z182, Z190, Z201, Z210, Z211, Z220 to Z223, Z251, K24, M10, H16, F9 | Z360 to Z364, and Z382 again | Z363, Z364 |
 | Z400 to Z405, Z328, Z413, Z340 to Z343 | Z430 to Z434 | |
 | Z90, S12, K27, Z390, Z391, K22, Z380 to Z382, K13 | Z440 to Z444 | |
 | Z311, Z313, Z331, Z344, Z345 | Z450 to Z454 | |
 | F14, Z202, M13, K9, Q3 | Z480 to Z483; F14's fix was undone | |
 | Z433, Z434, Z192, Z363, and the speed of G11's | Z490 to Z492; Z363's fix was undone | Z492 |
-| Z360 to Z362, Z312, Z382, Z315's resume, Z408, K28, Z430 to Z432 | Z470 to Z474 | All five |
+| Z360 to Z362, Z312, Z382, Z315's resume, Z408, K28, Z430 to Z432 | Z470 to Z474 | Z470, Z473 |
 
 VACUUM's fixes held through 684 writes beside 167 VACUUMs on two coordinators. The row limit's fix matched a plain SQL function in 8,031 random queries.
 Three testers of the whole system at 63404d2f met the earlier fixes on S3: in seven runs of the promise check with 87 faults, in upgrades and restores, in logins and in the console. They found Z130 to Z145 and Z160 to Z168.
