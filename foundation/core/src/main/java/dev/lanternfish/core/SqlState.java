@@ -116,9 +116,4 @@ public enum SqlState {
   public String code() {
     return code;
   }
-
-  /** Whether a value was at fault, as in a cast, a NOT NULL column or a subquery with two rows. */
-  public boolean isFaultOfAValue() {
-    return code.startsWith("21") || code.startsWith("22") || code.startsWith("23");
-  }
 }

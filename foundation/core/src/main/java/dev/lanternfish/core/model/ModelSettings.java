@@ -1,6 +1,5 @@
 package dev.lanternfish.core.model;
 
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  *     It is 0 for a user whom an earlier release made.
  * @param answersOf in the refresh of a view, the {@code StatementContext.asker} whose answers the
  *     view has, unless that is this user
- * @param afresh when the job last started afresh. It keeps the answers of that time, and not those
- *     of its {@code now()}.
  */
 public record ModelSettings(
     ErrorPolicy errorPolicy,
@@ -24,14 +21,13 @@ public record ModelSettings(
     int run,
     boolean showRows,
     long userSalt,
-    @Nullable String answersOf,
-    @Nullable Instant afresh) {
+    @Nullable String answersOf) {
   public static final ModelSettings DEFAULT =
       new ModelSettings(ErrorPolicy.ERROR, Cache.ON, true, 16, Budget.UNLIMITED);
 
   public ModelSettings(
       ErrorPolicy errorPolicy, Cache cache, boolean hedging, int subBatch, Budget budget) {
-    this(errorPolicy, cache, hedging, subBatch, budget, 0, false, 0, null, null);
+    this(errorPolicy, cache, hedging, subBatch, budget, 0, false, 0, null);
   }
 
   /** Whether a row whose call fails gets NULL, and is counted, rather than fail the statement. */

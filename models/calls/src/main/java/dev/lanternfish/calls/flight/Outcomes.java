@@ -675,8 +675,7 @@ final class Outcomes implements Flusher.Flushable {
 
     /** Only a job's now() is its own start. That of a query may be its transaction's. */
     private void goToPredecessor(@Nullable Stored found) {
-      long began =
-          Objects.requireNonNullElse(statement.models().afresh(), statement.now()).toEpochMilli();
+      long began = statement.now().toEpochMilli();
       if (found == null || found.writer() == writer || found.storedAtMillis() < began) {
         arrived();
         return;

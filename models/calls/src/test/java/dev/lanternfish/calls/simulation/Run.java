@@ -93,16 +93,7 @@ final class Run {
   Run start() {
     var settings =
         new ModelSettings(
-            ModelSettings.ErrorPolicy.NULL,
-            cache,
-            hedging,
-            16,
-            budget,
-            resumes,
-            false,
-            0,
-            null,
-            null);
+            ModelSettings.ErrorPolicy.NULL, cache, hedging, 16, budget, resumes, false, 0, null);
     var now = Instant.ofEpochMilli((long) (1000 * world.time.seconds()) + clockSkewMillis);
     context = new StatementContext(id, "coordinator", user, job, now, ZoneOffset.UTC, settings);
     model =

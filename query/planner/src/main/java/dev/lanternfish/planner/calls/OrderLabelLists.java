@@ -13,11 +13,8 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -32,8 +29,9 @@ import java.util.stream.Collectors;
  * </pre>
  *
  * If the query can pair such a list with others by position, all the lists of its aggregate are
- * ordered alike, and so are those of other aggregates over the same table. Values that the query
- * itself lists keep their order, and labels with descriptions beside them keep their table's.
+ * ordered alike. Values that the query itself lists keep their order. So do labels with
+ * descriptions beside them, and if those come from another aggregate over the same table, both
+ * follow its files.
  */
 public final class OrderLabelLists {
   private static final Set<String> COLLECTORS = Set.of("array_agg", "string_agg");
@@ -46,8 +44,8 @@ public final class OrderLabelLists {
   /** Those of questions with descriptions, which may be written out in the rows' present order. */
   private final Set<Variable> described = new HashSet<>();
 
-  /** For each aggregate that must keep in step with another, its first list and their keys. */
-  private final Map<Variable, List<TableLists.Key>> tableOrders = new HashMap<>();
+  /** The first value of each aggregate that must keep in step with another. */
+  private final Set<Variable> inStoredOrder = new HashSet<>();
 
   /** The variables that are used in another way than as all that a question takes from the rows. */
   private final Set<Variable> pairable;
@@ -72,31 +70,15 @@ public final class OrderLabelLists {
     return rule.order(SharedQueries.rewrite(rel, rule::order));
   }
 
-  /** Chooses one order for the aggregates over a table, if any of their lists is in a question. */
+  /** A list that is sorted as labels cannot also keep its table's order. */
   private void align(List<TableLists> siblings) {
-    List<Optional<TableLists.Key>> labels =
-        siblings.stream()
-            .flatMap(
-                lists ->
-                    lists.aggregate().calls().stream()
-                        .filter(call -> followsRows(call) && isAsked(call))
-                        .map(call -> lists.columnOf(call.arguments().getFirst())))
-            .toList();
-    boolean hasDescriptions =
-        siblings.stream()
-            .flatMap(lists -> lists.aggregate().calls().stream())
-            .anyMatch(call -> described.contains(call.variable()));
-    if (siblings.size() < 2
-        || labels.contains(Optional.empty())
-        || (labels.isEmpty() && !hasDescriptions)) {
-      return;
+    List<Rel.AggregateValue> lists =
+        siblings.stream().flatMap(each -> each.aggregate().calls().stream()).toList();
+    if (siblings.size() > 1
+        && lists.stream().anyMatch(call -> described.contains(call.variable()))
+        && lists.stream().noneMatch(call -> followsRows(call) && isAsked(call))) {
+      siblings.forEach(each -> inStoredOrder.add(each.aggregate().calls().getFirst().variable()));
     }
-    List<TableLists.Key> keys =
-        labels.isEmpty()
-            ? TableLists.STORED_ORDER
-            : labels.stream().flatMap(Optional::stream).distinct().toList();
-    siblings.forEach(
-        lists -> tableOrders.put(lists.aggregate().calls().getFirst().variable(), keys));
   }
 
   /** Sees each node before those that define its variables. */
@@ -160,13 +142,12 @@ public final class OrderLabelLists {
 
   private Rel orderLists(Rel.Aggregate aggregate) {
     boolean inStep = isPairable(aggregate);
-    if (inStep
-        && tableOrders.get(aggregate.calls().getFirst().variable())
-            instanceof List<TableLists.Key> keys) {
-      TableLists lists = TableLists.of(aggregate).orElseThrow().reading(keys);
+    if (inStep && inStoredOrder.contains(aggregate.calls().getFirst().variable())) {
+      var file = new Variable("file", SqlType.TEXT);
+      var position = new Variable("position", SqlType.BIGINT);
       return orderLists(
-          lists.aggregate(),
-          keys.stream().map(lists::variableOf).map(Ordering::ascending).toList());
+          TableLists.of(aggregate).orElseThrow().withPlaces(file, position),
+          List.of(Ordering.ascending(file), Ordering.ascending(position)));
     }
     return orderLists(
         aggregate,

@@ -317,13 +317,6 @@ public final class Activity {
     return new Progress(fraction, rowsDone, estimatedCalls, calls, failedRows, 0, waiting);
   }
 
-  /** Whether it could be run again without paying, since none of its calls is a sample. */
-  public boolean reusesAllAnswers() {
-    return runs.stream()
-        .flatMap(run -> run.plan().plan().callSites().stream())
-        .allMatch(site -> site.model().reuseAnswers());
-  }
-
   /** What each call site has used, leaving out the earlier runs of a job. */
   public List<QueryInfo.SiteUsage> sites() {
     // A proxy's samples count as their call site's.

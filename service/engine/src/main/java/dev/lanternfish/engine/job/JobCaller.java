@@ -86,11 +86,6 @@ record JobCaller(
   }
 
   @Override
-  public Optional<Instant> startedAfresh() {
-    return Optional.ofNullable(files).flatMap(JobFiles::startedAfresh);
-  }
-
-  @Override
   public void checkFailuresWereJudged() {
     if (files != null) {
       files.checkFailuresWereJudged();

@@ -16,15 +16,12 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Claim;
-import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,17 +37,12 @@ final class JobFiles {
    * @param resumes how often it has been run again with its failed rows forgotten
    * @param segments those of its {@link PieceLog}
    * @param firstEpoch that of the run which SUBMIT or RESUME last started; 0 if it is unknown
-   * @param afresh when RESUME last let it take the answers that have replaced its own
    */
-  record Entry(int resumes, List<String> segments, long firstEpoch, @Nullable Instant afresh) {
+  record Entry(int resumes, List<String> segments, long firstEpoch) {
     static final Keyspace<Entry> KEYSPACE = Keyspace.of("job-pieces", Entry.class);
 
     static Entry of(Draft catalog, String job) {
-      return catalog.get(KEYSPACE, job).orElse(new Entry(0, List.of(), 1, null));
-    }
-
-    Entry with(List<String> linked) {
-      return new Entry(resumes, linked, firstEpoch, afresh);
+      return catalog.get(KEYSPACE, job).orElse(new Entry(0, List.of(), 1));
     }
   }
 
@@ -65,7 +57,6 @@ final class JobFiles {
   private final Catalog catalog;
   private final ObjectStore store;
   private final JobEntry job;
-  private final @Nullable Instant afresh;
   private volatile Supplier<PieceLog> pieces = Suppliers.memoize(this::openLog);
 
   /** Whether the present try is the first since its failed rows were last forgotten. */
@@ -77,14 +68,8 @@ final class JobFiles {
   JobFiles(Services services, JobEntry job) {
     this.catalog = services.catalog();
     this.store = services.storage().store();
-    Entry entry = Entry.of(new Draft(catalog.cached()), job.name());
-    firstTry = entry.firstEpoch() == job.epoch();
-    afresh = entry.afresh();
+    firstTry = Entry.of(new Draft(catalog.cached()), job.name()).firstEpoch() == job.epoch();
     this.job = job;
-  }
-
-  Optional<Instant> startedAfresh() {
-    return Optional.ofNullable(afresh);
   }
 
   void startAgain() {
@@ -104,9 +89,7 @@ final class JobFiles {
           job.requireHeld(latest);
           Entry entry = Entry.of(latest, job.name());
           latest.put(
-              Entry.KEYSPACE,
-              job.name(),
-              new Entry(entry.resumes() + 1, entry.segments(), 0, entry.afresh()));
+              Entry.KEYSPACE, job.name(), new Entry(entry.resumes() + 1, entry.segments(), 0));
         };
     catalog.commit(forget::changeOf);
     pieces = Suppliers.memoize(this::openLog);
@@ -131,7 +114,9 @@ final class JobFiles {
     Edit link =
         latest -> {
           job.requireHeld(latest);
-          latest.put(Entry.KEYSPACE, job.name(), Entry.of(latest, job.name()).with(segments));
+          Entry entry = Entry.of(latest, job.name());
+          latest.put(
+              Entry.KEYSPACE, job.name(), new Entry(entry.resumes(), segments, entry.firstEpoch()));
         };
     catalog.commit(link::changeOf);
   }
@@ -153,15 +138,7 @@ final class JobFiles {
     return made;
   }
 
-  /** A part of recording a failure, after which the job is to start afresh. */
-  void forgetPieces(Draft latest) {
-    latest.put(Entry.KEYSPACE, job.name(), Entry.of(latest, job.name()).with(List.of()));
-  }
-
-  /**
-   * A part of RESUME JOB. A job that failed on a file of its own redoes its pieces. One that failed
-   * on a value may have got it from an answer, so it takes the newest if no piece has the others.
-   */
+  /** A part of RESUME JOB. A job that failed on a file of its own starts afresh. */
   static void resume(Draft catalog, JobEntry job) {
     Entry entry = Entry.of(catalog, job.name());
     boolean damaged =
@@ -169,18 +146,10 @@ final class JobFiles {
             && (failure.state() == SqlState.DATA_CORRUPTED
                 || failure.state() == SqlState.UNDEFINED_FILE)
             && failure.message().contains(folder(job));
-    boolean afresh =
-        job.failure() instanceof Failure failure
-            && failure.state().isFaultOfAValue()
-            && entry.segments().isEmpty();
     catalog.put(
         Entry.KEYSPACE,
         job.name(),
-        new Entry(
-            entry.resumes() + 1,
-            damaged ? List.of() : entry.segments(),
-            job.epoch() + 1,
-            afresh ? Instant.now() : entry.afresh()));
+        new Entry(entry.resumes() + 1, damaged ? List.of() : entry.segments(), job.epoch() + 1));
   }
 
   /** A part of the commit or of DROP JOB. */

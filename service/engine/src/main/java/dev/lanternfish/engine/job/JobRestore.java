@@ -28,7 +28,7 @@ public final class JobRestore {
                         catalog.put(JobDefinition.KEYSPACE, job.name(), stored.withoutAudit()));
             catalog
                 .get(JobFiles.Entry.KEYSPACE, job.name())
-                .map(pieces -> new JobFiles.Entry(pieces.resumes(), List.of(), 0, pieces.afresh()))
+                .map(pieces -> new JobFiles.Entry(pieces.resumes(), List.of(), 0))
                 .ifPresent(none -> catalog.put(JobFiles.Entry.KEYSPACE, job.name(), none));
           }
         };

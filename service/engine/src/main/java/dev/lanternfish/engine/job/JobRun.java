@@ -280,9 +280,6 @@ final class JobRun {
                       now.releaseClaim(catalog);
                     } else {
                       now.stop(catalog, error);
-                      if (error.state().isFaultOfAValue() && activity.reusesAllAnswers()) {
-                        files.forgetPieces(catalog);
-                      }
                     }
                   });
         };

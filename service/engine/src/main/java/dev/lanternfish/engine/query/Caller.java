@@ -10,7 +10,6 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.Submitter;
 import java.time.Instant;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +27,6 @@ public interface Caller extends Submitter {
 
   /** The value of {@code now()}. */
   Instant now();
-
-  /** When a job was last resumed without the work and the answers that it had. */
-  default Optional<Instant> startedAfresh() {
-    return Optional.empty();
-  }
 
   /** Whether a table is read as the snapshot has it, if it is asked for as of this time. */
   default boolean isStillToCome(Instant time) {

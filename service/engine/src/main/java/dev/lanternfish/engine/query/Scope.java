@@ -187,8 +187,7 @@ public record Scope(
                 .flatMap(RelationEntry::materialized)
                 .map(RelationEntry.Materialized::asker)
                 .filter(first -> !first.equals(ownAsker()))
-                .orElse(null),
-            caller.startedAfresh().orElse(null)));
+                .orElse(null)));
   }
 
   String ownAsker() {

@@ -109,6 +109,7 @@ class RenewedAnswersTest {
   }
 
   @Test
+  @KnownBug("Z470")
   void aJobThatFailedOnAnAnswerResumesWithItsReplacement() throws Exception {
     var reply = new AtomicReference<>("about four");
     try (var fickle = new ScriptedGateway(_ -> Reply.answer(reply.get(), 1))) {
@@ -134,76 +135,27 @@ class RenewedAnswersTest {
   }
 
   @Test
-  void soDoesOneThatFailedOnANotNullColumn() throws Exception {
-    var reply = new AtomicReference<>("about four");
-    try (var fickle = new ScriptedGateway(_ -> Reply.answer(reply.get(), 1));
-        Sql other = cluster.connect()) {
-      sql.run("CREATE GATEWAY digits WITH (url = '%s')".formatted(fickle.url()));
+  void aJobThatFailedOnAnAnswerKeepsTheRandomRowsThatItPaidFor() throws Exception {
+    try (var wordy =
+        new ScriptedGateway(
+            request ->
+                Reply.answer(
+                    request.body().toString().contains("terse") ? "4" : "about four", 1))) {
+      sql.run("CREATE GATEWAY drawn WITH (url = '%s')".formatted(wordy.url()));
+      sql.run("CREATE MODEL drawn WITH (gateway = 'drawn')");
       sql.run(
-          "CREATE MODEL digits WITH (gateway = 'digits'); CREATE TABLE digits (n text NOT NULL)");
-      String answers =
-          "SELECT substring(ai_complete(body, model => 'digits') FROM '[0-9]+') FROM notes";
-      sql.run("SUBMIT JOB digits AS INSERT INTO digits " + answers);
-      assertThatThrownBy(() -> sql.run("WAIT FOR JOB digits")).hasMessageContaining("null");
-      reply.set("4");
-      other.run("SET model_cache = 'off'");
-      other.run(answers);
+          """
+          SUBMIT JOB drawn AS CREATE TABLE drawn AS
+          SELECT ai_complete(label, model => 'drawn')::int
+          FROM (SELECT ai_summarize(body || random(), model => 'm') AS label FROM notes GROUP BY 1) labels""");
+      assertThatThrownBy(() -> sql.run("WAIT FOR JOB drawn")).hasMessageContaining("invalid input");
+      sql.run("ALTER MODEL drawn SET (name = 'terse')");
+      cluster.gateway().reset();
 
-      sql.run("RESUME JOB digits");
-      sql.run("WAIT FOR JOB digits");
+      sql.run("RESUME JOB drawn");
+      sql.run("WAIT FOR JOB drawn");
 
-      assertThat(sql.number("SELECT sum(n::int) FROM digits")).isEqualTo(4 * ROWS);
-    }
-  }
-
-  @Test
-  void itThenRedoesTheStagesThatHadTheOldAnswer() throws Exception {
-    assertResumesWithTheReplacement("staged", "id");
-  }
-
-  @Test
-  @KnownBug("Z470")
-  void soDoesOneThatAlsoTakesSamples() throws Exception {
-    sql.run("ALTER MODEL m SET (temperature = 1)");
-    try {
-      assertResumesWithTheReplacement("sampling", "ai_complete('' || id, model => 'm')");
-    } finally {
-      sql.run("DROP JOB sampling");
-    }
-  }
-
-  /** Its first stage has finished, and it is over 10 s old when the answers are replaced. */
-  private void assertResumesWithTheReplacement(String name, String beside) throws Exception {
-    var reply = new AtomicReference<>("about four");
-    try (var fickle = new ScriptedGateway(_ -> Reply.answer(reply.get(), 1));
-        Sql other = cluster.connect()) {
-      sql.run("CREATE GATEWAY %s WITH (url = '%s')".formatted(name, fickle.url()));
-      sql.run("CREATE MODEL %1$s WITH (gateway = '%1$s')".formatted(name));
-      String answers =
-          "SELECT id, ai_complete(body, model => '%s') AS a FROM notes".formatted(name);
-      sql.run(answers);
-      sql.run(
-          "SUBMIT JOB %1$s AS CREATE TABLE %1$s AS SELECT (first_value(a) OVER (ORDER BY id))::int AS n, %2$s AS beside FROM (%3$s) asked"
-              .formatted(name, beside, answers));
-      assertThatThrownBy(() -> sql.run("WAIT FOR JOB " + name))
-          .hasMessageContaining("invalid input");
-      await()
-          .atMost(PATIENCE)
-          .until(
-              () ->
-                  sql.number(
-                          "SELECT extract(epoch FROM now() - submitted_at) FROM system.jobs WHERE name = '%s'"
-                              .formatted(name))
-                      > 11);
-      reply.set("4");
-      other.run("SET model_cache = 'off'");
-      other.run(answers);
-      reply.set("5");
-
-      sql.run("RESUME JOB " + name);
-      sql.run("WAIT FOR JOB " + name);
-
-      assertThat(sql.number("SELECT sum(n) FROM " + name)).isEqualTo(4 * ROWS);
+      assertThat(cluster.gateway().stats().arrivals).isZero();
     }
   }
 

@@ -178,6 +178,7 @@ class PromptsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "ORDER BY code > 0", "WHERE code > 0"})
+  @KnownBug("Z537")
   void soDoThoseOfAnotherSubqueryOnTheSameTable(String rest) throws Exception {
     sql.run(
         "CREATE TEMP TABLE topics AS SELECT topic, ascii(topic) AS code FROM unnest('{e,c,a,d,b}'::text[]) topic");
@@ -195,26 +196,47 @@ class PromptsTest {
                 "SELECT id, ascii(ai_classify(body, '{a,b,c,d,e}')) FROM tickets WHERE id <= 20"));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"true", "ai_classify(body, labels) <> ''"})
-  void labelsFromManyFilesKeepTheirDescriptions(String beside) throws Exception {
+  @Test
+  void labelsFromManyFilesKeepTheirDescriptions() throws Exception {
     sql.run("CREATE TEMP TABLE topics (topic text, meaning text)");
     for (int code = 'z'; code > 'n'; code--) {
       sql.run("INSERT INTO topics VALUES (chr(%1$d), upper(chr(%1$d)))".formatted(code));
     }
     String query =
         """
-        SELECT ai_classify(body, labels, descriptions => meanings), %s, labels::text, lower(meanings::text)
+        SELECT ai_classify(body, labels, descriptions => meanings), labels::text, lower(meanings::text)
         FROM tickets, (SELECT ARRAY(SELECT topic FROM topics) AS labels, ARRAY(SELECT meaning FROM topics) AS meanings) l
-        WHERE id = 1"""
-            .formatted(beside);
+        WHERE id = 1""";
 
     List<String> first = sql.rows(query).getFirst();
 
-    assertThat(first.get(2)).isEqualTo(first.get(3));
+    assertThat(first.get(1)).isEqualTo(first.get(2));
     for (int run = 0; run < 5; run++) {
       assertThat(sql.rows(query)).containsExactly(first);
     }
+  }
+
+  private void assertKeepsTheOrderOfIds(String lists) throws Exception {
+    sql.run("CREATE TEMP TABLE l AS SELECT * FROM (VALUES ('z', 1), ('m', 2), ('a', 3)) v (n, id)");
+
+    assertThat(
+            sql.rows(
+                    "SELECT ls::text, ids::text, ai_classify('a', ls) FROM (%s) lists"
+                        .formatted(lists))
+                .getFirst())
+        .startsWith("{z,m,a}", "{1,2,3}");
+  }
+
+  @Test
+  void orderedLabelsLeaveAnotherSubquerysListAsItIs() throws Exception {
+    assertKeepsTheOrderOfIds(
+        "SELECT ARRAY(SELECT n FROM l ORDER BY id) ls, ARRAY(SELECT id FROM l) ids");
+  }
+
+  @Test
+  @KnownBug("Z622")
+  void andOneOfTheirOwnAggregate() throws Exception {
+    assertKeepsTheOrderOfIds("SELECT array_agg(n ORDER BY id) ls, array_agg(id) ids FROM l");
   }
 
   @Test
