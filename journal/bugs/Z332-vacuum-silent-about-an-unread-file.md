@@ -7,3 +7,5 @@ A sweep that cannot read a table's metadata, for a store's error or for damage, 
 The test showed that: no reason was returned, and the data file stayed. It was not tried on a cluster.
 
 The sweep now returns the folders that it left alone, and `VACUUM` gives the same warning as for a transaction or a job that keeps old versions. The next one erases them. It costs nothing.
+
+The next one does not always erase them, or warn: [Z560](Z560-vacuum-that-sweeps-nothing.md) is open.

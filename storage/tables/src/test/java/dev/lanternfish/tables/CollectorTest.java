@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Change;
@@ -280,12 +281,7 @@ class CollectorTest {
   void aVacuumThatCannotReadItsTableSaysThatItErasedNothing() {
     one.commit(transaction -> transaction.truncate(T));
     Table table = one.table();
-    String metadata =
-        store.list("tables/").stream()
-            .map(ObjectStore.Listed::key)
-            .filter(key -> table.metadataLocation().endsWith(key))
-            .findFirst()
-            .orElseThrow();
+    String metadata = metadataKey(table);
     byte[] content = store.get(metadata).orElseThrow();
     store.delete(metadata);
 
@@ -296,5 +292,31 @@ class CollectorTest {
     store.put(metadata, content);
     assertThat(coldNode().tables.vacuum(table, Duration.ZERO)).isEmpty();
     assertThat(dataFiles()).isZero();
+  }
+
+  @Test
+  @KnownBug("Z560")
+  void theNextVacuumErasesThoughNoMoreVersionsHaveLeftItsPeriod() {
+    one.commit(transaction -> transaction.truncate(T));
+    Table table = one.table();
+    // The store dates all later commits within the period, so both vacuums have the same target.
+    now = now.plus(Duration.ofHours(1));
+    Duration period = Duration.ofNanos(1);
+    String metadata = metadataKey(table);
+    byte[] content = store.get(metadata).orElseThrow();
+    store.delete(metadata);
+    assertThat(coldNode().tables.vacuum(table, period)).isPresent();
+    store.put(metadata, content);
+
+    assertThat(coldNode().tables.vacuum(table, period)).isEmpty();
+    assertThat(dataFiles()).as("files left by a vacuum that gave no warning").isZero();
+  }
+
+  private String metadataKey(Table table) {
+    return store.list("tables/").stream()
+        .map(ObjectStore.Listed::key)
+        .filter(key -> table.metadataLocation().endsWith(key))
+        .findFirst()
+        .orElseThrow();
   }
 }
