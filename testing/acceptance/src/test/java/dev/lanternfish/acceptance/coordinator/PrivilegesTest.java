@@ -16,6 +16,7 @@ import dev.lanternfish.acceptance.coordinator.PrivilegeCases.Case;
 import dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right;
 import dev.lanternfish.cli.Main;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.sql.SqlParser;
 import dev.lanternfish.sql.statement.Statement;
 import java.io.PrintWriter;
@@ -307,6 +308,29 @@ class PrivilegesTest {
       assertThat(heir.number("SELECT count(*) FROM handed JOIN old_hand.v USING (id)"))
           .isEqualTo(20);
       heir.run("DROP TABLE handed; DROP SCHEMA old_hand CASCADE");
+    }
+  }
+
+  @Test
+  @KnownBug("Z546")
+  void aRefreshThroughAViewResumesAfterItsFormerOwnerIsDropped() throws Exception {
+    try (Sql leaver = newUser("old_keeper");
+        Sql heir = newUser("new_keeper")) {
+      leaver.run("CREATE TABLE kept AS SELECT 1 AS id; CREATE VIEW kept_view AS TABLE kept");
+      leaver.run(
+          "CREATE MATERIALIZED VIEW kept_answers AS"
+              + " SELECT ai_complete('kept ' || id) FROM kept_view");
+      leaver.run("INSERT INTO kept VALUES (2)");
+      cluster.gateway().configure(Map.of("stalled", true));
+      leaver.run("SUBMIT JOB keeping AS REFRESH MATERIALIZED VIEW kept_answers");
+      leaver.run("CANCEL JOB keeping");
+      cluster.gateway().configure(Map.of("stalled", false));
+      admin.run("REASSIGN OWNED BY old_keeper TO new_keeper");
+      admin.run("DROP OWNED BY old_keeper; DROP USER old_keeper");
+
+      heir.run("RESUME JOB keeping");
+      heir.run("WAIT FOR JOB keeping");
+      assertThat(heir.number("SELECT count(*) FROM kept_answers")).isEqualTo(2);
     }
   }
 
