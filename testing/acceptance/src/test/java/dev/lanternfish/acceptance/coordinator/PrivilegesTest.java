@@ -312,6 +312,31 @@ class PrivilegesTest {
   }
 
   @Test
+  @KnownBug("Z545")
+  void aJobGoesOnWhenAnothersViewThatItReadsIsHandedOn() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", true));
+    admin.run("CREATE USER next_lender");
+    try (Sql lender = newUser("lender");
+        Sql reader = newUser("borrower")) {
+      lender.run("CREATE TABLE lent AS SELECT 1 AS id; CREATE VIEW lent_view AS TABLE lent");
+      lender.run("GRANT SELECT ON lent_view TO borrower");
+      reader.run(
+          "SUBMIT JOB borrowing AS CREATE TABLE borrowed AS "
+              + answers("borrowed", 1).replace("numbers", "lent_view"));
+      reader.run("SUBMIT JOB witness AS CREATE TABLE witnessed AS " + answers("witness", 1));
+      await().until(() -> inFlight("borrowed") > 0 && inFlight("witness") > 0);
+      admin.run("REASSIGN OWNED BY lender TO next_lender");
+      // The end of the other job shows that privileges have been checked since the hand-over.
+      admin.run("REVOKE SELECT ON numbers FROM borrower");
+      assertFails(reader, "WAIT FOR JOB witness", "42501");
+      cluster.gateway().configure(Map.of("stalled", false));
+
+      reader.run("WAIT FOR JOB borrowing");
+      assertThat(reader.number("SELECT count(*) FROM borrowed")).isEqualTo(1);
+    }
+  }
+
+  @Test
   @KnownBug("Z546")
   void aRefreshThroughAViewResumesAfterItsFormerOwnerIsDropped() throws Exception {
     try (Sql leaver = newUser("old_keeper");
