@@ -14,6 +14,7 @@ import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.query.Meanings;
 import dev.lanternfish.engine.session.LocalSession;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.InMemoryStore;
@@ -174,6 +175,22 @@ class JobEndingsTest {
       assertThat(reports.update(List.of(taken), List.of(taken)).getFirst().progress().fraction())
           .isEqualTo(0.5);
     }
+  }
+
+  @Test
+  @KnownBug("Z561")
+  void soTheyDoWhenTheJobEndsSoonAfterATakeover() {
+    JobEntry saved = node.job("nightly");
+    JobEntry live = saved.withProgress(saved.progress().withFraction(0.5));
+    var reports = new JobReports();
+    assertThat(reports.update(List.of(saved), List.of(live))).hasSize(1);
+    node.change("nightly", job -> job.runningOn(job.holder()));
+    assertThat(reports.update(List.of(node.job("nightly")), List.of())).hasSize(1);
+
+    node.run("CANCEL JOB nightly");
+
+    JobEntry ended = reports.update(List.of(node.job("nightly")), List.of()).getFirst();
+    assertThat(ended.progress().fraction()).as("the cancelled job's progress").isEqualTo(0.5);
   }
 
   private Claim claim() {
