@@ -2,10 +2,10 @@
 
 Status: open
 Found by: a developer (a model), while fixing Z362
-Test: `OvertakenJobsTest.aJobThatAggregatesAnswersChangesARowOnWhichBothSourcesAgree`
+Test: `OvertakenJobsTest.aJobThatAggregatesAnswersChangesARowOnWhichBothSourcesAgree`, `OvertakenJobsTest.soDoesOneWithSuchAUnionOnTheOptionalSideOfAJoin`
 
 This is what [Z362](Z362-job-skips-row-that-sources-agree-on.md)'s fix leaves. The job must lose a race while its source changes too, and have answers under an aggregate, a window, `DISTINCT` or a set operation other than [`UNION ALL`](Z575-answers-in-a-union-or-before-in.md), inside a subquery or in a query that
-is read twice, or unnest them in a `MERGE ... BY SOURCE`. It then leaves the other writer's rows as they are, as if it had come first, and says so.
+is read twice. Unnesting them, or a `UNION ALL` (a tester's Z624), counts on the optional side of an outer join or a `MERGE ... BY SOURCE`. It then leaves the other writer's rows as they are, as if it had come first, and says so.
 
 Fewer source rows change such a result, so the later reading cannot be narrowed to the rows that were paid for. Narrowing it to whole groups
 was rejected: a next load with the same keys would be paid for, and could fail the job on its budget.

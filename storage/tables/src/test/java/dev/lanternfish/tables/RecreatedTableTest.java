@@ -6,6 +6,7 @@ import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
@@ -112,6 +113,35 @@ class RecreatedTableTest {
     assertRenamedTableIsRefused(
         directory,
         "{'write.metadata.delete-after-commit.enabled': 'true', 'write.metadata.previous-versions-max': '1'}");
+  }
+
+  @Test
+  @KnownBug("Z584")
+  void norOneWhoseSuccessorIsHiddenByAThirdTablesFiles(@TempDir Path directory) throws Exception {
+    Python.run(
+        directory,
+        """
+        import os, pyarrow
+        from pyiceberg.catalog.sql import SqlCatalog
+        catalog = SqlCatalog('other', uri='sqlite:///catalog.db', warehouse='file://' + os.getcwd())
+        catalog.create_namespace('n')
+        rows = pyarrow.table({'id': [1]})
+        def append(table, count):
+            for _ in range(count):
+                table.append(rows)
+        def create(properties={}):
+            return catalog.create_table('n.t', rows.schema, location='file://' + os.path.abspath('shared'), properties=properties)
+        append(create(), 4)
+        catalog.drop_table('n.t')
+        append(create(), 4)
+        renamed = catalog.rename_table('n.t', 'n.archive')
+        append(create({'write.metadata.delete-after-commit.enabled': 'true', 'write.metadata.previous-versions-max': '1'}), 5)
+        append(renamed, 8)""");
+
+    assertFails(
+        () -> new Warehouse(new DirectoryStore(directory)).files("iceberg", directory.resolve("shared")),
+        SqlState.INVALID_PARAMETER_VALUE,
+        "two tables");
   }
 
   private static void assertRenamedTableIsRefused(Path directory, String properties)

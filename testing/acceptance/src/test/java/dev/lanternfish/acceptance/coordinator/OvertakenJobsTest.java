@@ -305,6 +305,13 @@ class OvertakenJobsTest extends RaceFixture {
     assertThat(contents("digest")).isEqualTo("2true 3true 4new");
   }
 
+  @KnownBug("Z420")
+  @Test
+  void soDoesOneWithSuchAUnionOnTheOptionalSideOfAJoin() throws Exception {
+    soDoesOneWithAnswersInAUnionOrBeforeIn(
+        "UPDATE digest d SET body = ok FROM tickets k LEFT JOIN (SELECT id, $slow(id) AS ok FROM tickets UNION ALL SELECT 99, false) t USING (id) WHERE k.id = d.id");
+  }
+
   @KnownBug("Z421")
   @Test
   void aJobThatOuterJoinsDistinctOnByAnotherColumnCommitsAfterARace() throws Exception {

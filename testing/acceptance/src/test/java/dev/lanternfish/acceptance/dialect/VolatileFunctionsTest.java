@@ -153,6 +153,7 @@ class VolatileFunctionsTest {
   @ValueSource(
       strings = {
         "INSERT INTO notes SELECT (SELECT max(next_id()) FROM other x WHERE x.id = other.id), 0 FROM other",
+        "INSERT INTO notes WITH a AS (SELECT next_id(), 1), b AS (SELECT next_id(), 2) TABLE a UNION ALL TABLE b",
         "INSERT INTO notes SELECT mark, 1 FROM watermark UNION ALL SELECT mark, 2 FROM watermark"
       })
   void soIsOneThroughAnAggregateOrAViewThatIsReadTwice(String write) {
@@ -164,5 +165,11 @@ class VolatileFunctionsTest {
   void soIsOneThatFindsItsGroupsLastRowBySorting() {
     assertThatThrownBy(() -> sql.run("INSERT INTO notes SELECT after_last(id / 9), 0 FROM other"))
         .hasMessageContaining("STABLE");
+  }
+
+  @Test
+  @KnownBug("Z611")
+  void aWatermarkFromAQueryOfOneRowGoesThrough() throws Exception {
+    otherWritesGoThrough("INSERT INTO notes SELECT id + mark, 0 FROM other, (SELECT next_id() AS mark LIMIT 1) w", "1:0 2:0 4:0 5:0 6:0");
   }
 }

@@ -216,6 +216,18 @@ class PromptsTest {
     }
   }
 
+  @Test
+  @KnownBug("Z534")
+  void soDoThoseThatAnotherCallAlsoTakes() throws Exception {
+    sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{e,c,a}'::text[]) AS topic");
+
+    List<String> row = sql.rows("""
+        SELECT labels::text, lower(meanings::text), ai_classify('a', labels, descriptions => meanings), ai_classify('a', labels)
+        FROM (SELECT ARRAY(SELECT topic FROM topics) AS labels, ARRAY(SELECT upper(topic) FROM topics) AS meanings) l""").getFirst();
+
+    assertThat(row.get(0)).isEqualTo(row.get(1));
+  }
+
   private void assertKeepsTheOrderOfIds(String lists) throws Exception {
     sql.run("CREATE TEMP TABLE l AS SELECT * FROM (VALUES ('z', 1), ('m', 2), ('a', 3)) v (n, id)");
 
@@ -234,7 +246,7 @@ class PromptsTest {
   }
 
   @Test
-  @KnownBug("Z622")
+  @KnownBug("Z601")
   void andOneOfTheirOwnAggregate() throws Exception {
     assertKeepsTheOrderOfIds("SELECT array_agg(n ORDER BY id) ls, array_agg(id) ids FROM l");
   }

@@ -163,6 +163,16 @@ class MovedCallsTest {
   }
 
   @Test
+  @KnownBug("Z613")
+  void aPredicateBelowTwoSubqueriesThatCanFailWaitsForAJoin() throws Exception {
+    sql.run(
+        "SELECT x.* FROM (SELECT id, %1$s FROM tickets t WHERE ai_filter(body, 'Is it?') AND %1$s < 9) x JOIN teams USING (id)"
+            .formatted(FALLIBLE_COUNT));
+
+    assertThat(calls()).isLessThanOrEqualTo((long) sql.number("SELECT count(*) FROM teams"));
+  }
+
+  @Test
   void threeGroupedPartsAskOnlyAboutTheGroupsThatAllHave() throws Exception {
     String part =
         "(SELECT team, max(ai_complete(body || %d)) AS v%1$d FROM tickets WHERE %s GROUP BY 1) s%1$d";
