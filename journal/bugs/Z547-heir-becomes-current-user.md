@@ -1,5 +1,5 @@
 # Z547. After REASSIGN OWNED, a job's `current_user` is the heir, whose rows it deletes
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the operator's tools
 Test: `CurrentUserOfJobsTest.itSparesThoseOfTheUserToWhomItIsHanded`
 
@@ -7,4 +7,9 @@ A user's job ran `DELETE ... WHERE author = current_user AND <a model predicate>
 
 `JobOwners.reassign` restarts the job as the heir. Since [A1](A1-schedule-changes-heirs-tables.md) its names keep their meaning, but `Scope.currentUser` is whoever runs it.
 
-It was found after the last change of behaviour, and no fix was tried. Two were weighed. Keeping the first user's name would let the heir's schedule read her rows of a filtered view for good. Failing a handed-over job that reads `current_user` is safe, and is the likelier fix, but also stops schedules that only record who ran them.
+**Fix.** A hand-over records the job's author. An `UPDATE`, `DELETE` or `MERGE` that then reads `current_user` as another user fails with 55000, and changes nothing. One that only adds rows goes on as the heir.
+The test deleted the heir's row before the fix.
+
+**Rejected.** Keeping the author's name would let the heir's schedule read her rows of a filtered view for good.
+
+**Cost.** A handed-over `UPDATE` that only records who ran it must be submitted again too. Jobs that an earlier release handed on have no author, and are not checked.

@@ -6,9 +6,9 @@ import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
@@ -139,7 +139,9 @@ class RecreatedTableTest {
         append(renamed, 8)""");
 
     assertFails(
-        () -> new Warehouse(new DirectoryStore(directory)).files("iceberg", directory.resolve("shared")),
+        () ->
+            new Warehouse(new DirectoryStore(directory))
+                .files("iceberg", directory.resolve("shared")),
         SqlState.INVALID_PARAMETER_VALUE,
         "two tables");
   }

@@ -11,6 +11,7 @@ import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.piece.PieceLog;
+import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Instant;
 import java.util.Map;
@@ -37,6 +38,20 @@ record JobCaller(
   /** As the job would be at another time, when its patterns may match other files. */
   JobCaller at(Instant time) {
     return new JobCaller(catalog, user, job.submittedAt(time), work, meanings, fresh, files);
+  }
+
+  /** A job that was handed on would change its heir's rows in place of its author's. */
+  @Override
+  public void checkUseOfUser() {
+    if (meanings.all().author() instanceof String author
+        && !author.equals(user)
+        && job.statement() instanceof DataStatement.Changing change
+        && !(change instanceof DataStatement.Insert)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the job changes rows and reads current_user, which was \"%s\" and is now \"%s\": drop the job and submit it again"
+              .formatted(author, user));
+    }
   }
 
   @Override

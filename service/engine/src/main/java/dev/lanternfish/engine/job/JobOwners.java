@@ -27,7 +27,7 @@ public final class JobOwners {
         .forEach(
             schedule ->
                 schedule
-                    .with(schedule.template().meaningsIn(catalog, user))
+                    .with(schedule.template().meaningsIn(catalog, user).handedOnBy(user))
                     .ownedBy(heir)
                     .put(catalog));
     catalog.list(Schedule.RUNS).stream()
@@ -38,7 +38,7 @@ public final class JobOwners {
       catalog.update(
           JobDefinition.KEYSPACE,
           job.name(),
-          stored -> stored.with(stored.meaningsIn(catalog, user)));
+          stored -> stored.with(stored.meaningsIn(catalog, user).handedOnBy(user)));
     }
   }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public interface Caller extends Submitter {
   String user();
 
+  /** Throws if the statement must not go by {@code current_user}. */
+  default void checkUseOfUser() {}
+
   /** Names the caller's temporary schema too. */
   int processId();
 

@@ -31,7 +31,7 @@ public final class MeaningLog {
   }
 
   public Meanings all() {
-    return new Meanings(searchPath, List.copyOf(names));
+    return new Meanings(searchPath, List.copyOf(names), earlier.author());
   }
 
   List<String> searchPath(Supplier<List<String>> present) {

@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
  * it finds the relation that now has the same full name, or none.
  *
  * @param searchPath the schemas that existed and that the user could use; null until it is needed
+ * @param author who wrote the statement; null unless it has been handed to another user
  */
-public record Meanings(@Nullable List<String> searchPath, List<Meaning> names) {
-  static final Meanings NONE = new Meanings(null, List.of());
+public record Meanings(
+    @Nullable List<String> searchPath, List<Meaning> names, @Nullable String author) {
+  static final Meanings NONE = new Meanings(null, List.of(), null);
 
   public enum Use {
     RELATION,
@@ -42,7 +44,11 @@ public record Meanings(@Nullable List<String> searchPath, List<Meaning> names) {
 
   /** Those of a statement that has not been bound yet. */
   public static Meanings along(List<String> searchPath) {
-    return new Meanings(searchPath, List.of());
+    return new Meanings(searchPath, List.of(), null);
+  }
+
+  public Meanings handedOnBy(String user) {
+    return new Meanings(searchPath, names, author == null ? user : author);
   }
 
   public boolean includeTemporary() {

@@ -40,8 +40,8 @@ public final class CatalogFunctions {
               "version",
               TEXT,
               (in, _) -> "PostgreSQL " + in.setting("server_version") + " (Lanternfish)"),
-          define("current_user", NAME, (in, _) -> in.scope.currentUser()),
-          define("session_user", NAME, (in, _) -> in.scope.currentUser()),
+          define("current_user", NAME, (in, _) -> in.currentUser()),
+          define("session_user", NAME, (in, _) -> in.currentUser()),
           define("current_database", NAME, (_, _) -> QualifiedName.DATABASE),
           define("current_schema", NAME, (in, _) -> in.scope.names().currentSchema().orElse(null)),
           define(
@@ -180,5 +180,10 @@ public final class CatalogFunctions {
   /** Whether the function says only yes or no about a privilege, and so shows no hidden row. */
   public static boolean testsPrivilege(String name) {
     return name.equals("pg_has_role") || name.matches("has_\\w+_privilege");
+  }
+
+  private String currentUser() {
+    scope.caller().checkUseOfUser();
+    return scope.currentUser();
   }
 }

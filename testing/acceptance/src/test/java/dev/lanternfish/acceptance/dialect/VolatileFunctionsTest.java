@@ -170,6 +170,8 @@ class VolatileFunctionsTest {
   @Test
   @KnownBug("Z611")
   void aWatermarkFromAQueryOfOneRowGoesThrough() throws Exception {
-    otherWritesGoThrough("INSERT INTO notes SELECT id + mark, 0 FROM other, (SELECT next_id() AS mark LIMIT 1) w", "1:0 2:0 4:0 5:0 6:0");
+    otherWritesGoThrough(
+        "INSERT INTO notes SELECT id + mark, 0 FROM other, (SELECT next_id() AS mark LIMIT 1) w",
+        "1:0 2:0 4:0 5:0 6:0");
   }
 }

@@ -221,9 +221,12 @@ class PromptsTest {
   void soDoThoseThatAnotherCallAlsoTakes() throws Exception {
     sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{e,c,a}'::text[]) AS topic");
 
-    List<String> row = sql.rows("""
+    List<String> row =
+        sql.rows(
+                """
         SELECT labels::text, lower(meanings::text), ai_classify('a', labels, descriptions => meanings), ai_classify('a', labels)
-        FROM (SELECT ARRAY(SELECT topic FROM topics) AS labels, ARRAY(SELECT upper(topic) FROM topics) AS meanings) l""").getFirst();
+        FROM (SELECT ARRAY(SELECT topic FROM topics) AS labels, ARRAY(SELECT upper(topic) FROM topics) AS meanings) l""")
+            .getFirst();
 
     assertThat(row.get(0)).isEqualTo(row.get(1));
   }
