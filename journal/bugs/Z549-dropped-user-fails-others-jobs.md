@@ -1,0 +1,13 @@
+# Z549. `DROP USER` fails other users' jobs that read the user's dropped view, or whose default privileges named the user
+Status: open
+Found by: an independent tester (a model), on the operator's tools
+Test: `JobsAcrossChangesTest.aJobStillReadsTheDroppedViewOfADroppedUser`, `JobsAcrossChangesTest.aJobCommitsThoughADefaultGranteeOfItsTableWasDropped`
+
+Bo's job reads Ana's view, which she granted to him. After `DROP OWNED BY ana` it goes on and commits. With `DROP USER ana` too it fails with 42704, and every `RESUME JOB` gives `role "ana (dropped)" does not exist`. A job on her dropped table commits.
+`AccessCommands.dropRole` makes the dropped view's owner "ana (dropped)", and `Need.Lent.check` calls `Principal.of`, which requires the role. `Need.Copy.mayReadAll` has a fallback for dropped roles, which this check lacks.
+The first failure comes from the watch of [Z545](Z545-handed-on-view-fails-others-jobs.md), so the test cancels the job first, and shows the refused resume.
+
+Also, Bo has `ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO ana`, and a running `CREATE TABLE AS` job. After `REASSIGN OWNED`, `DROP OWNED` and `DROP USER` of Ana, it fails with 42704. Here `RESUME JOB` commits.
+`RelationCommands.register` requires every grantee of the new table to exist at the commit. The finder suggests that the grant be left out instead, or that the job go on by itself.
+
+It was found after the last change of behaviour but for the fix of Z547, which does not cure it, and no fix was tried.
