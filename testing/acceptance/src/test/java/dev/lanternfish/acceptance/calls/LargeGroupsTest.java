@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -96,6 +97,20 @@ class LargeGroupsTest {
     }
     assertThat(sql.rows(query.formatted("body", "ORDER BY id DESC", "notes")).get(1))
         .isNotEqualTo(first.get(1));
+  }
+
+  @Test
+  @KnownBug("Z520")
+  void aWindowSortsItsTextsAsAGroupDoes() throws Exception {
+    String query = "SELECT DISTINCT ai_agg(t, 'Themes?') %s FROM (VALUES %s) v(g, t)";
+    for (String window : List.of("", "OVER (PARTITION BY g)", "OVER (PARTITION BY g ORDER BY g)")) {
+      for (String rows : List.of("(1, 'one'), (1, 'two')", "(1, 'two'), (1, 'one')")) {
+        assertThat(sql.rows(query.formatted(window, rows)))
+            .as("%s of %s", window, rows)
+            .containsExactly(List.of(SMALL_ANSWER));
+      }
+    }
+    assertThat(newRequests()).isOne();
   }
 
   @Test
