@@ -216,20 +216,21 @@ public final class Learner {
     return 4 * trials.stream().limit(half / 2).filter(Trial::isWrong).count() < guessingErrors;
   }
 
-  /** Marks them as trained. */
+  /** Marks them as trained. Ties go by hash, since their order would favour the calibration rows. */
   private List<Slice> leastSure(
       LinearModel model, List<Slice> candidates, Set<Long> trained, int count) {
     double[] margins =
         candidates.stream()
             .mapToDouble(text -> LinearModel.margin(model.scores(features.of(text))))
             .toArray();
+    long[] hashes = candidates.stream().mapToLong(Proxy::hash).toArray();
     List<Slice> chosen = new ArrayList<>();
     for (int i :
         IntStream.range(0, margins.length)
             .boxed()
-            .sorted(comparingDouble(i -> margins[i]))
+            .sorted(comparingDouble((Integer i) -> margins[i]).thenComparingLong(i -> hashes[i]))
             .toList()) {
-      if (chosen.size() < count && trained.add(Proxy.hash(candidates.get(i)))) {
+      if (chosen.size() < count && trained.add(hashes[i])) {
         chosen.add(candidates.get(i));
       }
     }
