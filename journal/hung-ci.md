@@ -27,3 +27,8 @@ It now samples twenty such terms. Those took 27 s without a timeout, and were en
 `RenewedAnswersTest.aClearErasesTheAnswersThatItsCommitRetires` failed once in a full run, and its report was lost. The first guess, a new test in that class, was wrong: it runs last.
 The test takes any new folder under `answers/` for its statement's. The test before it buys answers from another model, and can end before the second's upload. Repeated as a pair, they failed 3 times in 30,
 and one report listed two folders, of which the clear had rightly erased one. Each test now begins by clearing every model's answers, which also ends their uploads. The pair then passed 70 times in 70. No assertion changed.
+
+## Three failures at a load of over 100
+
+A full run beside eight testers' clusters failed three tests, all on a time limit. In `LargeArgumentsTest`, the `SET` of the next timeout was itself ended by the last one, of 60 ms. That could happen in any long pause, so the `SET` is now repeated on 57014,
+and the closing `SELECT 1` always gets the longer of the test's two timeouts. The statements under test keep theirs. `JobsTest` did not get 300 answers in 10 s, and a case of `SessionMemoryTest` passed its 120 s. Those two are unchanged.

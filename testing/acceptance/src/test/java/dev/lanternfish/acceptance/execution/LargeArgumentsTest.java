@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.execution;
 
+import static org.awaitility.Awaitility.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -113,6 +114,7 @@ class LargeArgumentsTest {
                   : 1;
         }
       }
+      setTimeout(sql, Duration.ofSeconds(1));
       assertThat(sql.number("SELECT 1")).isEqualTo(1);
     }
     assertThat(faults).isEmpty();
@@ -220,7 +222,7 @@ class LargeArgumentsTest {
    */
   private static String run(Sql sql, String statement, Duration timeout, List<String> faults)
       throws Exception {
-    sql.run("SET statement_timeout = " + timeout.toMillis());
+    setTimeout(sql, timeout);
     Duration cpu = cpu();
     Stopwatch wall = Stopwatch.createStarted();
     String state = "00000";
@@ -242,6 +244,14 @@ class LargeArgumentsTest {
       faults.add(statement + " took " + took);
     }
     return state;
+  }
+
+  /** The SET runs under the last timeout, which a pause of the machine can pass. */
+  private static void setTimeout(Sql sql, Duration timeout) {
+    await()
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptionsMatching(e -> e instanceof SQLException error && "57014".equals(error.getSQLState()))
+        .untilAsserted(() -> sql.run("SET statement_timeout = " + timeout.toMillis()));
   }
 
   /** Whether a driver's thread is running or ready to. */
