@@ -35,6 +35,7 @@ regressions, or holes in a fix. Every group had some, so a fix that nobody has t
 | Z452 to Z454, Z510, Z480 to Z483, Z490, Z491, K10's groups, Z191, Z332's warning, C12 on HTTP/2, C17's parts a and d | Z560, Z561 | Both |
 | Z382, Z472, Z470, Z341, Z471, Z474, by three testers | Z570, Z571, Z581 to Z584, Z611, Z613; Z470's fix was undone | All but Z582 and Z583 |
 | Z534, Z537, Z575, Z530 to Z532, Z586 | Z601, Z620, Z625; Z537's fix was undone | Z601, Z625 |
+| Z547, and the two undoings | Z630 | Z630 |
 
 VACUUM's fixes held through 684 writes beside 167 VACUUMs on two coordinators. The row limit's fix matched a plain SQL function in 8,031 random queries.
 Three testers of the whole system at 63404d2f met the earlier fixes on S3: in seven runs of the promise check with 87 faults, in upgrades and restores, in logins and in the console. They found Z130 to Z145 and Z160 to Z168.
@@ -47,6 +48,9 @@ The last three, at 5f408dd7 to d20fa891, on model functions and clients, the ope
 **Not tried by a tester:** Z183. Only their own scripts were rerun for Z523, Z582, Z84, Z136, Z140, Z160, Z163, Z164, Z167, Z237, Z243, Z250, Z262, Z263,
 Z270 to Z274, Z283, Z285, Z293, Z301 to Z303, Z310, Z314, Z316, Z325 to Z327, Z329, Z330, Z440 to Z444, Z450 and Z451.
 Of the earlier fixes, no tester names A1, A5, A6, C20, E1, E3, G1, G13, H17, J4, J8, J9, K14, K15, O1, P6, R4, R12, S6, U1, Z7, Z8, Z45, Z92, or most of the mends from Z80 to Z125.
+
+**Leads that are left, each seen once or only read:** a materialized view over Iceberg fails `REFRESH` with 42804 after an `int` becomes a `long`; `ai_translate` with a language for each row may not pack; a bare number for a text field is printed as `1E+3`; `char(n)` labels from several files are paid for again;
+a worker that keeps crashing may starve a job with a copied call; an unused `random()` in a union fails a raced job with 40001; `ProxyStore.refute` deletes proxies that a running job may need; a write whose quota changed every 2 s, with a bare 400 for a tenth of its texts, had not ended after 171 s.
 
 ## Leads of wrong or lost rows that were tried
 

@@ -17,9 +17,9 @@ The test keeps answers out of the store, holds the job between the two runs, and
 
 Where nothing above the subquery drops rows, as in a select list or an `UPDATE`, the predicate also runs only once and its rows are shared. That came first, and is free: of 1,889 generated queries, 86 changed plans, and none its rows or calls.
 
-**Cost.** Such a piece waits for the next upload, which comes every second. Any worker's loss redoes all the job's open pieces with copied calls, from stored answers, and not just its own. While one worker is cut off from the store or from the coordinator, such a job cannot end a stage, and `waiting_for` names the worker. Jobs without copied calls do not wait.
+**Cost.** Such a piece waits for the next upload, which comes every second. Any worker's loss redoes all the job's open pieces with copied calls, from stored answers, and not just its own. While one worker is cut off from the store or from the coordinator, such a job cannot end a stage, and `waiting_for` names the worker ([Z570](Z570-one-cut-worker-holds-a-job.md)). Jobs without copied calls do not wait.
 
-**Not covered.** A statement that is not run in pieces relies on losing a task with the workers. If it has none on either of two workers that are lost within a second, [P4](P4-two-answers-when-shards-move.md)'s limit of two copies applies. That has not been seen.
+**Not covered.** A statement that is not run in pieces relies on losing a task with the workers. If it has none on either of two workers that are lost within a second, [P4](P4-two-answers-when-shards-move.md)'s limit of two copies applies. A tester then showed that: [Z571](Z571-write-outside-pieces-loses-its-partners.md).
 
 **What failed.** Sharing only the distinct values everywhere, and dropping the rows that are not among them, gave the right rows. But no join's keys can narrow shared rows, so 23 of 75 changed plans made
 more calls, up to six times as many, with no fault at all. That is [Z292](Z292-cast-in-a-subquery-asks-about-every-row.md) again.

@@ -7,4 +7,4 @@ The manual says that `ai_agg` without `ORDER BY` sorts its texts, so that an unc
 
 Cause, by the finder: `ModelCallBinder.collectTexts` appends the text to the `AggregateValue`'s `orderBy`. With `OVER`, `AggregateBinder` turns that into a `Rel.WindowValue`, which has no ordering of its own, so the texts come in the order in which they left the exchange. Z535 is the same for labels.
 
-It was found after the last change of behaviour, and no fix was tried. The finder suggested none.
+It was found too late, and no fix was tried. The finder suggested none.

@@ -7,4 +7,4 @@ The manual says that `CLEAR MODEL CACHE` leaves a view's answers alone, and that
 
 Cause, by the finder: `ProxyStore.prefix` hashes the scan's snapshot, so any new snapshot counts as other rows. `StatementProxies.obtain` then calibrates again on `Sample.draw`, which is unseeded and so shares few rows with the last sample. The new proxy's key changes the lineage, so the refresh is in full. After `CLEAR MODEL CACHE`, the folder's name changes (`cacheGeneration`), and the proxy is learned anew.
 
-It was found after the last change of behaviour, and no fix was tried. The finder suggests ranking the draw by a hash of the text, so that it finds its stored answers, or else naming the case in the manual's table of exceptions. Z522 comes from the same unseeded draw.
+It was found too late, and no fix was tried. The finder suggests ranking the draw by a hash of the text, so that it finds its stored answers, or else naming the case in the manual's table of exceptions. Z522 comes from the same unseeded draw.

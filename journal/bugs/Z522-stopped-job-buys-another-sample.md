@@ -9,4 +9,4 @@ A budget that is smaller than the sample does the same, and the test stops its j
 
 Cause, by the finder: `StatementProxies.obtain` calls `Sample.draw`, which uses `random()` and `ThreadLocalRandom`, anew in each run. Only the finished proxy and the audit's texts are kept. The earlier sample's answers stay stored, but the proxy then answers those rows.
 
-It was found after the last change of behaviour, and no fix was tried. The finder suggests keeping the draw with `passes.once`, or ranking rows by a hash of the row and a seed of the job. Z521 comes from the same unseeded draw.
+It was found too late, and no fix was tried. The finder suggests keeping the draw with `passes.once`, or ranking rows by a hash of the row and a seed of the job. Z521 comes from the same unseeded draw.

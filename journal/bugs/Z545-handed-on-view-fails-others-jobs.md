@@ -10,4 +10,4 @@ If `DROP OWNED` and `DROP USER` follow at once, the error is 42704. It showed in
 If the transaction has changes, as every write has, `Scope.requireWhileRunning` watches both the need and `forOwnerAsSeen()`, which names the old owner. That was meant for a view whose owner the transaction itself changed,
 but it is also watched when the seen owner is the committed one. The finder suggests watching it only if the seen owner differs from the committed catalog's at that time.
 
-It was found after the last change of behaviour, and no fix was tried.
+It was found too late, and no fix was tried.

@@ -10,4 +10,4 @@ Also, a refresh job that commits after the hand-over stores the old owner, even 
 `Scope.currentUser` takes the owner from the view's entry in the job's snapshot, and `Scope.principal` looks that name up in the newest catalog. `StatementCatalog.enter`, for each view or function, `isOpenToUser` and the system tables call it.
 A later user of the same name would be taken for the owner. The finder suggests that `currentUser` use `DroppedRelation.lastAccess(catalog, view).owner()`, as `Need.InView` does, and that pieces made under another `current_user` not be reused.
 
-It was found after the last change of behaviour, and no fix was tried.
+It was found too late, and no fix was tried.

@@ -13,4 +13,4 @@ Ana submits a job, and while it runs an administrator runs `REASSIGN OWNED BY an
 The last two share their root with [Z546](Z546-refresh-names-a-dropped-owner.md): the owner is taken from the job's snapshot. The finder's causes point to `DroppedRelation.lastAccess` for those two, and name no fix for the first.
 The tests cancel the job before the hand-over, and show the refused resume. The first passes if Ana is still connected, so its test ends her session.
 
-It was found after the last change of behaviour but for the fix of Z547, which does not cure it, and no fix was tried.
+It was found too late, and no fix was tried.

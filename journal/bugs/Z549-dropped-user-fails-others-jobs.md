@@ -10,4 +10,4 @@ The first failure comes from the watch of [Z545](Z545-handed-on-view-fails-other
 Also, Bo has `ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO ana`, and a running `CREATE TABLE AS` job. After `REASSIGN OWNED`, `DROP OWNED` and `DROP USER` of Ana, it fails with 42704. Here `RESUME JOB` commits.
 `RelationCommands.register` requires every grantee of the new table to exist at the commit. The finder suggests that the grant be left out instead, or that the job go on by itself.
 
-It was found after the last change of behaviour but for the fix of Z547, which does not cure it, and no fix was tried.
+It was found too late, and no fix was tried.

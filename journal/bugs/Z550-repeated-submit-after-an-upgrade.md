@@ -9,4 +9,4 @@ The paths `sales, public` and `public` pass, and so does the repeat under the ol
 `JobDefinition.isRepeatedBy` compares the stored texts when `meanings` is null. The old releases stored `$user, public`, and this one stores the quotes. The finder suggests comparing `SearchPath.schemas(...)` of both.
 The test rewrites a job's definition into the old form, and runs no old release.
 
-It was found after the last change of behaviour but for the fix of Z547, which does not cure it, and no fix was tried.
+It was found too late, and no fix was tried.

@@ -13,4 +13,4 @@ The fix of Z332 is incomplete. This is no regression. It showed in two ways, and
 `Tables.collect` returns `Swept.NOTHING` if `Retention.advance` moves no horizon, and `Tables.vacuum` takes that for "all erased". The horizon moves before the sweep, so it is already at the target after a skipped sweep,
 or while another session's sweep is under way. After a skipped sweep, that lasts until some collection moves a horizon. The finder suggested no fix.
 
-It was found after the last change of behaviour, and no fix was tried.
+It was found too late, and no fix was tried.

@@ -8,4 +8,4 @@ The calls came back after the cut healed, but the progress did not. A job that w
 
 The fix of Z510 covers only running jobs: `JobReports` applies `noLessThanShown` only if `job.isRunning()`, and what was shown is never saved. So the step back has moved from the takeover to the job's end. The finder suggested no fix.
 
-It was found after the last change of behaviour, and no fix was tried.
+It was found too late, and no fix was tried.

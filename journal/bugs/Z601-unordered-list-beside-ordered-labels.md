@@ -5,4 +5,4 @@ Test: `PromptsTest.andOneOfTheirOwnAggregate`
 
 In `SELECT array_agg(n ORDER BY id), array_agg(id)`, with the first list as labels, the second comes sorted by `n`. SQL promises it no order, but without the call it follows the table, and the manual says that the two stay in step.
 
-[M1](M1-sorted-labels-tear-lists.md)'s fix puts the labels' text after each list's own order, where it should put the labels' whole order. It was found after the last change of behaviour, and no fix was tried.
+[M1](M1-sorted-labels-tear-lists.md)'s fix puts the labels' text after each list's own order, where it should put the labels' whole order. It was found too late, and no fix was tried.

@@ -216,7 +216,9 @@ public final class Learner {
     return 4 * trials.stream().limit(half / 2).filter(Trial::isWrong).count() < guessingErrors;
   }
 
-  /** Marks them as trained. Ties go by hash, since their order would favour the calibration rows. */
+  /**
+   * Marks them as trained. Ties go by hash, since their order would favour the calibration rows.
+   */
   private List<Slice> leastSure(
       LinearModel model, List<Slice> candidates, Set<Long> trained, int count) {
     double[] margins =

@@ -93,6 +93,27 @@ class LearnerTest {
     }
   }
 
+  /** Such texts have the same features, so the proxy is equally unsure of them all. */
+  @Test
+  void itHoldsWhereHalfTheTextsDifferOnlyInNumbers() {
+    Table table = new Table(1, 0, 0, "");
+    while (table.rows.size() < 12_000) {
+      int kind = table.random.nextInt(4);
+      String words =
+          List.of("it is green", "it is blue", "it is unclear", "it is unclear").get(kind);
+      Slice text = Slices.utf8Slice(100_000 + table.rows.size() + " " + words);
+      table.rows.add(text);
+      table.labels.put(text, kind < 2 ? kind : table.random.nextInt(10) == 0 ? 1 : 2);
+    }
+    int broken = 0;
+    for (int seed = 0; seed < 20; seed++) {
+      broken +=
+          table.agreement(table.learn(NINETY_EIGHT, true, null).orElseThrow(), -1) < 0.98 ? 1 : 0;
+    }
+
+    assertThat(broken).isLessThanOrEqualTo(1);
+  }
+
   /**
    * Each seed also has a second night, on which the texts have drifted. The samples are small
    * beside the table, since their own exact answers would hide a loose threshold.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.Map;
@@ -34,6 +35,19 @@ class CurrentUserOfJobsTest extends RaceFixture {
   }
 
   @Test
+  @KnownBug("Z630")
+  void aJobThatIsHandedOnStillFindsItsUsersTablesInTheCatalogs() throws Exception {
+    String write =
+        """
+        DELETE FROM %1$s.drafts WHERE ai_complete(body) <> ''
+          AND body NOT IN (SELECT table_name FROM information_schema.tables WHERE table_schema = '%1$s')""";
+
+    assertThat(rowsLeft("ed", "REASSIGN OWNED BY ed TO bo", write))
+        .as("the rows that are left")
+        .contains("1ed");
+  }
+
+  @Test
   void aJobThatOnlyAddsRowsGoesOnAsTheHeir() throws Exception {
     assertThat(
             rowsLeft(
@@ -56,6 +70,7 @@ class CurrentUserOfJobsTest extends RaceFixture {
         CREATE USER %1$s PASSWORD 'a long password';
         CREATE TABLE drafts AS SELECT 1 AS id, '%1$s' AS body UNION ALL SELECT 2, 'bo';
         GRANT USAGE ON SCHEMA %2$s TO PUBLIC; GRANT ALL ON drafts TO PUBLIC;
+        CREATE TABLE %1$s (id int); ALTER TABLE %1$s OWNER TO %1$s;
         GRANT USAGE ON MODEL small TO PUBLIC"""
             .formatted(user, name));
     cluster.gateway().reset();

@@ -1,8 +1,8 @@
 package dev.lanternfish.acceptance.execution;
 
-import static org.awaitility.Awaitility.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Stopwatch;
@@ -250,7 +250,8 @@ class LargeArgumentsTest {
   private static void setTimeout(Sql sql, Duration timeout) {
     await()
         .pollDelay(Duration.ZERO)
-        .ignoreExceptionsMatching(e -> e instanceof SQLException error && "57014".equals(error.getSQLState()))
+        .ignoreExceptionsMatching(
+            e -> e instanceof SQLException error && "57014".equals(error.getSQLState()))
         .untilAsserted(() -> sql.run("SET statement_timeout = " + timeout.toMillis()));
   }
 

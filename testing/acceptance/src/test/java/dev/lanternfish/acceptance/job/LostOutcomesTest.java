@@ -86,6 +86,7 @@ class LostOutcomesTest {
     cluster.nodes().up();
     sql.run("WAIT FOR JOB counts");
 
+    assertThat(sql.number("SELECT count(*) FROM counts WHERE id = 7 AND n = 3")).isEqualTo(1);
     assertThat(sql.rows("SELECT DISTINCT n FROM counts WHERE n IS NOT NULL"))
         .containsExactly(List.of("3"));
   }

@@ -135,6 +135,14 @@ class MovedCallsTest {
     anAnswerThatASubqueryUsesIsComputedOnce(query);
   }
 
+  /** Outside a job's pieces, nothing else makes its two runs agree once two workers are lost. */
+  @Test
+  @KnownBug("Z571")
+  void andSoItIsWhereTheSubqueryDropsRows() throws Exception {
+    anAnswerThatASubqueryUsesIsComputedOnce(
+        "SELECT id FROM tickets t WHERE ai_filter(body, 'Is it?') AND " + FALLIBLE_COUNT + " = 0");
+  }
+
   @Test
   void aJobsPredicateBesideASubqueryWaitsForAJoinAboveItsGroups() throws Exception {
     sql.run(
