@@ -1,7 +1,7 @@
 # Z570. One worker that has lost the store holds up a job with a copied call
 Status: open
 Found by: an independent tester (a model), on the fix of Z382
-Test: `UploadWaitTest.itDoesNotOutwaitAWorkerThatAloneHasLostTheStore`
+Test: `CopiedCallsTest.aJobEndsThoughOneWorkerCannotUpload`
 
 With one of three workers cut off from the store, such a job stood at 90% for 76 s, said why, and committed the right rows once the cut ended. Before [Z382](Z382-predicate-runs-twice-under-a-subquery.md)'s fix it committed in 16 s without that worker. This breaks promise 8.
 

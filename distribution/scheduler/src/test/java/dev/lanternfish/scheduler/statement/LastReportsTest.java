@@ -195,7 +195,7 @@ class LastReportsTest {
     return stub(ModelCalls.class, Map.of("caller", caller, "open", books));
   }
 
-  private static <T> T stub(Class<T> type, Map<String, Object> results) {
+  static <T> T stub(Class<T> type, Map<String, Object> results) {
     return Reflection.newProxy(
         type,
         (proxy, method, arguments) ->

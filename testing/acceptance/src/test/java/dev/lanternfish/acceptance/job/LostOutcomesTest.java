@@ -86,8 +86,13 @@ class LostOutcomesTest {
     cluster.nodes().up();
     sql.run("WAIT FOR JOB counts");
 
-    assertThat(sql.number("SELECT count(*) FROM counts WHERE id = 7 AND n = 3")).isEqualTo(1);
     assertThat(sql.rows("SELECT DISTINCT n FROM counts WHERE n IS NOT NULL"))
         .containsExactly(List.of("3"));
+    // Note 7 is accepted whenever it is asked about, and a CASE drops no row.
+    assertThat(sql.rows("SELECT n FROM counts WHERE id = 7")).containsExactly(List.of("3"));
+    if (query.contains("CASE")) {
+      assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM counts"))
+          .containsExactly(List.of("20", "20"));
+    }
   }
 }
