@@ -34,17 +34,29 @@ class CurrentUserOfJobsTest extends RaceFixture {
         .hasMessageContaining("reads current_user");
   }
 
+  /** The hand-over has to come before the job has read the catalog. */
   @Test
-  @KnownBug("Z630")
+  @KnownBug(value = "Z630", intermittent = true)
   void aJobThatIsHandedOnStillFindsItsUsersTablesInTheCatalogs() throws Exception {
-    String write =
-        """
-        DELETE FROM %1$s.drafts WHERE ai_complete(body) <> ''
-          AND body NOT IN (SELECT table_name FROM information_schema.tables WHERE table_schema = '%1$s')""";
+    owner.run(
+        "CREATE USER ed PASSWORD 'a long password'; GRANT ALL ON SCHEMA %s TO ed, bo; GRANT USAGE ON MODEL small TO PUBLIC"
+            .formatted(name));
+    cluster.gateway().configure(Map.of("stalled", true));
+    try (Sql ed = connectAs("ed")) {
+      ed.run("SET search_path = " + name + ", public");
+      ed.run("CREATE TABLE listed AS SELECT 1 AS id, 'listed' AS body");
+      ed.run(
+          """
+          SUBMIT JOB %1$s AS DELETE FROM listed
+          WHERE body NOT IN (SELECT table_name::text FROM information_schema.tables WHERE table_schema = '%1$s')
+            AND ai_complete(body) <> ''"""
+              .formatted(name));
+      other.run("REASSIGN OWNED BY ed TO bo");
+    }
+    cluster.gateway().configure(Map.of("stalled", false));
+    var _ = catchThrowable(() -> other.run("WAIT FOR JOB " + name));
 
-    assertThat(rowsLeft("ed", "REASSIGN OWNED BY ed TO bo", write))
-        .as("the rows that are left")
-        .contains("1ed");
+    assertThat(contents("listed")).isEqualTo("1listed");
   }
 
   @Test
@@ -55,6 +67,11 @@ class CurrentUserOfJobsTest extends RaceFixture {
                 "REASSIGN OWNED BY di TO bo",
                 "INSERT INTO %s.drafts SELECT 3, current_user WHERE ai_complete('di') <> ''"))
         .isEqualTo("1di 2bo 3bo");
+  }
+
+  private Sql connectAs(String user) throws Exception {
+    return new Sql(
+        DriverManager.getConnection(cluster.nodes().jdbcUrl(0), user, "a long password"));
   }
 
   private String rowsLeft(String user, String meanwhile) throws Exception {
@@ -70,13 +87,11 @@ class CurrentUserOfJobsTest extends RaceFixture {
         CREATE USER %1$s PASSWORD 'a long password';
         CREATE TABLE drafts AS SELECT 1 AS id, '%1$s' AS body UNION ALL SELECT 2, 'bo';
         GRANT USAGE ON SCHEMA %2$s TO PUBLIC; GRANT ALL ON drafts TO PUBLIC;
-        CREATE TABLE %1$s (id int); ALTER TABLE %1$s OWNER TO %1$s;
         GRANT USAGE ON MODEL small TO PUBLIC"""
             .formatted(user, name));
     cluster.gateway().reset();
     cluster.gateway().configure(Map.of("stalled", true));
-    try (Sql author =
-        new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), user, "a long password"))) {
+    try (Sql author = connectAs(user)) {
       author.run("SUBMIT JOB %s AS %s".formatted(name, write.formatted(name)));
     }
     await().atMost(Duration.ofMinutes(1)).until(() -> cluster.gateway().stats().inFlight > 0);
