@@ -31,4 +31,4 @@ version is now [measured against the last release](../docs/benchmarks.md#against
 | Access | [the authoriser and the audit](access.md), [view barriers](view-barriers.md) |
 | SQL | [functions and RETURNING](functions-and-returning.md), [computing once](compute-once.md), [evaluator](evaluator.md), [numerics](numeric-layout.md), [join order](join-ordering.md), [spilling](spilling.md), [sessions](sessions-and-transactions.md), [similarity joins](similarity-join.md), [patterns and JSON](patterns-and-json.md), [exact float sums](exact-float-sums.md), [guards and joins with no key](quadratic-shapes.md), [everyday speed](everyday-speed.md) |
 | Operating | [changing a secret](rotation.md), [signals](signals.md) |
-| Checking | [judging from outside](judging-from-outside.md), [simulation](control-plane-simulation.md), [fault check](fault-check.md), [planted bugs](planted-bugs.md), [a CI run that hung](hung-ci.md), [the finders' scripts](bug-scripts.md) |
+| Checking | [judging from outside](judging-from-outside.md), [simulation](control-plane-simulation.md), [fault check](fault-check.md), [planted bugs](planted-bugs.md), [a CI run that hung](hung-ci.md), [the closing checks](closing-checks.md), [the finders' scripts](bug-scripts.md) |

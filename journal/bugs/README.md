@@ -153,5 +153,5 @@ A fourth read the changes from 5e44a2d9 to d20fa891, but for `RenewedAnswersTest
 
 ## What the fixes cost
 
-[The reference job](../../docs/benchmarks.md#against-earlier-commits) takes the same time and calls as at b6bea6cd, and about a fifth more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
+[The reference job](../../docs/benchmarks.md#against-earlier-commits) takes the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
 Costs that it does not meet are in each entry, and in the [changelog](../../CHANGELOG.md) where users must act.
