@@ -30,7 +30,8 @@ The checks of K9 and S12 held this time. Both bugs are open all the same.
 An independent tester's script has a released commit write tables, grants, views, paid answers and unfinished jobs, and with b6bea6cd also schedules, materialized views and a backup. It compares the new release with the old one going on from the same copy.
 At 9bba112c, on a folder, it passed for an upgrade from 26a98fa (150 comparisons, 21 jobs), and for an upgrade from b6bea6cd, a restore of its backup and three other ways to move its store (170 comparisons, 25 jobs).
 
-It passes over the differences that its author had found in 18 earlier runs, also on MinIO. Those are in the [changelog](../CHANGELOG.md), such as `ai_agg`'s answers from format 1 being bought again, but for [Z550](bugs/Z550-repeated-submit-after-an-upgrade.md).
+It passes over the differences that its author had found in 18 earlier runs, also on MinIO. `ai_agg`'s answers from format 1 are bought again, and an old backup's job that reads `AS OF` cannot resume, as the [changelog](../CHANGELOG.md) says. `ai_similarity` differs from 26a98fa's in its last digits.
+A store that was restored at another path cannot back up to the old place. The last is [Z550](bugs/Z550-repeated-submit-after-an-upgrade.md).
 
 ## Cost
 
