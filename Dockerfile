@@ -1,4 +1,4 @@
-# Its commands have been run outside a container. The image has never been built: see docs/deploying.md.
+# Its commands have been run outside a container. The image has never been built: see docs/operate/deploying.md.
 FROM eclipse-temurin:25-jdk AS build
 WORKDIR /src
 COPY . .

@@ -28,6 +28,7 @@
     <module>models/calls</module>
     <module>distribution/scheduler</module>
     <module>service/pgwire</module>
+    <module>service/catalog</module>
     <module>service/engine</module>
     <module>service/server</module>
     <module>service/cli</module>

@@ -1,4 +1,4 @@
-# Three coordinators and four workers. docs/deploying.md has the steps, and the three secrets that this needs.
+# Three coordinators and four workers. docs/operate/deploying.md has the steps, and the three secrets that this needs.
 # A real API server accepts it, under the restricted Pod Security level. No pod of it has ever been scheduled.
 apiVersion: v1
 kind: Service

@@ -128,6 +128,6 @@ a short query looked 10% to 14% faster in them with no call open. With the round
 
 ## Where it ended
 
-The target is missed; [the benchmarks](../docs/benchmarks.md) have the figures. Compiling is still over a third of the
+The target is missed; [the benchmarks](../docs/internals/benchmarks.md) have the figures. Compiling is still over a third of the
 total. The rest is spread thin over Netty's HTTP/2 codec, system calls, JSON and hash tables. The machine matters as much as
 the code: the same commit took 150 s on one AMD EPYC virtual machine and 272 s on another.

@@ -56,7 +56,7 @@ One of the review's bugs had no place left: lost splits are now lost units, in `
 | `CREATE` goes over an existing table; an upsert inserts after its look-up was overtaken | `CommitRulesTest` |
 | Any job's pin excuses a snapshot that is too old | `HorizonTest` |
 | Rows are pruned by an infinite instant, a very distant date, or a cast that cuts text | `PruningLimitsTest` |
-| Cleaning up forgets today's spending; an overtaken report lowers the bill | `DailyLimitsTest`, `LedgerTest` |
+| Cleaning up forgets today's spending; an overtaken report lowers the bill | `DailyLimitsTest`, `StatementLedgerTest` |
 
 The new tests start no cluster and take about 15 s. They passed on the unchanged code, so they found no fault in it.
 

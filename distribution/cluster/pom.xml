@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lanternfish-cluster</artifactId>
-  <description>Membership, the keeper, quota permits and statement leases</description>
+  <description>Membership, the leader, quota permits and statement leases</description>
 
   <dependencies>
     <dependency>

@@ -2,7 +2,7 @@
 
 Status: fixed
 Found by: an independent tester (a model), on real gateways' habits
-Test: `LedgerTest.aRequestThatMeetsTheBudgetExactlyIsGrantedOrRefused`
+Test: `StatementLedgerTest.aRequestThatMeetsTheBudgetExactlyIsGrantedOrRefused`
 
 Granting and refusing added the same amounts in different orders, and in floating point both tests could be false.
 

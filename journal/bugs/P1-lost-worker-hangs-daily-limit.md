@@ -2,7 +2,7 @@
 
 Status: fixed
 Found by: an independent tester (a model), on a record checked against every promise
-Test: `LedgerTest.whatASilentNodeHeldCountsAsSpentUntilItReportsAgain`
+Test: `StatementLedgerTest.whatASilentNodeHeldCountsAsSpentUntilItReportsAgain`
 
 Two statements each held a lost worker's share, and each waited for the other's, which nobody would spend or return.
 

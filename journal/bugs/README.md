@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug, named by its id: whether it is fixed, who found it, its test, the cause, and what was tried. An open bug's test is marked
-`@KnownBug`, and the bug is among the [known issues](../../README.md#known-issues). A test whose failure depends on a race, the heap or the machine's
+`@KnownBug`, and the bug is among the [known issues](../../docs/reference/known-issues.md). A test whose failure depends on a race, the heap or the machine's
 speed is marked `intermittent`, and stays a skip when it passes: remove the mark with the fix. A shared design is told in one entry, which the others link to.
 
 ## Who tried to break the fixes
@@ -65,7 +65,7 @@ a worker that keeps crashing may starve a job with a copied call; an unused `ran
 | A job keeps a merge from a lost try | The mechanisms of T2 and T8. Not tried again |
 | A statement that runs again shares samples, or passes its LIMIT's allowance | Z4 and K10 |
 | A library swallows an `OutOfMemoryError` | Not shown. For 45 s, 186 statements that would fill a heap failed with 53200 or 54000, and 34 joins beside them were right. No node logged that error |
-| With `pack_rows`, one user's rows sway an answer that others then share | The sharing is real: a second user got all 3,000 packed answers from the store. Swaying needs a real model, and was not tried. [Packing](../../docs/packing.md) is off by default for it |
+| With `pack_rows`, one user's rows sway an answer that others then share | The sharing is real: a second user got all 3,000 packed answers from the store. Swaying needs a real model, and was not tried. [Packing](../../docs/guide/packing.md) is off by default for it |
 | `verify` misses a flipped bit in a file of answers | Each bit of a file of 60 answers was flipped. In format 2 it found all 125,632. In format 1 it missed 413 of 81,312, all in the header, which has no checksum, and each such file still gave every answer |
 | After a race, a job with answers in a `UNION ALL`, or before `IN`, skips a row on which both sources agree | Both are Z575 |
 | `COPY` drops U+FEFF from its first value | It does, in text and CSV, as a byte order mark. PostgreSQL keeps it. Later values keep theirs |
@@ -90,7 +90,7 @@ a worker that keeps crashing may starve a job with a copied call; an unused `ran
 | A model that is dropped and created again "was cleared" | Z390 |
 | Another owner does not wait for a refused call that awaits its verdict | Z586 |
 | A refresh after `VACUUM` of a materialized view buys its samples again | Z585 |
-| One slow write of the audit's file holds each paid query of that coordinator for 5 s | Reproduced, and as [the manual](../../docs/audit.md#keeping-and-losing-records) says. With one write held for 8 or 20 s, four sessions' paid queries took at most 5.1 s and warned. A plain query took at most 0.07 s, and all 567 paid ones had their record |
+| One slow write of the audit's file holds each paid query of that coordinator for 5 s | Reproduced, and as [the manual](../../docs/operate/audit.md#keeping-and-losing-records) says. With one write held for 8 or 20 s, four sessions' paid queries took at most 5.1 s and warned. A plain query took at most 0.07 s, and all 567 paid ones had their record |
 
 ## Other leads that were tried
 
@@ -153,5 +153,5 @@ A fourth read the changes from 5e44a2d9 to d20fa891, but for `RenewedAnswersTest
 
 ## What the fixes cost
 
-[The reference job](../../docs/benchmarks.md#against-earlier-commits) takes the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
+[The reference job](../../docs/internals/benchmarks.md#against-earlier-commits) takes the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
 Costs that it does not meet are in each entry, and in the [changelog](../../CHANGELOG.md) where users must act.

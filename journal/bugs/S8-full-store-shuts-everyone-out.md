@@ -1,7 +1,7 @@
 # S8. After a minute of a full store, nobody can read or log in
 Status: fixed
 Found by: an independent tester (a model), on the control plane
-Test: `HoldTest.nodesThatAllHearTheirKeeperAreNotCutOffWhenItCannotWrite`
+Test: `HoldTest.nodesThatAllHearTheirLeaderAreNotCutOffWhenItCannotWrite`
 
 A keeper that had written no ledger for a minute stopped answering heartbeats, so every node, itself included, took itself for cut off and refused
 everything with 57P03.

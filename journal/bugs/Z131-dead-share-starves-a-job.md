@@ -2,7 +2,7 @@
 
 Status: fixed
 Found by: an independent tester (a model), on faults under load
-Test: `LedgerTest.whatASilentNodeHeldTakesNoPartOfAJobsCeiling`
+Test: `StatementLedgerTest.whatASilentNodeHeldTakesNoPartOfAJobsCeiling`
 
 The job fell from 400 calls a second to about 10, for good. A run's recorded ceiling is at most half of what is left, and the dead
 worker's share filled that half. The test saw 500 calls outstanding where none were.

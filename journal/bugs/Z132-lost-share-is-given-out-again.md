@@ -2,7 +2,7 @@
 
 Status: fixed
 Found by: an independent tester (a model), on faults under load
-Test: `LedgerTest.whatANodeHeldCountsAsSpentIfTheStatementEndsWithoutItsLastReport`, `JobGuardsTest.whatALostWorkerHeldCountsAgainstLaterTriesAndRuns`
+Test: `StatementLedgerTest.whatANodeHeldCountsAsSpentIfTheStatementEndsWithoutItsLastReport`, `JobGuardsTest.whatALostWorkerHeldCountsAgainstLaterTriesAndRuns`
 
 A job made 5,041 calls of 5,000, and a user spent 3.07 of 3. Only the ledger of one plan knew what a lost worker had held, and it
 released that at its end. The first test failed with `expected: 10.0 but was: 0.0`. The second came with the method that it calls.

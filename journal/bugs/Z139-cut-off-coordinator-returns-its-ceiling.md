@@ -2,7 +2,7 @@
 
 Status: fixed
 Found by: an independent tester (a model), on faults under load
-Test: `LedgerTest.whatANodeHeldCountsAsSpentIfTheStatementEndsWithoutItsLastReport`, `JobGuardsTest.whatALostWorkerHeldCountsAgainstLaterTriesAndRuns`
+Test: `StatementLedgerTest.whatANodeHeldCountsAsSpentIfTheStatementEndsWithoutItsLastReport`, `JobGuardsTest.whatALostWorkerHeldCountsAgainstLaterTriesAndRuns`
 
 A job made 6,332 calls of 6,000. Its old holder still reached the store, ended in order without hearing from any worker, and removed
 the ceiling that covered their last calls.

@@ -2,7 +2,7 @@
 
 Status: fixed
 Found by: a lead of an independent tester (a model), on restores
-Test: `ControlPlaneTest.aKeeperThatWasLeftRunningThroughARestoreLeavesTheNewLedgersAlone`
+Test: `ControlPlaneTest.aLeaderThatWasLeftRunningThroughARestoreLeavesTheNewLedgersAlone`
 
 **How it showed.** A keeper was frozen at ledger 54, its store was restored in place, and a new cluster started. The keeper woke and wrote 55 onward beside the
 new cluster's 5 onward. Fifty seconds later the new keeper reached 55, lost, and followed the old one, which could not read the catalog. Calls through

@@ -4,7 +4,7 @@ Status: fixed
 Found by: an independent tester (a model), as two leads that a developer (a model) then reproduced
 Test: `NarrowedReadingsTest.aJobWithAnswersInAUnionChangesARowOnWhichBothSourcesAgree`, `NarrowedReadingsTest.soDoesOneThatLooksForAnAnswerInASubquery`, `OvertakenJobsTest.soDoesOneWithAnswersInAUnionOrBeforeIn`
 
-**How it showed.** Another writer set every row of the target and loaded the source anew, but for row 2's source. The job left `2new`, where [the manual](../../docs/jobs.md#other-writers) gives `2true`.
+**How it showed.** Another writer set every row of the target and loaded the source anew, but for row 2's source. The job left `2new`, where [the manual](../../docs/guide/jobs.md#other-writers) gives `2true`.
 That is the result of the job and then the other writer, so it is a serial order, but not the promised one.
 
 **Cause.** [Z362](Z362-job-skips-row-that-sources-agree-on.md)'s fix narrows the later reading to the rows that were paid for, and takes none where it cannot. It did not go into a union, above which a branch's columns cannot be seen.

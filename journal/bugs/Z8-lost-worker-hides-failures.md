@@ -2,7 +2,7 @@
 
 Status: fixed
 Found by: an independent tester (a model), on a record checked against every promise
-Test: `LedgerTest.aLostOwnersFailuresCountWhileTheSiteHasHadNoAnswer`
+Test: `StatementLedgerTest.aLostOwnersFailuresCountWhileTheSiteHasHadNoAnswer`
 
 With 160 inputs that all fail and a worker killed after 80, the run of 100 failures was never reached. The ledger counted only
 live owners, and the replay found the first 80 in the store.

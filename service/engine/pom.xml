@@ -13,17 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.lanternfish</groupId>
-      <artifactId>lanternfish-planner</artifactId>
+      <artifactId>lanternfish-catalog</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.lanternfish</groupId>
       <artifactId>lanternfish-scheduler</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.lanternfish</groupId>
-      <artifactId>lanternfish-pgwire</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

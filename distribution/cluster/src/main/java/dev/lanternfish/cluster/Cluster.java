@@ -14,7 +14,7 @@ public interface Cluster {
   /**
    * Completes once the gateways, as of that version of the catalog, bind: a new one's owners have
    * their permits, and no window that starts later can exceed a lowered quota. That takes about
-   * half a second, or several if an owner is silent. It waits for as long as there is no keeper.
+   * half a second, or several if an owner is silent. It waits for as long as there is no leader.
    */
   CompletableFuture<Void> quotasInForce(long catalogVersion);
 
@@ -25,8 +25,8 @@ public interface Cluster {
   CompletableFuture<Void> joined();
 
   /**
-   * Marks this node as draining. Completes once the keeper has dealt it out and its permits for the
-   * last second have cooled, or once no keeper is heard.
+   * Marks this node as draining. Completes once the leader has dealt it out and its permits for the
+   * last second have cooled, or once no leader is heard.
    */
   CompletableFuture<Void> drain();
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * The live nodes and the deals, as this node last heard from the keeper. A killed node is dropped
+ * The live nodes and the deals, as this node last heard from the leader. A killed node is dropped
  * in about a second and a silent one in about four; if it is heard again, it comes back as the same
  * peer. Links to a dropped node are closed. No method blocks.
  */
@@ -17,17 +17,17 @@ public interface Membership {
   /** All live nodes, by name. No two share a name. */
   List<Member> members();
 
-  /** The gateway's deal. Empty until the keeper has seen the gateway, and while no worker is up. */
-  Optional<Deal> deal(String gateway);
+  /** The gateway's deal. Empty until the leader has seen the gateway, and while no worker is up. */
+  Optional<ShardAssignment> assignment(String gateway);
 
   /**
-   * The keeper's name. Empty if it has not answered for 1.5 s, so that a keeper that wakes from a
+   * The leader's name. Empty if it has not answered for 1.5 s, so that a leader that wakes from a
    * pause does not take itself for one.
    */
-  Optional<String> keeper();
+  Optional<String> leader();
 
-  /** Each member's load by name, fetched from the keeper. Empty if the keeper does not answer. */
-  CompletableFuture<Map<String, Load>> loads();
+  /** Each member's load by name, fetched from the leader. Empty if the leader does not answer. */
+  CompletableFuture<Map<String, NodeLoad>> loads();
 
   /**
    * Calls the listener after each change of members or deals, for the node's lifetime. It runs on
@@ -35,13 +35,13 @@ public interface Membership {
    */
   void onChange(Consumer<Membership> listener);
 
-  /** Whether no keeper has answered for 4 s, so that the others take this node for lost. */
+  /** Whether no leader has answered for 4 s, so that the others take this node for lost. */
   default boolean isCutOff() {
     return false;
   }
 
-  /** Whether the store has taken none of the keeper's writes for so long that no call is sent. */
-  default boolean keeperCannotWrite() {
+  /** Whether the store has taken none of the leader's writes for so long that no call is sent. */
+  default boolean leaderCannotWrite() {
     return false;
   }
 

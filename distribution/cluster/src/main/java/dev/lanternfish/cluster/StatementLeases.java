@@ -1,6 +1,6 @@
 package dev.lanternfish.cluster;
 
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import java.util.function.BooleanSupplier;
 
 /**

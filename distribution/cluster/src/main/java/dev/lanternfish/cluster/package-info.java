@@ -1,2 +1,2 @@
-/** Membership, the keeper, quota permits and statement leases. */
+/** Membership, the leader, quota permits and statement leases. */
 package dev.lanternfish.cluster;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.cluster.permit.LeasedPermits;
 import dev.lanternfish.cluster.protocol.Allowance;
 import dev.lanternfish.cluster.protocol.Amounts;
-import dev.lanternfish.cluster.protocol.Limit;
+import dev.lanternfish.cluster.protocol.QuotaLimit;
 import dev.lanternfish.core.model.Quota;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,7 +29,10 @@ class SpareTokensTest {
     permits.renew(
         new Allowance(
             Amounts.of(
-                limit -> limit == Limit.TOKENS_PER_MINUTE ? TOKENS_PER_MINUTE : Limit.UNLIMITED),
+                limit ->
+                    limit == QuotaLimit.TOKENS_PER_MINUTE
+                        ? TOKENS_PER_MINUTE
+                        : QuotaLimit.UNLIMITED),
             Amounts.of(_ -> Long.MAX_VALUE),
             1e6,
             TOKENS_PER_MINUTE / 60.0,

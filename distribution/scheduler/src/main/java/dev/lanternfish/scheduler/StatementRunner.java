@@ -1,6 +1,6 @@
 package dev.lanternfish.scheduler;
 
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 
 /** Runs plans from a coordinator. It opens the statement's lease and call accounts itself. */

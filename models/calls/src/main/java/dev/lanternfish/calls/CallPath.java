@@ -46,10 +46,10 @@ public final class CallPath implements Rpc.Receiver {
     owner = worker == null ? null : new Owner(loop, flusher, parts, cluster, accounts, worker);
   }
 
-  public void dealsChanged() {
-    router.dealsChanged();
+  public void assignmentsChanged() {
+    router.assignmentsChanged();
     if (owner != null) {
-      owner.dealsChanged();
+      owner.assignmentsChanged();
     }
   }
 

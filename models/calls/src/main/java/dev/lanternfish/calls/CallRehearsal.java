@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Gateway;
@@ -14,6 +13,7 @@ import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.http.GatewayClient;
 import java.net.URI;

@@ -1,24 +1,24 @@
 package dev.lanternfish.calls;
 
 import dev.lanternfish.calls.answers.AnswerStore;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Detours;
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.flight.AnswerStorage;
 import dev.lanternfish.calls.flight.Owner;
-import dev.lanternfish.calls.flight.Storage;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.calls.send.HttpTransmitter;
+import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.calls.spending.Ledgers;
-import dev.lanternfish.calls.spending.Pace;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frames;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.Spool;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's model calls: the {@link CallPath} on a real thread, with real sockets and disks. */
 public final class CallService implements ModelCalls, AutoCloseable {
-  private static final Method<Shelf, Void> ERASE =
-      new Method<>("calls.erase", Shelf.class, Void.class, Duration.ofSeconds(10));
+  private static final Method<CacheNamespace, Void> ERASE =
+      new Method<>("calls.erase", CacheNamespace.class, Void.class, Duration.ofSeconds(10));
   private static final Method<String, Void> AWAIT_UPLOAD =
       new Method<>("calls.await-upload", String.class, Void.class, Duration.ofSeconds(60));
 
@@ -90,15 +90,15 @@ public final class CallService implements ModelCalls, AutoCloseable {
       answers = kept;
       worker =
           new Owner.Resources(
-              Storage.of(kept, store),
+              AnswerStorage.of(kept, store),
               (gateway, onReady) ->
                   new HttpTransmitter(transport, gateway, config.environment(), onReady),
               spool,
               config.queueBytes() - uploadBytes);
       rpc.handle(
           ERASE,
-          (_, shelf) ->
-              CompletableFuture.supplyAsync(() -> kept.erase(shelf), thread)
+          (_, namespace) ->
+              CompletableFuture.supplyAsync(() -> kept.erase(namespace), thread)
                   .thenCompose(Function.identity()));
       rpc.handle(AWAIT_UPLOAD, (_, _) -> kept.uploaded());
     } else {
@@ -107,7 +107,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
     }
     path = new CallPath(rpc, cluster, loop, flusher, spool, worker);
     rpc.receive(Frames.TOPIC, path, thread);
-    cluster.membership().onChange(_ -> loop.execute(this::dealsChanged));
+    cluster.membership().onChange(_ -> loop.execute(this::assignmentsChanged));
   }
 
   @Override
@@ -152,7 +152,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   @Override
-  public Pace pace(String statementId) {
+  public Bottleneck pace(String statementId) {
     return path.ledgers.pace(statementId);
   }
 
@@ -167,17 +167,17 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   @Override
-  public void erase(Shelf shelf) {
-    AnswerStore.retire(store, shelf, () -> eraseOnWorkers(shelf));
-    VectorSpace.erase(store, shelf);
+  public void erase(CacheNamespace namespace) {
+    AnswerStore.retire(store, namespace, () -> eraseOnWorkers(namespace));
+    VectorSpace.erase(store, namespace);
   }
 
   /** A worker that misses this learns of it from the store. */
-  private void eraseOnWorkers(Shelf shelf) {
+  private void eraseOnWorkers(CacheNamespace namespace) {
     CompletableFuture.allOf(
             cluster.membership().members().stream()
                 .filter(member -> member.role() == Member.Role.WORKER)
-                .map(worker -> rpc.call(worker.peer(), ERASE, shelf))
+                .map(worker -> rpc.call(worker.peer(), ERASE, namespace))
                 .toArray(CompletableFuture[]::new))
         .exceptionally(_ -> null)
         .join();
@@ -193,10 +193,10 @@ public final class CallService implements ModelCalls, AutoCloseable {
     return path.owner == null ? 0 : path.owner.bufferedBytes();
   }
 
-  private void dealsChanged() {
-    path.dealsChanged();
+  private void assignmentsChanged() {
+    path.assignmentsChanged();
     if (answers != null) {
-      answers.dealsChanged();
+      answers.assignmentsChanged();
     }
   }
 

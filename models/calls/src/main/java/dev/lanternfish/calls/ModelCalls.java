@@ -1,10 +1,10 @@
 package dev.lanternfish.calls;
 
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.DailySpending;
-import dev.lanternfish.calls.spending.Pace;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Peer;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,8 +22,8 @@ public interface ModelCalls {
   StatementCalls open(StatementContext statement, long maxHedgesPerSite);
 
   /** Of a statement that this coordinator has opened. */
-  default Pace pace(String statementId) {
-    return Pace.NO_CALLS;
+  default Bottleneck pace(String statementId) {
+    return Bottleneck.NO_CALLS;
   }
 
   /** Has the statements that are opened from now on report there, and keep within its limits. */
@@ -33,7 +33,7 @@ public interface ModelCalls {
   CompletableFuture<Void> answersUploaded(Peer worker);
 
   /** Deletes the answers of a model's past generation from the store and the nodes. Blocks. */
-  void erase(Shelf retired);
+  void erase(CacheNamespace retired);
 
   /** The requests that this node has open at gateways. */
   long callsInFlight();

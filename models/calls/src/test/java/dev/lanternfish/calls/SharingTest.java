@@ -3,7 +3,7 @@ package dev.lanternfish.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelFunction;
@@ -113,7 +113,7 @@ class SharingTest extends CallsFixture {
 
     assertThat(run(NO_HEDGING, expired.build(), TEXTS).calls()).isEqualTo(300);
     await().until(() -> !store.list("answers/").isEmpty());
-    coordinator.calls.erase(Shelf.of(summarize().model()));
+    coordinator.calls.erase(CacheNamespace.of(summarize().model()));
 
     assertThat(store.list("answers/")).isEmpty();
     assertThat(run(NO_HEDGING, cleared.build(), TEXTS).calls()).isEqualTo(300);

@@ -16,7 +16,7 @@ final class ModelService {
   private static final long STALL_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private volatile Behavior behavior;
-  private volatile Ledger ledger = new Ledger();
+  private volatile ArrivalLedger ledger = new ArrivalLedger();
 
   ModelService(Behavior behavior) {
     this.behavior = behavior;
@@ -35,8 +35,8 @@ final class ModelService {
       case "/v1/chat/completions", "/v1/embeddings" -> new Call(exchange).begin(body);
       case "/stats" -> exchange.send(ledger.report());
       case "/reset" -> {
-        Ledger old = ledger;
-        ledger = new Ledger();
+        ArrivalLedger old = ledger;
+        ledger = new ArrivalLedger();
         exchange.send(old.report());
       }
       case "/config" -> exchange.send(configure(body));
@@ -60,7 +60,7 @@ final class ModelService {
   private final class Call {
     private final Exchange exchange;
     private final Behavior rules = behavior;
-    private final Ledger record = ledger;
+    private final ArrivalLedger record = ledger;
     private final Question question = new Question();
     private byte[] answer = new byte[0];
     private String detail = "";

@@ -1,6 +1,6 @@
 package dev.lanternfish.exec;
 
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.SpillFile;
 import java.util.ArrayList;

@@ -2,19 +2,19 @@ package dev.lanternfish.exec;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.driver.DriverPool;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.PageQueue;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.exec.pipeline.FragmentPlanner;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.exec.stream.PagesSource;
 import dev.lanternfish.exec.stream.StreamingOperators;

@@ -1,15 +1,16 @@
 package dev.lanternfish.expr;
 
 import com.google.common.base.Ascii;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.eval.Compiler;
 import dev.lanternfish.expr.eval.Rows;
 import dev.lanternfish.expr.library.Comparison;
+import dev.lanternfish.expr.library.Functions;
 import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +51,7 @@ public final class ConstantFolder {
   }
 
   private Expr visit(Expr expr) {
-    Effort.spend(Effort.OBJECT_BYTES);
+    CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
     return switch (expr) {
       case Expr.ColumnRef _, Expr.Constant _ -> expr;
       case Expr.Special special when special.form() == Expr.Form.AND -> logic(special, false);

@@ -1,11 +1,12 @@
 package dev.lanternfish.expr;
 
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.eval.Compiler;
 import dev.lanternfish.expr.eval.Node;
 import dev.lanternfish.expr.eval.Rows;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.vector.Selection;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;

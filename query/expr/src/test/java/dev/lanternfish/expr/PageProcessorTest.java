@@ -3,12 +3,15 @@ package dev.lanternfish.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.expr.type.CastContext;
+import dev.lanternfish.expr.type.Casts;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.DictionaryBlock;

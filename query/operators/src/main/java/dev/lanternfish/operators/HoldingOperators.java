@@ -3,8 +3,8 @@ package dev.lanternfish.operators;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.operators.aggregate.Aggregation;
 import dev.lanternfish.operators.join.HashJoin;

@@ -5,7 +5,7 @@ import static dev.lanternfish.operators.Tasks.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.operators.Tasks.Memory;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.AggregateCall;

@@ -1,6 +1,6 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.WriteTarget;
@@ -15,8 +15,8 @@ import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.Demand;
 import dev.lanternfish.planner.calls.LiftCalls;
 import dev.lanternfish.planner.calls.MarkCopiedCalls;
-import dev.lanternfish.planner.calls.MatchTestedSamples;
-import dev.lanternfish.planner.calls.NameTestedSamples;
+import dev.lanternfish.planner.calls.MatchTestedRandomAnswers;
+import dev.lanternfish.planner.calls.NameTestedRandomAnswers;
 import dev.lanternfish.planner.calls.OrderLabelLists;
 import dev.lanternfish.planner.calls.PaceCalls;
 import dev.lanternfish.planner.calls.RaiseCostlyExists;
@@ -27,7 +27,7 @@ import dev.lanternfish.planner.calls.StreamSharedGroups;
 import dev.lanternfish.planner.calls.SubqueryByRow;
 import dev.lanternfish.planner.calls.UnmatchedToAnti;
 import dev.lanternfish.planner.cost.Estimator;
-import dev.lanternfish.planner.cost.Sampler;
+import dev.lanternfish.planner.cost.SampledStatistics;
 import dev.lanternfish.planner.cost.StatisticsSource;
 import dev.lanternfish.planner.explain.CallEstimator;
 import dev.lanternfish.planner.explain.CallReport;
@@ -176,7 +176,7 @@ public final class Planner {
         storedShare ->
             new CallReport(
                 CallEstimator.estimate(
-                    rel, new Estimator(new Sampler(environment, context)), storedShare),
+                    rel, new Estimator(new SampledStatistics(environment, context)), storedShare),
                 UnstoppedSites.notes(rel, estimator)),
         () -> proxySites.find(rel, plan.limitedSites()),
         proxies ->
@@ -210,8 +210,8 @@ public final class Planner {
         everywhere(ComputeKeysOutside::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         everywhere(SubqueriesToJoins::apply),
-        everywhere(MatchTestedSamples::apply),
-        everywhere(NameTestedSamples::apply),
+        everywhere(MatchTestedRandomAnswers::apply),
+        everywhere(NameTestedRandomAnswers::apply),
         rel -> OrderLabelLists.apply(rel, outputs),
         prune,
         everywhere(SealViews::apply),

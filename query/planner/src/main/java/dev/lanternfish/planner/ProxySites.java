@@ -78,7 +78,7 @@ final class ProxySites {
       }
     }
     List<ProxySite> sites = List.copyOf(found.values());
-    return sites.size() < 2 ? sites : new RivalSites(rel).settle(sites);
+    return sites.size() < 2 ? sites : new OverlappingSites(rel).settle(sites);
   }
 
   /** An aggregate or a sort reads all its input, however few of its rows are wanted. */

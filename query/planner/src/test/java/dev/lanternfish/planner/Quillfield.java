@@ -1,12 +1,12 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
@@ -14,16 +14,16 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.TableStatistics.ColumnStatistics;
 import dev.lanternfish.plan.WriteTarget;
-import dev.lanternfish.sql.Binder;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.CatalogFunction;
-import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.Relation;
-import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.bind.Binder;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import io.trino.spi.connector.SourcePage;
 import java.net.URI;
 import java.time.Duration;
@@ -46,7 +46,7 @@ import java.util.stream.Stream;
  * A catalog of statistics alone, at the size of the target deployment, and a way to plan against
  * it.
  */
-final class Quillfield implements CatalogView, Planner.Environment {
+final class Quillfield implements BinderCatalog, Planner.Environment {
   static final AtomicInteger SAMPLES = new AtomicInteger();
   static final StatementContext CONTEXT =
       new StatementContext(
@@ -135,7 +135,7 @@ final class Quillfield implements CatalogView, Planner.Environment {
     Quillfield catalog = new Quillfield();
     BoundStatement.Rows bound =
         (BoundStatement.Rows)
-            new Binder(catalog, context, () -> Effort.begin(new CompletableFuture<>()))
+            new Binder(catalog, context, () -> CancellationCheck.begin(new CompletableFuture<>()))
                 .bind((DataStatement) SqlParser.parse(sql).getFirst(), List.of());
     return new Planner(catalog)
         .plan(
@@ -184,7 +184,7 @@ final class Quillfield implements CatalogView, Planner.Environment {
   }
 
   @Override
-  public CatalogView insideView(Relation.View view) {
+  public BinderCatalog insideView(Relation.View view) {
     return this;
   }
 

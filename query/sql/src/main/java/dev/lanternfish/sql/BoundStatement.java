@@ -4,7 +4,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package dev.lanternfish.sql;
 
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 
 /**
  * A place where a query's text names a relation.

@@ -2,7 +2,7 @@ package dev.lanternfish.sql;
 
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 
 /** Something that a name in FROM stands for. Its name here always has a schema. */

@@ -1,7 +1,7 @@
 package dev.lanternfish.sql;
 
 import dev.lanternfish.sql.statement.FunctionDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 
 /**
  * A function that a user made.

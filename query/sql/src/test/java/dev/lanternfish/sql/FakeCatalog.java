@@ -1,19 +1,21 @@
 package dev.lanternfish.sql;
 
-import dev.lanternfish.core.Effort;
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.bind.Binder;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,7 +29,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** A catalog built from CREATE statements. Models are "small", "warm" and "vectors". */
-final class FakeCatalog implements CatalogView {
+public final class FakeCatalog implements BinderCatalog {
   private static final Gateway GATEWAY =
       new Gateway(
           "main",
@@ -37,10 +39,10 @@ final class FakeCatalog implements CatalogView {
           Duration.ofSeconds(1),
           Gateway.Http.AUTO);
 
-  final Set<String> privilegesChecked = new TreeSet<>();
+  public final Set<String> privilegesChecked = new TreeSet<>();
   private final Map<String, Relation> relations = new HashMap<>();
 
-  FakeCatalog(String definitions) {
+  public FakeCatalog(String definitions) {
     for (Statement statement : SqlParser.parse(definitions)) {
       Relation relation =
           statement instanceof SchemaStatement.CreateView view
@@ -50,12 +52,12 @@ final class FakeCatalog implements CatalogView {
     }
   }
 
-  Binder binder() {
+  public Binder binder() {
     return new Binder(
         this,
         new StatementContext(
             "q", "c", "ana", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT),
-        () -> Effort.begin(new CompletableFuture<>()));
+        () -> CancellationCheck.begin(new CompletableFuture<>()));
   }
 
   private static Relation table(SchemaStatement.CreateTable table) {
@@ -88,7 +90,7 @@ final class FakeCatalog implements CatalogView {
   }
 
   @Override
-  public CatalogView insideView(Relation.View view) {
+  public BinderCatalog insideView(Relation.View view) {
     return this;
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.cli;
 
+import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
@@ -35,8 +36,6 @@ import picocli.CommandLine.Command;
       PackageCommand.class
     })
 public final class Main {
-  /** Begins the one line that says why a command failed. */
-  public static final String ERROR_PREFIX = "lanternfish: ";
 
   public static void main(String[] arguments) {
     // Numbers go into command tags, keys and SQL, and some locales have digits of their own.
@@ -53,7 +52,7 @@ public final class Main {
         .setParameterExceptionHandler(
             (failure, _) -> {
               CommandLine failed = failure.getCommandLine();
-              failed.getErr().println(ERROR_PREFIX + failure.getMessage());
+              failed.getErr().println(LocalNode.ERROR_PREFIX + failure.getMessage());
               failed
                   .getErr()
                   .println("See '" + failed.getCommandSpec().qualifiedName() + " --help'.");
@@ -61,7 +60,7 @@ public final class Main {
             })
         .setExecutionExceptionHandler(
             (failure, failed, _) -> {
-              failed.getErr().println(ERROR_PREFIX + describe(failure));
+              failed.getErr().println(LocalNode.ERROR_PREFIX + describe(failure));
               return CommandLine.ExitCode.SOFTWARE;
             });
   }

@@ -1,34 +1,38 @@
 package dev.lanternfish.engine;
 
 import dev.lanternfish.calls.ModelCalls;
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.DroppedRelation;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.access.Logins;
-import dev.lanternfish.engine.activity.Activities;
 import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.activity.SpendingMeters;
+import dev.lanternfish.engine.activity.StatementTracker;
 import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.audit.AuditLog;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.DroppedRelation;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.coordination.Coordinators;
+import dev.lanternfish.engine.coordination.LostCommits;
+import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.engine.job.JobMeters;
 import dev.lanternfish.engine.job.JobOwners;
-import dev.lanternfish.engine.job.JobReports;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.OldJobs;
 import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.OldDefinitions;
+import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StagedGenerations;
 import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
+import dev.lanternfish.engine.system.BuiltInCatalog;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.pgwire.Authenticator;
 import dev.lanternfish.pgwire.Backend;
@@ -39,13 +43,13 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.catalog.Catalog;
-import dev.lanternfish.tables.RestCatalog;
+import dev.lanternfish.tables.RestCatalogServer;
 import dev.lanternfish.tables.RowSample;
-import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Tables;
+import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.connector.SourcePage;
 import java.time.Duration;
 import java.time.Instant;
@@ -108,11 +112,11 @@ public final class Coordinator implements Backend, AutoCloseable {
             runner,
             calls,
             coordinators,
-            new Activities(coordinators, limits, catalog, audit),
+            new StatementTracker(coordinators, limits, catalog, audit),
             audit,
             usage,
             limits,
-            new JobReports());
+            new BuiltInCatalog());
     calls.reportTo(limits);
     lostCommits = new LostCommits(catalog, coordinators);
     jobs = new Jobs(services);
@@ -220,10 +224,10 @@ public final class Coordinator implements Backend, AutoCloseable {
   /**
    * Answers a request to the Iceberg REST catalog, which shows the tables that the user may read.
    */
-  public RestCatalog.Response icebergCatalog(String user, String method, String target) {
-    var catalog = new Draft(services.catalog().snapshot());
+  public RestCatalogServer.Response icebergCatalog(String user, String method, String target) {
+    var catalog = new CatalogView(services.catalog().snapshot());
     Principal principal = Principal.of(catalog, user);
-    return new RestCatalog(services.tables())
+    return new RestCatalogServer(services.tables())
         .handle(method, target, table -> principal.mayRead(catalog, table));
   }
 
@@ -234,7 +238,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     var stopping = new SqlException(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
     sessions.terminateAll(stopping);
     jobs.close();
-    services.activities().endAll(STOP_PATIENCE, stopping);
+    services.tracker().endAll(STOP_PATIENCE, stopping);
     try {
       services.usage().save();
       services.audit().flush();
@@ -253,30 +257,30 @@ public final class Coordinator implements Backend, AutoCloseable {
   }
 
   private void updateMetrics() {
-    var catalog = new Draft(services.catalog().cached());
+    var catalog = new CatalogView(services.catalog().cached());
     jobMeters.count(catalog);
     spendingMeters.count(catalog);
   }
 
   private void tidyRecords() {
-    if (services.coordinators().isKeeper()) {
+    if (services.coordinators().isLeader()) {
       services.audit().maintain(Instant.now());
     }
   }
 
   /** Transactions are taken to be younger than a day. */
-  private static void forgetDroppedRelations(Draft catalog) {
+  private static void forgetDroppedRelations(CatalogView catalog) {
     Instant oldest = JobOwners.oldestUnfinished(catalog).orElseGet(Instant::now);
     DroppedRelation.forgetBefore(catalog, oldest.minus(Duration.ofDays(1)));
   }
 
-  /** Any coordinator may, but only the keeper does, so that a run is planned once. */
+  /** Any coordinator may, but only the leader does, so that a run is planned once. */
   public CompletableFuture<Void> startScheduledJobs(InstantSource clock) {
     return schedules.startDueRuns(clock);
   }
 
   private void startScheduledJobs() {
-    if (services.coordinators().isKeeper()) {
+    if (services.coordinators().isLeader()) {
       startScheduledJobs(InstantSource.system())
           .exceptionally(
               failure -> {
@@ -287,7 +291,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   }
 
   private void cleanUp() {
-    if (services.coordinators().isKeeper()) {
+    if (services.coordinators().isLeader()) {
       sessions.dropOrphanedRelations();
       Edit forget = Coordinator::forgetDroppedRelations;
       services.catalog().commit(forget::changeOf);

@@ -1,6 +1,8 @@
 package dev.lanternfish.engine;
 
 import com.google.common.collect.Comparators;
+import dev.lanternfish.engine.coordination.Coordinators;
+import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
@@ -69,6 +71,6 @@ final class Revocations {
                 services.catalog().cached(),
                 Comparator.comparingLong(CatalogSnapshot::version));
     sessions.endRevoked(newest);
-    services.activities().cancelRevoked(newest);
+    services.tracker().cancelRevoked(newest);
   }
 }

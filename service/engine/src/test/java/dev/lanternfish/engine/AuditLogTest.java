@@ -3,13 +3,13 @@ package dev.lanternfish.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import dev.lanternfish.engine.audit.PendingRecord;
-import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.job.ScriptedCoordinator;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
@@ -19,9 +19,9 @@ import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
-import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Tables;
+import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ class AuditLogTest {
 
   private Optional<ScanSource.Table> read(AuditLog audit) {
     try (var storage = new Storage(store, S3Settings.NONE);
-        var reader = new Work(new Tables(storage, new Catalog(store)).begin(), storage)) {
+        var reader = new SqlTransaction(new Tables(storage, new Catalog(store)).begin(), storage)) {
       return audit.read(reader);
     }
   }

@@ -4,27 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.lanternfish.cluster.ControlPlane;
-import dev.lanternfish.cluster.Load;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.node.ControlPlane;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.engine.activity.DailyLimits;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.activity.UsageLedger;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
-import dev.lanternfish.store.catalog.Sleeper;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -77,7 +78,7 @@ class DailyLimitsTest {
           store,
           catalog,
           new Member(rpc.self(), Member.Role.COORDINATOR, Member.State.ACTIVE, 0, 0),
-          () -> Load.NONE);
+          () -> NodeLoad.NONE);
 
   private final Coordinators coordinators = new Coordinators(rpc, cluster.membership());
   private final UsageLedger ledger = new UsageLedger(catalog, coordinators);
@@ -92,10 +93,10 @@ class DailyLimitsTest {
   }
 
   private StatementContext start() {
-    var activity = new Activity("ana", "SELECT");
-    limits.admit(activity);
+    var tracked = new TrackedStatement("ana", "SELECT");
+    limits.admit(tracked);
     return new StatementContext(
-        activity.id(), "only", "ana", false, Instant.now(), ZoneOffset.UTC, ModelSettings.DEFAULT);
+        tracked.id(), "only", "ana", false, Instant.now(), ZoneOffset.UTC, ModelSettings.DEFAULT);
   }
 
   @Test
@@ -111,12 +112,12 @@ class DailyLimitsTest {
 
   @Test
   void aStatementWhoseReservationFailedEndsWithoutWaitingForTheStoreAgain() {
-    var activity = new Activity("ana", "SELECT");
+    var tracked = new TrackedStatement("ana", "SELECT");
     losesReplies = true;
-    assertThatThrownBy(() -> limits.admit(activity)).isInstanceOf(SqlException.class);
+    assertThatThrownBy(() -> limits.admit(tracked)).isInstanceOf(SqlException.class);
     int before = writes;
 
-    limits.settle(activity);
+    limits.settle(tracked);
 
     assertThat(writes).isEqualTo(before);
     losesReplies = false;
@@ -126,15 +127,15 @@ class DailyLimitsTest {
 
   @Test
   void aReservationWhoseCommitSeemedToFailIsGivenBack() {
-    var activity = new Activity("ana", "SELECT");
+    var tracked = new TrackedStatement("ana", "SELECT");
     losesReplies = true;
-    assertThatThrownBy(() -> limits.admit(activity)).isInstanceOf(SqlException.class);
+    assertThatThrownBy(() -> limits.admit(tracked)).isInstanceOf(SqlException.class);
     losesReplies = false;
     assertThat(reservations()).isOne();
 
     limits.release(
         new StatementContext(
-            activity.id(),
+            tracked.id(),
             "only",
             "ana",
             false,
@@ -147,7 +148,7 @@ class DailyLimitsTest {
   }
 
   private int reservations() {
-    return new Draft(catalog.snapshot())
+    return new CatalogView(catalog.snapshot())
         .list(Keyspace.of("spending", JsonNode.class)).stream()
             .mapToInt(entry -> entry.path("ceilings").size())
             .sum();

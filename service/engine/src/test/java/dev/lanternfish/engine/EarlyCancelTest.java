@@ -7,21 +7,21 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.StatementCalls;
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.spending.DailySpending;
-import dev.lanternfish.cluster.ControlPlane;
-import dev.lanternfish.cluster.Load;
+import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.cluster.Member;
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.node.ControlPlane;
 import dev.lanternfish.core.model.ModelCaller;
-import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.engine.session.CollectingClient;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Session;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
@@ -61,7 +61,7 @@ class EarlyCancelTest {
           store,
           catalog,
           new Member(rpc.self(), Member.Role.COORDINATOR, Member.State.ACTIVE, 0, 0),
-          () -> Load.NONE);
+          () -> NodeLoad.NONE);
   private final Coordinator coordinator =
       new Coordinator(
           rpc,
@@ -191,7 +191,7 @@ class EarlyCancelTest {
     }
 
     @Override
-    public void erase(Shelf retired) {}
+    public void erase(CacheNamespace retired) {}
 
     @Override
     public long callsInFlight() {

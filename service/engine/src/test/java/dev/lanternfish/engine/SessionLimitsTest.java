@@ -3,17 +3,17 @@ package dev.lanternfish.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.job.ScriptedCoordinator;
 import dev.lanternfish.engine.session.CollectingClient;
 import dev.lanternfish.pgwire.PgServer;
 import dev.lanternfish.pgwire.Session;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
@@ -58,31 +58,31 @@ class SessionLimitsTest {
   @Test
   void temporaryTablesAreDroppedOnlyIfTheirSessionIsMissingTwice() {
     try (var paused = new ScriptedCoordinator("paused", store);
-        var keeper = new ScriptedCoordinator("keeper", store)) {
-      // Neither has joined the cluster, so the keeper does not see the other's session.
+        var leader = new ScriptedCoordinator("keeper", store)) {
+      // Neither has joined the cluster, so the leader does not see the other's session.
       Session session = connect(paused, Bootstrap.ADMINISTRATOR);
       session.query("CREATE TABLE scratch (id int); CREATE TEMPORARY TABLE scratch (id int)");
-      keeper.coordinator.sessions().dropOrphanedRelations();
+      leader.coordinator.sessions().dropOrphanedRelations();
       session.query("TRUNCATE pg_temp.scratch");
-      keeper.coordinator.sessions().dropOrphanedRelations();
+      leader.coordinator.sessions().dropOrphanedRelations();
       assertThatThrownBy(() -> session.query("DROP TABLE scratch"))
           .hasMessageContaining("temporary tables were dropped");
-      keeper.run("DROP TABLE scratch");
+      leader.run("DROP TABLE scratch");
     }
   }
 
   @Test
   void aSessionThatIsSeenBetweenTwoAbsencesKeepsItsTemporaryTables() {
     try (var paused = new ScriptedCoordinator("paused", store);
-        var keeper = new ScriptedCoordinator("keeper", store)) {
+        var leader = new ScriptedCoordinator("keeper", store)) {
       Session session = connect(paused, Bootstrap.ADMINISTRATOR);
       session.query("CREATE TEMPORARY TABLE scratch (id int)");
-      keeper.coordinator.sessions().dropOrphanedRelations();
-      keeper.joinAndStart(paused);
-      keeper.coordinator.sessions().noteClaims();
-      paused.leave(keeper);
-      keeper.coordinator.sessions().dropOrphanedRelations();
-      assertThat(new Draft(new Catalog(store).snapshot()).list(Keyspace.RELATIONS))
+      leader.coordinator.sessions().dropOrphanedRelations();
+      leader.joinAndStart(paused);
+      leader.coordinator.sessions().noteClaims();
+      paused.leave(leader);
+      leader.coordinator.sessions().dropOrphanedRelations();
+      assertThat(new CatalogView(new Catalog(store).snapshot()).list(Keyspace.RELATIONS))
           .extracting(RelationEntry::name)
           .containsExactly("scratch");
     }

@@ -2,14 +2,14 @@ package dev.lanternfish.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Dependency;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.engine.catalog.Dependency;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.job.ScriptedCoordinator;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
@@ -31,7 +31,7 @@ class SystemViewsTest {
 
       node.run("CREATE VIEW seen AS TABLE spend");
       assertThat(
-              new Draft(catalog.snapshot())
+              new CatalogView(catalog.snapshot())
                   .require(Keyspace.RELATIONS, "public/seen")
                   .query()
                   .orElseThrow()

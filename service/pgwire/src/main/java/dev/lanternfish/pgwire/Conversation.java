@@ -1,13 +1,13 @@
 package dev.lanternfish.pgwire;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr.Constant;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.TypeNames;
 import dev.lanternfish.expr.format.BinaryFormat;
 import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.type.TypeNames;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,7 +78,7 @@ final class Conversation {
   }
 
   private void attempt(Runnable step) {
-    try (var _ = Effort.begin(new CompletableFuture<>())) {
+    try (var _ = CancellationCheck.begin(new CompletableFuture<>())) {
       step.run();
     } catch (RuntimeException | VirtualMachineError | AssertionError e) {
       SqlException failure = SqlException.from(e);

@@ -1,6 +1,6 @@
 package dev.lanternfish.pgwire;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.io.DataInputStream;
@@ -243,10 +243,10 @@ final class Inbox implements AutoCloseable {
       return false;
     }
     byte[] body;
-    try (var _ = Effort.begin(new CompletableFuture<>())) {
+    try (var _ = CancellationCheck.begin(new CompletableFuture<>())) {
       memory.cover(type, length);
       reserve(weight(length));
-      Effort.spend(length);
+      CancellationCheck.spend(length);
       body = new byte[length];
     } catch (SqlException e) {
       return add(Message.skipBody(type, in, length, e));

@@ -1,6 +1,6 @@
 package dev.lanternfish.pgwire;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.value.Texts;
@@ -80,7 +80,7 @@ record Message(char type, ByteBuffer body, @Nullable SqlException refusal) {
   }
 
   String text(int length) {
-    Effort.spend(2L * length);
+    CancellationCheck.spend(2L * length);
     Slice text = bytes(length);
     Texts.checkUtf8(text);
     return text.toStringUtf8();

@@ -10,7 +10,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.expr.Signature;
+import dev.lanternfish.expr.function.Signature;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;

@@ -3,12 +3,12 @@ package dev.lanternfish.server;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallRehearsal;
 import dev.lanternfish.calls.CallService;
-import dev.lanternfish.cluster.ControlPlane;
-import dev.lanternfish.cluster.Load;
+import dev.lanternfish.catalog.Upgrade;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.node.ControlPlane;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.Coordinator;
-import dev.lanternfish.engine.catalog.Upgrade;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
@@ -118,7 +118,7 @@ public final class Node implements AutoCloseable {
     MemoryPool memory = new MemoryPool(config.memory().operatorBytes());
 
     CompletableFuture<CallService> started = new CompletableFuture<>();
-    Supplier<Load> load = () -> load(started.join(), memory);
+    Supplier<NodeLoad> load = () -> load(started.join(), memory);
     Member self =
         new Member(
             rpc.self(),
@@ -215,9 +215,9 @@ public final class Node implements AutoCloseable {
     return service;
   }
 
-  private static Load load(CallService calls, MemoryPool memory) {
+  private static NodeLoad load(CallService calls, MemoryPool memory) {
     Runtime jvm = Runtime.getRuntime();
-    return new Load(
+    return new NodeLoad(
         calls.callsInFlight(),
         calls.bufferedBytes() + memory.usedBytes(),
         jvm.totalMemory() - jvm.freeMemory());

@@ -1,6 +1,6 @@
 package dev.lanternfish.server;
 
-import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.server.http.Response;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
@@ -29,7 +29,7 @@ final class NodeMetrics {
         .forEach(binder -> binder.bindTo(registry));
   }
 
-  void watch(Supplier<Load> load, Supplier<Number> members) {
+  void watch(Supplier<NodeLoad> load, Supplier<Number> members) {
     Gauge.builder("lanternfish.node.calls.in.flight", () -> load.get().callsInFlight())
         .register(registry);
     Gauge.builder("lanternfish.node.buffered.bytes", () -> load.get().bufferedBytes())

@@ -2,7 +2,7 @@ package dev.lanternfish.server;
 
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.Periodic;
+import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.pgwire.ServerTls;
 import dev.lanternfish.store.catalog.Catalog;
 import io.micrometer.core.instrument.Gauge;
@@ -45,7 +45,7 @@ final class Readiness implements AutoCloseable {
       return Optional.of("it cannot read the store");
     }
     if (membership.isCutOff() || membership.member(membership.self().name()).isEmpty()) {
-      return Optional.of("it is cut off from the cluster's keeper");
+      return Optional.of("it is cut off from the cluster's leader");
     }
     if (tls != null && Instant.now().isAfter(tls.get().expiresAt())) {
       return Optional.of("its certificate has expired");

@@ -1,7 +1,7 @@
 package dev.lanternfish.server;
 
-import dev.lanternfish.engine.Periodic;
-import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.pgwire.ServerTls;
 import dev.lanternfish.store.catalog.Catalog;

@@ -4,15 +4,15 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
 import dev.lanternfish.calls.answers.AnswerFiles;
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.flight.VectorSpace;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Upgrade;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Upgrade;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
-import dev.lanternfish.tables.backup.Layout;
+import dev.lanternfish.tables.backup.BackupLayout;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -24,8 +24,8 @@ import java.util.function.Predicate;
 public final class StoreLayout {
   private static final String ANSWERS = "answers/";
 
-  public static final Layout CURRENT =
-      new Layout(
+  public static final BackupLayout CURRENT =
+      new BackupLayout(
           List.of(ANSWERS, VectorSpace.FOLDER),
           StoreLayout::isOurs,
           StoreLayout::knownTo,
@@ -39,13 +39,14 @@ public final class StoreLayout {
     return key.startsWith(ANSWERS) ? AnswerFiles.isOurs(key) : VectorSpace.isOurs(key);
   }
 
-  /** Each of our files there is in a folder that is named after its shelf. */
+  /** Each of our files there is in a folder that is named after its namespace. */
   private static Predicate<String> knownTo(CatalogSnapshot catalog) {
-    Set<String> shelves =
-        Erasures.shelvesInUse(new Draft(catalog))
-            .map(shelf -> Shelf.hex(shelf.id()))
+    Set<String> namespaces =
+        Erasures.namespacesInUse(new CatalogView(catalog))
+            .map(namespace -> CacheNamespace.hex(namespace.id()))
             .collect(toSet());
-    return key -> !isOurs(key) || Splitter.on('/').splitToStream(key).anyMatch(shelves::contains);
+    return key ->
+        !isOurs(key) || Splitter.on('/').splitToStream(key).anyMatch(namespaces::contains);
   }
 
   private static void verify(ObjectStore store, ObjectStore.Listed file) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.store.catalog.Patience;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

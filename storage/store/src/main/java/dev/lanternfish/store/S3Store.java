@@ -8,8 +8,6 @@ import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.store.catalog.Patience;
-import dev.lanternfish.store.catalog.Sleeper;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -1,6 +1,9 @@
 package dev.lanternfish.tables;
 
 import dev.lanternfish.plan.Scan;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Scanner;
+import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.connector.SourcePage;
 import java.util.List;
 import java.util.function.Consumer;

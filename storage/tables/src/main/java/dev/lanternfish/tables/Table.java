@@ -10,12 +10,14 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.Marking;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
-import dev.lanternfish.tables.iceberg.Partitioning;
+import dev.lanternfish.tables.iceberg.PartitioningOption;
 import dev.lanternfish.tables.iceberg.SmallFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.iceberg.TableSink;
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
+import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +73,7 @@ public final class Table {
   /** The options of CREATE TABLE that make a table like this one. */
   public Map<String, String> options() {
     return metadata.spec().isPartitioned()
-        ? Map.of(TableEditor.PARTITIONING, Partitioning.format(metadata.spec()))
+        ? Map.of(TableEditor.PARTITIONING, PartitioningOption.format(metadata.spec()))
         : Map.of();
   }
 

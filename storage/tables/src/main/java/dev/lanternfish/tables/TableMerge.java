@@ -6,6 +6,7 @@ import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.iceberg.FileChanges;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.Collections;
 import java.util.List;

@@ -10,6 +10,8 @@ import dev.lanternfish.tables.iceberg.FileChanges;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
+import dev.lanternfish.tables.schema.TableColumn;
+import dev.lanternfish.tables.spi.WrittenFile;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -333,7 +335,7 @@ public final class Transaction implements AutoCloseable {
     record(name, changeOf(name));
   }
 
-  /** Lets the commit pass this job's own {@link Claim}. */
+  /** Lets the commit pass this job's own {@link WriteClaim}. */
   public void actFor(String job) {
     claimant = job;
   }
@@ -391,7 +393,7 @@ public final class Transaction implements AutoCloseable {
                     // kept.
                     mergeOnto(newest.committed(), maxCost);
                     List<TableChange> proposed = merged(newest, maxCost);
-                    proposed.forEach(change -> Claim.check(newest, change, claimant));
+                    proposed.forEach(change -> WriteClaim.check(newest, change, claimant));
                     Change all = writes(proposed, newest).and(replay(newest, true));
                     return all.and(last.apply(newest.with(all)));
                   });

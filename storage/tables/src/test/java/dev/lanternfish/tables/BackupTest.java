@@ -22,7 +22,7 @@ import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Migration;
 import dev.lanternfish.tables.backup.Backup;
-import dev.lanternfish.tables.backup.Layout;
+import dev.lanternfish.tables.backup.BackupLayout;
 import dev.lanternfish.tables.backup.Restore;
 import dev.lanternfish.tables.backup.Verification;
 import java.io.IOException;
@@ -45,8 +45,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
-  private static final Layout LAYOUT =
-      new Layout(
+  private static final BackupLayout LAYOUT =
+      new BackupLayout(
           List.of("answers/"),
           key -> !key.endsWith(".csv"),
           _ -> _ -> true,

@@ -15,6 +15,7 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.StoreIdentity;
 import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.spi.WrittenFile;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;

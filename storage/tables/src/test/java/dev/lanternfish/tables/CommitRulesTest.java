@@ -119,7 +119,8 @@ class CommitRulesTest {
 
   private void claim(Duration left, boolean againstInserts) {
     one.catalog.commit(
-        newest -> new Claim("nightly", Instant.now().plus(left), againstInserts).on(T, newest));
+        newest ->
+            new WriteClaim("nightly", Instant.now().plus(left), againstInserts).on(T, newest));
   }
 
   @Test
@@ -147,10 +148,10 @@ class CommitRulesTest {
   @Test
   void onlyItsOwnJobReleasesAClaim() {
     claim(Duration.ofDays(1), true);
-    one.catalog.commit(newest -> Claim.release("weekly", newest));
+    one.catalog.commit(newest -> WriteClaim.release("weekly", newest));
     assertFails(() -> other.insert(List.of(row(2L))), SqlState.SERIALIZATION_FAILURE, "nightly");
 
-    one.catalog.commit(newest -> Claim.release("nightly", newest));
+    one.catalog.commit(newest -> WriteClaim.release("nightly", newest));
     other.insert(List.of(row(2L)));
   }
 }

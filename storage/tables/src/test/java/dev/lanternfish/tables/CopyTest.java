@@ -13,6 +13,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.tables.copy.CopyFormat;
 import dev.lanternfish.tables.copy.CopyWriter;
+import dev.lanternfish.tables.schema.TableColumn;
 import io.trino.spi.Page;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;

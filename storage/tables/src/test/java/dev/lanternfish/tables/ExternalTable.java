@@ -8,6 +8,7 @@ import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.parquet.ParquetFileWriter;
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.io.IOException;
 import java.util.List;

@@ -9,6 +9,8 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
 import io.airlift.slice.Slices;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -10,6 +10,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.copy.CopyFormat;
 import dev.lanternfish.tables.copy.ParquetExport;
+import dev.lanternfish.tables.schema.TableColumn;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;

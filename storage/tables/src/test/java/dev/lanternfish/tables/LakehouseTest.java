@@ -14,7 +14,9 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
+import dev.lanternfish.tables.spi.PageSource;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -55,13 +57,13 @@ class LakehouseTest {
           transaction.alterColumn(T, "id", column("key", SqlType.BIGINT));
           transaction.create(new TableName("public", "hidden"), COLUMNS, Map.of());
         });
-    RestCatalog catalog = new RestCatalog(warehouse.tables);
+    RestCatalogServer catalog = new RestCatalogServer(warehouse.tables);
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
-          RestCatalog.Response response =
+          RestCatalogServer.Response response =
               catalog.handle(
                   exchange.getRequestMethod(), exchange.getRequestURI().toString(), T::equals);
           byte[] body = response.json().getBytes(UTF_8);

@@ -19,7 +19,7 @@ import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Migration;
 import dev.lanternfish.tables.backup.Backup;
-import dev.lanternfish.tables.backup.Layout;
+import dev.lanternfish.tables.backup.BackupLayout;
 import dev.lanternfish.tables.backup.Restore;
 import dev.lanternfish.tables.backup.Verification;
 import java.nio.file.Path;
@@ -41,8 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that are deleted by position, through every operation that handles a table's files. */
 class MarkedRowsTest {
-  private static final Layout LAYOUT =
-      new Layout(List.of(), _ -> true, _ -> _ -> true, key -> key, (_, _) -> {}, Migration.NONE);
+  private static final BackupLayout LAYOUT =
+      new BackupLayout(
+          List.of(), _ -> true, _ -> _ -> true, key -> key, (_, _) -> {}, Migration.NONE);
 
   private record Place(long id, String file, int position) {}
 

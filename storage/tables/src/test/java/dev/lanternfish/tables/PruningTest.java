@@ -5,10 +5,10 @@ import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.PageProcessor;

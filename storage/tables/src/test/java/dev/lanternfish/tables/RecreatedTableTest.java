@@ -15,6 +15,7 @@ import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.schema.TableSchema;
+import dev.lanternfish.tables.spi.Split;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

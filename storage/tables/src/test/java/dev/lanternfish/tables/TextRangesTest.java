@@ -8,6 +8,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.tables.spi.Split;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -12,6 +12,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.schema.TableColumn;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.tables.text.TextOptions;
-import dev.lanternfish.tables.text.Unpacking;
+import dev.lanternfish.tables.unpack.Unpacking;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

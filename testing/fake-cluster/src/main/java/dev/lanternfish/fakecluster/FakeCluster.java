@@ -1,11 +1,11 @@
 package dev.lanternfish.fakecluster;
 
 import dev.lanternfish.cluster.Cluster;
-import dev.lanternfish.cluster.Deal;
-import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.cluster.StatementLeases;
 import java.util.List;
 import java.util.Map;
@@ -51,10 +51,10 @@ public class FakeCluster {
     return members.stream().filter(Member::isActiveWorker).toList();
   }
 
-  protected Optional<Deal> deal(String gateway) {
+  protected Optional<ShardAssignment> assignment(String gateway) {
     return Optional.of(activeWorkers().stream().map(Member::peer).toList())
         .filter(owners -> !owners.isEmpty())
-        .map(Deal::new);
+        .map(ShardAssignment::new);
   }
 
   protected Permits permits(Member owner, String gateway) {
@@ -79,8 +79,8 @@ public class FakeCluster {
     }
 
     @Override
-    public Optional<Deal> deal(String gateway) {
-      return FakeCluster.this.deal(gateway);
+    public Optional<ShardAssignment> assignment(String gateway) {
+      return FakeCluster.this.assignment(gateway);
     }
 
     @Override
@@ -104,12 +104,12 @@ public class FakeCluster {
     }
 
     @Override
-    public Optional<String> keeper() {
+    public Optional<String> leader() {
       return Optional.of("coordinator");
     }
 
     @Override
-    public CompletableFuture<Map<String, Load>> loads() {
+    public CompletableFuture<Map<String, NodeLoad>> loads() {
       throw new UnsupportedOperationException();
     }
 

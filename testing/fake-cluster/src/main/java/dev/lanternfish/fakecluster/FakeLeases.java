@@ -1,7 +1,7 @@
 package dev.lanternfish.fakecluster;
 
 import dev.lanternfish.cluster.StatementLeases;
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

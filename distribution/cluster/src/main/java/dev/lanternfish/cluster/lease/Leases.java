@@ -6,7 +6,7 @@ import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message.StatementsAnswer;
 import dev.lanternfish.cluster.protocol.Message.StatementsQuery;
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Peer;
 import java.util.Map;
 import java.util.Optional;

@@ -123,7 +123,7 @@ final class Subscription {
   }
 
   private void ask() {
-    // A coordinator that the keeper has dropped is still the judge of its own statements.
+    // A coordinator that the leader has dropped is still the judge of its own statements.
     Peer found = locate.get().orElse(coordinator);
     if (found == null || leases.isEmpty()) {
       return;

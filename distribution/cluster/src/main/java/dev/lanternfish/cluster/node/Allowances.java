@@ -2,9 +2,9 @@ package dev.lanternfish.cluster.node;
 
 import dev.lanternfish.cluster.permit.LeasedPermits;
 import dev.lanternfish.cluster.protocol.Allowance;
-import dev.lanternfish.cluster.protocol.Limit;
 import dev.lanternfish.cluster.protocol.Message.Renewal;
-import dev.lanternfish.cluster.protocol.Usage;
+import dev.lanternfish.cluster.protocol.PermitUsage;
+import dev.lanternfish.cluster.protocol.QuotaLimit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,15 +36,16 @@ final class Allowances {
                 leaseEnd));
   }
 
-  Map<String, Usage> report() {
-    Map<String, Usage> usage = new TreeMap<>();
+  Map<String, PermitUsage> report() {
+    Map<String, PermitUsage> usage = new TreeMap<>();
     byGateway.forEach((gateway, permits) -> usage.put(gateway, permits.report()));
-    usage.values().removeIf(Usage.NONE::equals);
+    usage.values().removeIf(PermitUsage.NONE::equals);
     return usage;
   }
 
-  static boolean haveCooled(Map<String, Usage> report) {
-    return report.values().stream().allMatch(usage -> usage.inUse(Limit.REQUESTS_PER_SECOND) == 0);
+  static boolean haveCooled(Map<String, PermitUsage> report) {
+    return report.values().stream()
+        .allMatch(usage -> usage.inUse(QuotaLimit.REQUESTS_PER_SECOND) == 0);
   }
 
   long oldestUndeliveredLedger() {

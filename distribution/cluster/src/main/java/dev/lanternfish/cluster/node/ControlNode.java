@@ -1,15 +1,15 @@
 package dev.lanternfish.cluster.node;
 
 import dev.lanternfish.cluster.Cluster;
-import dev.lanternfish.cluster.Deal;
-import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.cluster.StatementLeases;
-import dev.lanternfish.cluster.keeper.Dealer;
-import dev.lanternfish.cluster.keeper.Keeper;
-import dev.lanternfish.cluster.keeper.LedgerLog;
-import dev.lanternfish.cluster.keeper.Quotas;
+import dev.lanternfish.cluster.leader.Leader;
+import dev.lanternfish.cluster.leader.LedgerLog;
+import dev.lanternfish.cluster.leader.OwnerCount;
+import dev.lanternfish.cluster.leader.Quotas;
 import dev.lanternfish.cluster.lease.Leases;
 import dev.lanternfish.cluster.permit.LeasedPermits;
 import dev.lanternfish.cluster.protocol.Environment;
@@ -35,7 +35,7 @@ public final class ControlNode implements Cluster, Membership {
   private static final Logger LOG = LoggerFactory.getLogger(ControlNode.class);
 
   private final Environment environment;
-  private final Keeper office;
+  private final Leader office;
   private final Follower follower;
   private final Leases leases;
   private final List<Consumer<Membership>> listeners = new CopyOnWriteArrayList<>();
@@ -48,10 +48,10 @@ public final class ControlNode implements Cluster, Membership {
       Member self,
       LedgerLog log,
       Supplier<Quotas> quotas,
-      Dealer dealer,
-      Supplier<Load> load) {
+      OwnerCount ownerCount,
+      Supplier<NodeLoad> load) {
     this.environment = environment;
-    this.office = new Keeper(environment, self.peer(), log, quotas, dealer);
+    this.office = new Leader(environment, self.peer(), log, quotas, ownerCount);
     this.follower = new Follower(environment, self, log, office, load, this::tellListeners);
     this.leases = new Leases(environment, this);
   }
@@ -68,7 +68,7 @@ public final class ControlNode implements Cluster, Membership {
       case Message.Heartbeat beat -> office.onHeartbeat(from, beat);
       case Message.Renewal renewal -> follower.onRenewal(from, renewal);
       case Message.NoLease _ -> follower.onNoLease(from);
-      case Message.NewKeeper news -> follower.search().learn(from, news.ledger());
+      case Message.NewLeader news -> follower.search().learn(from, news.ledger());
       case Message.NameTaken taken -> follower.onNameTaken(taken);
       case Message.StatementsQuery query -> leases.onQuery(from, query);
       case Message.StatementsAnswer answer -> leases.onAnswer(from, answer);
@@ -83,8 +83,8 @@ public final class ControlNode implements Cluster, Membership {
     }
   }
 
-  /** Each member's last reported load. Empty unless this node is the keeper. */
-  public Map<String, Load> reportedLoads() {
+  /** Each member's last reported load. Empty unless this node is the leader. */
+  public Map<String, NodeLoad> reportedLoads() {
     return office.loads();
   }
 
@@ -134,13 +134,13 @@ public final class ControlNode implements Cluster, Membership {
   }
 
   @Override
-  public Optional<Deal> deal(String gateway) {
-    return Optional.ofNullable(follower.known().deals().get(gateway));
+  public Optional<ShardAssignment> assignment(String gateway) {
+    return Optional.ofNullable(follower.known().assignments().get(gateway));
   }
 
   @Override
-  public Optional<String> keeper() {
-    return follower.search().confirmedKeeper().map(Peer::name);
+  public Optional<String> leader() {
+    return follower.search().confirmedLeader().map(Peer::name);
   }
 
   @Override
@@ -149,8 +149,8 @@ public final class ControlNode implements Cluster, Membership {
   }
 
   @Override
-  public boolean keeperCannotWrite() {
-    return follower.keeperCannotWrite();
+  public boolean leaderCannotWrite() {
+    return follower.leaderCannotWrite();
   }
 
   /** Completes if this node can never be a member again, so that it must be started anew. */
@@ -164,10 +164,10 @@ public final class ControlNode implements Cluster, Membership {
   }
 
   @Override
-  public CompletableFuture<Map<String, Load>> loads() {
+  public CompletableFuture<Map<String, NodeLoad>> loads() {
     return follower
         .search()
-        .keeper()
+        .leader()
         .map(environment::loads)
         .orElseGet(() -> CompletableFuture.completedFuture(Map.of()));
   }

@@ -6,16 +6,16 @@ import static dev.lanternfish.cluster.protocol.Timing.RECONNECT;
 import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
 import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
-import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
-import dev.lanternfish.cluster.keeper.Keeper;
-import dev.lanternfish.cluster.keeper.LedgerLog;
+import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.leader.Leader;
+import dev.lanternfish.cluster.leader.LedgerLog;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
 import dev.lanternfish.cluster.protocol.Message.NameTaken;
 import dev.lanternfish.cluster.protocol.Message.Renewal;
-import dev.lanternfish.cluster.protocol.Usage;
+import dev.lanternfish.cluster.protocol.PermitUsage;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Peer;
@@ -28,16 +28,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Every node's dealings with the keeper: it sends heartbeats, and obeys the renewals. */
-final class Follower implements KeeperSearch.Listener {
+/** Every node's dealings with the leader: it sends heartbeats, and obeys the renewals. */
+final class Follower implements LeaderSearch.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
   private static final long WARN_AFTER = 3 * SILENCE;
 
   private final Environment environment;
-  private final Supplier<Load> load;
+  private final Supplier<NodeLoad> load;
   private final Runnable onViewChange;
   private final Allowances allowances;
-  private final KeeperSearch search;
+  private final LeaderSearch search;
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private final CompletableFuture<SqlException> stranded = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -45,7 +45,7 @@ final class Follower implements KeeperSearch.Listener {
   private volatile Member self;
   private volatile KnownView known = KnownView.EMPTY;
   private volatile long silentTicks;
-  private volatile boolean keeperCannotWrite;
+  private volatile boolean leaderCannotWrite;
   private @Nullable Peer stampedBy;
   private long stamp = NEVER;
   private boolean leased = true;
@@ -61,15 +61,15 @@ final class Follower implements KeeperSearch.Listener {
       Environment environment,
       Member self,
       LedgerLog log,
-      Keeper office,
-      Supplier<Load> load,
+      Leader office,
+      Supplier<NodeLoad> load,
       Runnable onViewChange) {
     this.environment = environment;
     this.self = self;
     this.load = load;
     this.onViewChange = onViewChange;
     this.allowances = new Allowances(environment::now);
-    this.search = new KeeperSearch(environment, self, log, office, this);
+    this.search = new LeaderSearch(environment, self, log, office, this);
     this.lastContact = environment.now();
   }
 
@@ -85,7 +85,7 @@ final class Follower implements KeeperSearch.Listener {
     return allowances;
   }
 
-  KeeperSearch search() {
+  LeaderSearch search() {
     return search;
   }
 
@@ -93,7 +93,7 @@ final class Follower implements KeeperSearch.Listener {
     return joined;
   }
 
-  /** Ticks are counted and not time, since this node's own pause says nothing of the keeper. */
+  /** Ticks are counted and not time, since this node's own pause says nothing of the leader. */
   boolean isCutOff() {
     return silentTicks > SILENCE / TICK;
   }
@@ -112,7 +112,7 @@ final class Follower implements KeeperSearch.Listener {
   }
 
   @Override
-  public void onNewKeeper() {
+  public void onNewLeader() {
     lastContact = environment.now();
     beat();
   }
@@ -133,7 +133,7 @@ final class Follower implements KeeperSearch.Listener {
   }
 
   void tick() {
-    if (isDraining() && !search.hearsKeeper()) {
+    if (isDraining() && !search.hearsLeader()) {
       drained.complete(null);
     }
     if (joined.isCompletedExceptionally()) {
@@ -142,7 +142,7 @@ final class Follower implements KeeperSearch.Listener {
     silentTicks = silentTicks + 1;
     search.tick();
     warnIfAlone();
-    // Asking sooner only once answered keeps a crowd of starting nodes from swamping the keeper.
+    // Asking sooner only once answered keeps a crowd of starting nodes from swamping the leader.
     boolean waiting = lastAnswered == lastAsked && (!joined.isDone() || !awaitedCatalogs.isEmpty());
     if (environment.now() - lastAsked >= (waiting ? TICK : HEARTBEAT) - TICK / 2) {
       beat();
@@ -153,7 +153,7 @@ final class Follower implements KeeperSearch.Listener {
     if (renewal.ledger() < adopted || renewal.askedAt() < lastAnswered) {
       return;
     }
-    boolean wasHearing = search.hearsKeeper();
+    boolean wasHearing = search.hearsLeader();
     adopted = renewal.ledger();
     lastAnswered = renewal.askedAt();
     stampedBy = from;
@@ -162,7 +162,7 @@ final class Follower implements KeeperSearch.Listener {
     leased = renewal.leaseNanos() > 0;
     if (leased) {
       silentTicks = 0;
-      keeperCannotWrite = false;
+      leaderCannotWrite = false;
     }
     allowances.renew(renewal);
     search.onRenewal(from, renewal);
@@ -177,22 +177,22 @@ final class Follower implements KeeperSearch.Listener {
     if (leased) {
       completeWaits(renewal);
     }
-    // The keeper waits to hear that a lowered grant is obeyed before it moves the permits on.
+    // The leader waits to hear that a lowered grant is obeyed before it moves the permits on.
     if (leased ? !wasHearing || (changed && !renewal.allowances().isEmpty()) : wasLeased) {
       beat();
     }
   }
 
   void onNoLease(Peer from) {
-    if (search.keeper().filter(from::equals).isPresent()) {
+    if (search.leader().filter(from::equals).isPresent()) {
       silentTicks = 0;
       lastContact = environment.now();
-      keeperCannotWrite = true;
+      leaderCannotWrite = true;
     }
   }
 
-  boolean keeperCannotWrite() {
-    return keeperCannotWrite;
+  boolean leaderCannotWrite() {
+    return leaderCannotWrite;
   }
 
   /** Gives up only on a steady rival: this node's own last life may linger for a while. */
@@ -222,17 +222,17 @@ final class Follower implements KeeperSearch.Listener {
 
   private void warnIfAlone() {
     long now = environment.now();
-    if (search.hearsKeeper()) {
+    if (search.hearsLeader()) {
       lastContact = now;
     } else if (now - lastContact >= WARN_AFTER) {
       lastContact = now;
       search
-          .keeper()
+          .leader()
           .ifPresent(
-              keeper ->
+              leader ->
                   LOG.warn(
-                      "No answer from the keeper, {}. It must be up, and it and {} must each reach the other's address",
-                      keeper,
+                      "No answer from the leader, {}. It must be up, and it and {} must each reach the other's address",
+                      leader,
                       self.peer()));
     }
   }
@@ -242,21 +242,21 @@ final class Follower implements KeeperSearch.Listener {
   }
 
   private void beat() {
-    search.keeper().ifPresent(keeper -> environment.send(keeper, heartbeat(keeper)));
+    search.leader().ifPresent(leader -> environment.send(leader, heartbeat(leader)));
   }
 
-  private Heartbeat heartbeat(Peer keeper) {
+  private Heartbeat heartbeat(Peer leader) {
     lastAsked = environment.now();
-    Map<String, Usage> usage = allowances.report();
+    Map<String, PermitUsage> usage = allowances.report();
     cooledSince = Allowances.haveCooled(usage) ? Math.min(cooledSince, lastAsked) : Long.MAX_VALUE;
     return new Heartbeat(
         lastAsked,
         self,
         load.get(),
-        search.hearsKeeper() && search.seesKeepersStore(),
-        search.hearsKeeper() && !search.readsKeepersStore(),
+        search.hearsLeader() && search.seesLeadersStore(),
+        search.hearsLeader() && !search.readsLeadersStore(),
         search.replaced(),
-        new Message.Echo(lastAnswered, keeper.equals(stampedBy) ? stamp : NEVER),
+        new Message.Echo(lastAnswered, leader.equals(stampedBy) ? stamp : NEVER),
         known.view().version(),
         adopted,
         Math.min(adopted, allowances.oldestUndeliveredLedger()),

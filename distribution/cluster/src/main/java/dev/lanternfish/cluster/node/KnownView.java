@@ -3,8 +3,8 @@ package dev.lanternfish.cluster.node;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.cluster.protocol.View;
 import dev.lanternfish.net.Peer;
 import java.util.HashMap;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A view made ready for look-ups on the path of a call. */
-record KnownView(View view, Map<String, Member> byName, Map<String, Deal> deals) {
+record KnownView(View view, Map<String, Member> byName, Map<String, ShardAssignment> assignments) {
   static final KnownView EMPTY = new KnownView(View.EMPTY, Map.of(), Map.of());
 
   /** This view after a change, or unchanged if the change is old or starts from another. */
@@ -23,21 +23,21 @@ record KnownView(View view, Map<String, Member> byName, Map<String, Deal> deals)
     }
     View next = (whole ? View.EMPTY : view).after(change);
     Map<String, Member> members = Maps.uniqueIndex(next.members(), Member::name);
-    Map<String, Deal> nextDeals = new HashMap<>();
+    Map<String, ShardAssignment> nextAssignments = new HashMap<>();
     next.owners()
         .forEach(
             (gateway, names) -> {
               List<Peer> owners =
                   names.stream().map(name -> requireNonNull(members.get(name)).peer()).toList();
-              Deal old = deals.get(gateway);
+              ShardAssignment old = assignments.get(gateway);
               if (!owners.isEmpty()) {
                 Map<String, String> standIns = next.standInsAt(gateway);
                 boolean same =
                     old != null && old.owners().equals(owners) && old.standIns().equals(standIns);
-                nextDeals.put(gateway, same ? old : new Deal(owners, standIns));
+                nextAssignments.put(gateway, same ? old : new ShardAssignment(owners, standIns));
               }
             });
-    return new KnownView(next, members, nextDeals);
+    return new KnownView(next, members, nextAssignments);
   }
 
   boolean contains(Member member) {

@@ -3,7 +3,7 @@ package dev.lanternfish.cluster.node;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.cluster.protocol.Timing;
@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class NetworkEnvironment implements Environment, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NetworkEnvironment.class);
 
-  private record Loads(Map<String, Load> byName) {}
+  private record Loads(Map<String, NodeLoad> byName) {}
 
   private static final Method<Boolean, Loads> LOADS =
       new Method<>("cluster.loads", Boolean.class, Loads.class, Duration.ofSeconds(2));
@@ -145,13 +145,13 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Boolean> writesReach(Peer keeper) {
+  public CompletableFuture<Boolean> writesReach(Peer leader) {
     long nonce = new SecureRandom().nextLong();
     return background(
         () -> {
           store.put(markKey(nonce), new byte[0]);
           try {
-            return rpc.call(keeper, SEES_MARK, nonce).join();
+            return rpc.call(leader, SEES_MARK, nonce).join();
           } finally {
             store.delete(markKey(nonce));
           }
@@ -163,8 +163,8 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Map<String, Load>> loads(Peer keeper) {
-    return rpc.call(keeper, LOADS, true).thenApply(Loads::byName).exceptionally(_ -> Map.of());
+  public CompletableFuture<Map<String, NodeLoad>> loads(Peer leader) {
+    return rpc.call(leader, LOADS, true).thenApply(Loads::byName).exceptionally(_ -> Map.of());
   }
 
   /** Waits briefly for a write that is under way, so that the store is left alone afterwards. */

@@ -2,14 +2,14 @@ package dev.lanternfish.cluster.node;
 
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
-import dev.lanternfish.cluster.keeper.Ledger;
+import dev.lanternfish.cluster.leader.ControlLedger;
 import dev.lanternfish.net.Peer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether this node's store is the keeper's. A copy names the same keeper, and the secret is the
- * same too, but it never gets the keeper's next ledger. A replica does, but keeps this node's
+ * Whether this node's store is the leader's. A copy names the same leader, and the secret is the
+ * same too, but it never gets the leader's next ledger. A replica does, but keeps this node's
  * writes to itself.
  */
 final class StoreProof {
@@ -28,7 +28,7 @@ final class StoreProof {
     return readsProved;
   }
 
-  void keeperSawWrite() {
+  void leaderSawWrite() {
     writesProved = true;
   }
 
@@ -38,10 +38,10 @@ final class StoreProof {
     writesProved = true;
   }
 
-  void read(Optional<Ledger> newest, @Nullable Peer keeper, long knownLedger, long now) {
-    long number = newest.map(Ledger::number).orElse(0L);
+  void read(Optional<ControlLedger> newest, @Nullable Peer leader, long knownLedger, long now) {
+    long number = newest.map(ControlLedger::number).orElse(0L);
     firstSeen = firstSeen < 0 ? number : firstSeen;
-    readsProved |= number > firstSeen && newest.orElseThrow().keeper().equals(keeper);
+    readsProved |= number > firstSeen && newest.orElseThrow().leader().equals(leader);
     behindSince = number < knownLedger ? Math.min(behindSince, now) : Long.MAX_VALUE;
   }
 
@@ -49,7 +49,7 @@ final class StoreProof {
     return !readsProved && behindSince <= now - PATIENCE;
   }
 
-  /** Whether the store was the keeper's, and has for a while shown less than it once held. */
+  /** Whether the store was the leader's, and has for a while shown less than it once held. */
   boolean hasGoneBack(long now) {
     return readsProved && behindSince <= now - PATIENCE;
   }

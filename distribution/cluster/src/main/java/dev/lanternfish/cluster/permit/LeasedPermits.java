@@ -7,15 +7,15 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.protocol.Allowance;
 import dev.lanternfish.cluster.protocol.Amounts;
-import dev.lanternfish.cluster.protocol.Limit;
-import dev.lanternfish.cluster.protocol.Usage;
+import dev.lanternfish.cluster.protocol.PermitUsage;
+import dev.lanternfish.cluster.protocol.QuotaLimit;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Permits within an allowance from the keeper.
+ * Permits within an allowance from the leader.
  *
  * <p>A permit is in use from when it is taken until one window after its request is known to have
  * arrived. All requests that arrive within one window are therefore in use together at its end, so
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Word of an arrival takes time to come back, and the next request takes time to get there. If
  * the two together are never under some time, this owner may use the permit again that much sooner.
- * Another owner may be nearer, so the keeper is told of permits as they cool without that credit.
+ * Another owner may be nearer, so the leader is told of permits as they cool without that credit.
  */
 public final class LeasedPermits implements Permits {
   private static final long SHORTEST_WAIT = MILLISECOND;
@@ -44,14 +44,14 @@ public final class LeasedPermits implements Permits {
   /** The weight of the newest request in the running share of refusals. */
   private static final double NEWEST = 1.0 / 8;
 
-  /** Above this share, each refusal costs some turns: the keeper's back-off takes a second. */
+  /** Above this share, each refusal costs some turns: the leader's back-off takes a second. */
   private static final double BRAKE_SHARE = 0.6;
 
   private static final int BRAKE_TURNS = 16;
 
   private final LongSupplier clock;
-  private final Meter[] meters = Limit.ALL.stream().map(Meter::new).toArray(Meter[]::new);
-  private final Meter creditedSecond = new Meter(Limit.REQUESTS_PER_SECOND);
+  private final Meter[] meters = QuotaLimit.ALL.stream().map(Meter::new).toArray(Meter[]::new);
+  private final Meter creditedSecond = new Meter(QuotaLimit.REQUESTS_PER_SECOND);
   private final RoundTrips roundTrips = new RoundTrips();
   private final Pacer requestPace = new Pacer();
   private final Pacer tokenPace = new Pacer();
@@ -74,7 +74,7 @@ public final class LeasedPermits implements Permits {
     this.clock = clock;
   }
 
-  /** Replaces the allowance and the lease with the keeper's newest word. */
+  /** Replaces the allowance and the lease with the leader's newest word. */
   public synchronized void renew(Allowance next, long nextLedger, long nextLeaseEnd) {
     allowance = next;
     ledger = nextLedger;
@@ -86,10 +86,10 @@ public final class LeasedPermits implements Permits {
   }
 
   /** The totals for the next heartbeat. */
-  public synchronized Usage report() {
+  public synchronized PermitUsage report() {
     long now = clock.getAsLong();
     var usage =
-        new Usage(
+        new PermitUsage(
             Amounts.of(limit -> meter(limit).spent()),
             Amounts.of(limit -> meter(limit).settled()),
             Amounts.of(limit -> meter(limit).cooled(now)),
@@ -107,11 +107,11 @@ public final class LeasedPermits implements Permits {
   }
 
   public synchronized long chargedTokens() {
-    return meter(Limit.TOKENS_PER_MINUTE).settled();
+    return meter(QuotaLimit.TOKENS_PER_MINUTE).settled();
   }
 
   public synchronized long openRequests() {
-    return meter(Limit.IN_FLIGHT).inUse(clock.getAsLong());
+    return meter(QuotaLimit.IN_FLIGHT).inUse(clock.getAsLong());
   }
 
   public synchronized void noteAnswers(long bytes) {
@@ -138,12 +138,12 @@ public final class LeasedPermits implements Permits {
     long now = clock.getAsLong();
     if (readyAt(tokens, now) > now) {
       waitingTokens = Math.max(waitingTokens, Math.max(1, tokens));
-      if (tokens > room(Limit.TOKENS_PER_MINUTE, now)) {
+      if (tokens > room(QuotaLimit.TOKENS_PER_MINUTE, now)) {
         fullAt = now;
       }
       return null;
     }
-    for (Limit limit : Limit.ALL) {
+    for (QuotaLimit limit : QuotaLimit.ALL) {
       meter(limit).spend(limit.weight(tokens));
     }
     creditedSecond.spend(1);
@@ -153,7 +153,7 @@ public final class LeasedPermits implements Permits {
     refusedShare *= 1 - NEWEST;
     deliveries.sent(ledger, now);
     Taken taken = new Taken(tokens, estimate, likely, ledger, now, leaseEnd);
-    if (allowance.granted().inFlight() < Limit.UNLIMITED) {
+    if (allowance.granted().inFlight() < QuotaLimit.UNLIMITED) {
       openTimes.opened(taken, now);
     }
     return taken;
@@ -167,7 +167,7 @@ public final class LeasedPermits implements Permits {
 
   @Override
   public synchronized void onFreeSlot(Runnable task) {
-    awaitingSlot = room(Limit.IN_FLIGHT, clock.getAsLong()) > 0 ? null : task;
+    awaitingSlot = room(QuotaLimit.IN_FLIGHT, clock.getAsLong()) > 0 ? null : task;
   }
 
   @Override
@@ -199,7 +199,7 @@ public final class LeasedPermits implements Permits {
     if (deliveries.count() >= allowance.mostUndelivered()) {
       readyAt = Math.max(readyAt, now + 1);
     }
-    for (Limit limit : Limit.ALL) {
+    for (QuotaLimit limit : QuotaLimit.ALL) {
       Meter meter = ownMeter(limit);
       long weight = limit.weight(tokens);
       if (weight > room(limit, now)) {
@@ -211,20 +211,20 @@ public final class LeasedPermits implements Permits {
     return readyAt;
   }
 
-  private long room(Limit limit, long now) {
-    long margin = limit == Limit.TOKENS_PER_MINUTE ? forecast.margin() : 0;
+  private long room(QuotaLimit limit, long now) {
+    long margin = limit == QuotaLimit.TOKENS_PER_MINUTE ? forecast.margin() : 0;
     long most = allowance.granted().get(limit);
-    if (limit == Limit.REQUESTS_PER_SECOND && allowance.nearLimit()) {
+    if (limit == QuotaLimit.REQUESTS_PER_SECOND && allowance.nearLimit()) {
       most = Math.min(most, realWindow.most(allowance.requestRate(), now));
     }
     return most - ownMeter(limit).inUse(now) - margin;
   }
 
-  private Meter ownMeter(Limit limit) {
-    return limit == Limit.REQUESTS_PER_SECOND ? creditedSecond : meter(limit);
+  private Meter ownMeter(QuotaLimit limit) {
+    return limit == QuotaLimit.REQUESTS_PER_SECOND ? creditedSecond : meter(limit);
   }
 
-  private Meter meter(Limit limit) {
+  private Meter meter(QuotaLimit limit) {
     return meters[limit.ordinal()];
   }
 
@@ -266,10 +266,10 @@ public final class LeasedPermits implements Permits {
       if (coolingTokens == null) {
         deliveries.arrived(underLedger, now);
         creditedSecond.startCooling(1, now - credit);
-        for (Limit limit : Limit.ON_REQUESTS) {
+        for (QuotaLimit limit : QuotaLimit.ON_REQUESTS) {
           meter(limit).settle(meter(limit).startCooling(1, now), 1, 1, now);
         }
-        coolingTokens = meter(Limit.TOKENS_PER_MINUTE).startCooling(tokens, now);
+        coolingTokens = meter(QuotaLimit.TOKENS_PER_MINUTE).startCooling(tokens, now);
       }
       return coolingTokens;
     }
@@ -310,13 +310,13 @@ public final class LeasedPermits implements Permits {
         if (!finished) {
           finished = true;
           long now = clock.getAsLong();
-          meter(Limit.TOKENS_PER_MINUTE).settle(startCooling(now, 0), tokens, counted, now);
+          meter(QuotaLimit.TOKENS_PER_MINUTE).settle(startCooling(now, 0), tokens, counted, now);
           forecast.closed(estimate, counted);
           tokenPace.correct(counted - paced);
-          if (hungUp && allowance.granted().inFlight() < Limit.UNLIMITED) {
-            meter(Limit.IN_FLIGHT).startCooling(1, now + HANG_UP_SEEN);
+          if (hungUp && allowance.granted().inFlight() < QuotaLimit.UNLIMITED) {
+            meter(QuotaLimit.IN_FLIGHT).startCooling(1, now + HANG_UP_SEEN);
           } else {
-            meter(Limit.IN_FLIGHT).release(1);
+            meter(QuotaLimit.IN_FLIGHT).release(1);
           }
           openTimes.closed(this, now);
           if (awaitingSlot instanceof Runnable task) {

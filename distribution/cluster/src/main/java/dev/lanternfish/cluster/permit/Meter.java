@@ -1,6 +1,6 @@
 package dev.lanternfish.cluster.permit;
 
-import dev.lanternfish.cluster.protocol.Limit;
+import dev.lanternfish.cluster.protocol.QuotaLimit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -26,7 +26,7 @@ final class Meter {
   private long settled;
   private long cooled;
 
-  Meter(Limit limit) {
+  Meter(QuotaLimit limit) {
     coolingNanos = limit.cooling();
     step = Math.max(1, coolingNanos / STEPS);
   }

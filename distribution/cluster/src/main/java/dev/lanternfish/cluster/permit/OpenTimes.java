@@ -1,6 +1,6 @@
 package dev.lanternfish.cluster.permit;
 
-import dev.lanternfish.cluster.protocol.Usage;
+import dev.lanternfish.cluster.protocol.PermitUsage;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -27,9 +27,9 @@ final class OpenTimes {
     }
   }
 
-  Usage.Open report(long now) {
+  PermitUsage.Open report(long now) {
     long usual = (long) (TIMES_THE_MEAN * meanNanos);
-    return new Usage.Open(
+    return new PermitUsage.Open(
         usual, open.values().stream().takeWhile(sentAt -> now - sentAt > usual).count());
   }
 }

@@ -5,7 +5,7 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
 /**
  * How many permits may be in use near a gateway's real limit. A pace alone lets a stall bunch the
- * requests, and the keeper takes two seconds to lower one that is too high.
+ * requests, and the leader takes two seconds to lower one that is too high.
  */
 final class RealWindow {
   /** Permits stay in use a little longer than a second. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What an owner may do with one gateway while its lease runs.
  *
  * @param granted the most permits that it may have in use
- * @param reach the most that its running totals may come to. This tells the keeper how much of a
+ * @param reach the most that its running totals may come to. This tells the leader how much of a
  *     per-minute share a lost owner cannot have used
  * @param requestRate its pace in requests a second, as {@code tokenRate} is in tokens
  * @param heaviestRequest the tokens of its full share

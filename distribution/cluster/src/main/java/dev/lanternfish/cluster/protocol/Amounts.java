@@ -2,19 +2,19 @@ package dev.lanternfish.cluster.protocol;
 
 import java.util.function.ToLongFunction;
 
-/** A number of permits for each {@link Limit}. */
+/** A number of permits for each {@link QuotaLimit}. */
 public record Amounts(long perSecond, long perMinute, long tokens, long inFlight) {
   public static final Amounts ZERO = new Amounts(0, 0, 0, 0);
 
-  public static Amounts of(ToLongFunction<Limit> amount) {
+  public static Amounts of(ToLongFunction<QuotaLimit> amount) {
     return new Amounts(
-        amount.applyAsLong(Limit.REQUESTS_PER_SECOND),
-        amount.applyAsLong(Limit.REQUESTS_PER_MINUTE),
-        amount.applyAsLong(Limit.TOKENS_PER_MINUTE),
-        amount.applyAsLong(Limit.IN_FLIGHT));
+        amount.applyAsLong(QuotaLimit.REQUESTS_PER_SECOND),
+        amount.applyAsLong(QuotaLimit.REQUESTS_PER_MINUTE),
+        amount.applyAsLong(QuotaLimit.TOKENS_PER_MINUTE),
+        amount.applyAsLong(QuotaLimit.IN_FLIGHT));
   }
 
-  public long get(Limit limit) {
+  public long get(QuotaLimit limit) {
     return switch (limit) {
       case REQUESTS_PER_SECOND -> perSecond;
       case REQUESTS_PER_MINUTE -> perMinute;

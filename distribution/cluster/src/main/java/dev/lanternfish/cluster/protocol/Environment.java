@@ -1,6 +1,6 @@
 package dev.lanternfish.cluster.protocol;
 
-import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.net.Peer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,11 +30,11 @@ public interface Environment {
   CompletableFuture<Boolean> hasEnded(Peer peer);
 
   /**
-   * Whether the keeper sees what this node writes to its store. The future completes on the control
+   * Whether the leader sees what this node writes to its store. The future completes on the control
    * thread, and fails if either cannot tell.
    */
-  CompletableFuture<Boolean> writesReach(Peer keeper);
+  CompletableFuture<Boolean> writesReach(Peer leader);
 
-  /** Asks the keeper for the members' loads. Empty if it does not answer. Any thread may ask. */
-  CompletableFuture<Map<String, Load>> loads(Peer keeper);
+  /** Asks the leader for the members' loads. Empty if it does not answer. Any thread may ask. */
+  CompletableFuture<Map<String, NodeLoad>> loads(Peer leader);
 }

@@ -3,8 +3,8 @@ package dev.lanternfish.cluster.protocol;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.net.Peer;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
   @Type(Message.Heartbeat.class),
   @Type(Message.Renewal.class),
   @Type(Message.NoLease.class),
-  @Type(Message.NewKeeper.class),
+  @Type(Message.NewLeader.class),
   @Type(Message.NameTaken.class),
   @Type(Message.StatementsQuery.class),
   @Type(Message.StatementsAnswer.class),
@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface Message {
   /**
-   * From every node to the keeper.
+   * From every node to the leader.
    *
-   * @param hearsKeeper whether answers reach the node; it is a member only while they do
-   * @param wantsLedger it waits for a new ledger, by which to prove that it sees the keeper's store
+   * @param hearsLeader whether answers reach the node; it is a member only while they do
+   * @param wantsLedger it waits for a new ledger, by which to prove that it sees the leader's store
    * @param replaces an earlier process of its name, which it knows to be dead
    * @param adopted the newest ledger it had a renewal from. It never again obeys an older one
    * @param settled the oldest ledger under which it sent a request that may still be on its way,
@@ -41,8 +41,8 @@ public sealed interface Message {
   record Heartbeat(
       long askedAt,
       Member member,
-      Load load,
-      boolean hearsKeeper,
+      NodeLoad load,
+      boolean hearsLeader,
       boolean wantsLedger,
       @Nullable Peer replaces,
       Echo echo,
@@ -51,26 +51,26 @@ public sealed interface Message {
       long settled,
       long wantedCatalog,
       List<String> unreachable,
-      Map<String, Usage> usage)
+      Map<String, PermitUsage> usage)
       implements Message {}
 
   /**
    * The last renewal that a node took. It never again takes one that it asked for earlier.
    *
-   * @param stamp a vote for the keeper, if the renewal was that keeper's, else {@code NEVER}
+   * @param stamp a vote for the leader, if the renewal was that leader's, else {@code NEVER}
    */
   record Echo(long askedAt, long stamp) {
     public static final Echo NONE = new Echo(Timing.NEVER, Timing.NEVER);
   }
 
   /**
-   * The keeper's answer to a heartbeat. It replaces all of the node's allowances.
+   * The leader's answer to a heartbeat. It replaces all of the node's allowances.
    *
-   * @param leaseNanos 0 from a keeper whose hold has run out, and that only asks for a vote
+   * @param leaseNanos 0 from a leader whose hold has run out, and that only asks for a vote
    * @param view null if the node's view is current
    * @param catalogInForce the newest catalog version whose quotas bind
-   * @param stamp a reading of the keeper's clock, for the next heartbeat to echo
-   * @param stalled the keeper cannot write to the store, and a coordinator that can should take
+   * @param stamp a reading of the leader's clock, for the next heartbeat to echo
+   * @param stalled the leader cannot write to the store, and a coordinator that can should take
    *     over
    */
   record Renewal(
@@ -85,15 +85,15 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * The answer of a keeper that has written nothing for too long to give leases, and that most of
+   * The answer of a leader that has written nothing for too long to give leases, and that most of
    * the members still follow. The cluster is then whole, and only its store is at fault.
    */
   record NoLease() implements Message {}
 
   /** From a coordinator that has taken over, so that nodes need not find that out in the store. */
-  record NewKeeper(long ledger) implements Message {}
+  record NewLeader(long ledger) implements Message {}
 
-  /** From the keeper to a node whose name another live node has. */
+  /** From the leader to a node whose name another live node has. */
   record NameTaken(Member by) implements Message {}
 
   /**

@@ -2,7 +2,7 @@ package dev.lanternfish.cluster.protocol;
 
 import dev.lanternfish.cluster.Permits;
 
-/** The control plane's times, in nanoseconds. docs/quota.md shows how they add up. */
+/** The control plane's times, in nanoseconds. docs/internals/quota.md shows how they add up. */
 public final class Timing {
   public static final long MILLISECOND = 1_000_000;
   public static final long SECOND = 1000 * MILLISECOND;
@@ -19,16 +19,16 @@ public final class Timing {
   /** A member whose connection broke is dropped unless it is heard this soon. */
   public static final long RECONNECT = 3 * HEARTBEAT;
 
-  /** How often a keeper writes the next ledger when nothing has changed. */
+  /** How often a leader writes the next ledger when nothing has changed. */
   public static final long LEDGER_PERIOD = SECOND;
 
-  /** How long a keeper's leases may run after it began a winning write, or asked for its votes. */
+  /** How long a leader's leases may run after it began a winning write, or asked for its votes. */
   public static final long HOLD = 6 * SECOND;
 
   /** Votes prolong a hold only until this long after the last winning write began. */
   public static final long LONG_HOLD = 60 * SECOND;
 
-  /** A coordinator takes over from a keeper that is silent and has written nothing for so long. */
+  /** A coordinator takes over from a leader that is silent and has written nothing for so long. */
   public static final long TAKEOVER = LEDGER_PERIOD + 2 * HEARTBEAT;
 
   /** It also tries to take over from one that says that it has been trying to write for so long. */

@@ -1,7 +1,7 @@
 package dev.lanternfish.cluster.protocol;
 
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.ShardAssignment;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +10,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of the keeper's ledger that every node follows.
+ * The part of the leader's ledger that every node follows.
  *
  * @param version the number of the ledger in which it last changed
  * @param members by name
  * @param owners the names of each gateway's owners
- * @param standIns for each gateway, as {@link Deal} takes them; null in format 1
+ * @param standIns for each gateway, as {@link ShardAssignment} takes them; null in format 1
  */
 public record View(
     long version,

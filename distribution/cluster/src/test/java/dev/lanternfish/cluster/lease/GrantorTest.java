@@ -3,7 +3,7 @@ package dev.lanternfish.cluster.lease;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.cluster.protocol.Message.StatementsAnswer;
@@ -59,7 +59,7 @@ class GrantorTest implements Environment {
   }
 
   @Override
-  public CompletableFuture<Boolean> writesReach(Peer keeper) {
+  public CompletableFuture<Boolean> writesReach(Peer leader) {
     return CompletableFuture.completedFuture(true);
   }
 
@@ -74,7 +74,7 @@ class GrantorTest implements Environment {
   }
 
   @Override
-  public CompletableFuture<Map<String, Load>> loads(Peer keeper) {
+  public CompletableFuture<Map<String, NodeLoad>> loads(Peer leader) {
     throw new UnsupportedOperationException();
   }
 }

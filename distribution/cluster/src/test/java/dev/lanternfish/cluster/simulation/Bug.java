@@ -19,9 +19,9 @@ enum Bug {
   SETTLES_ONLY_DOWN,
   /** A permit gives back tokens that the gateway did count. */
   SETTLES_TOO_LOW,
-  /** A keeper that is left with a minority prolongs its hold. */
+  /** A leader that is left with a minority prolongs its hold. */
   ONE_VOTE_IS_A_MAJORITY,
-  /** A new keeper takes the old one's hold to end soon, however few voters it has heard. */
+  /** A new leader takes the old one's hold to end soon, however few voters it has heard. */
   SUCCESSOR_DOES_NOT_WAIT_FOR_VOTERS,
   /** ALTER GATEWAY returns at its commit. */
   ALTER_RETURNS_EARLY,

@@ -6,12 +6,12 @@ import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.statement.StatementContext;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
@@ -30,9 +30,9 @@ class ControlTrafficTest {
     assertThat(large.bytes()).isLessThan(11 * small.bytes());
     assertThat(large.ledgers()).isLessThanOrEqualTo(1);
 
-    world.keeper().kill(false);
+    world.leader().kill(false);
     world.withRole(Role.WORKER).getFirst().kill(false);
-    Traffic failing = measure("800 workers, one of them and the keeper lost", world, 4);
+    Traffic failing = measure("800 workers, one of them and the leader lost", world, 4);
     assertThat(failing.bytes()).isLessThan(3 * large.bytes());
     assertThat(world.machines.getLast().node().control.members()).hasSize(801);
   }
@@ -48,7 +48,7 @@ class ControlTrafficTest {
   }
 
   private static World cluster(int workers, long perSecond) {
-    var world = new World(1, Bug.NONE, Dealer.DEFAULT, new Quota(perSecond, NONE, NONE, NONE));
+    var world = new World(1, Bug.NONE, OwnerCount.DEFAULT, new Quota(perSecond, NONE, NONE, NONE));
     world.start(3, workers);
     world.time.runFor(3 * SECOND);
     for (Machine worker : world.withRole(Role.WORKER)) {

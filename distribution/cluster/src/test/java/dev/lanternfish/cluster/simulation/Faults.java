@@ -23,8 +23,8 @@ final class Faults {
     ISOLATE,
     SPLIT,
     ONE_WAY_CUT,
-    KEEPER_SPLIT_OFF,
-    KEEPER_SLEEPS,
+    LEADER_SPLIT_OFF,
+    LEADER_SLEEPS,
     CUT_AT_LEASE_END,
     GATEWAY_CUT,
     GATEWAY_CUT_THEN_KILL,
@@ -64,7 +64,7 @@ final class Faults {
   }
 
   private void inject(Kind kind) {
-    Machine victim = time.chance(0.3) ? world.keeper() : time.anyOf(world.machines);
+    Machine victim = time.chance(0.3) ? world.leader() : time.anyOf(world.machines);
     long lasts = time.between(10 * MILLISECOND, time.chance(0.5) ? 3 * SECOND : LONGEST);
     long until = time.now() + lasts;
     quietAt = Math.max(quietAt, until);
@@ -85,9 +85,9 @@ final class Faults {
         victim.toStore.cutUntil(time.chance(0.5) ? until : 0);
       }
       case SPLIT -> separate(world.machines.stream().filter(_ -> time.chance(0.5)).toList(), lasts);
-      case KEEPER_SPLIT_OFF -> splitOffKeeper(LONGEST + lasts / 2, LONGEST + lasts / 2);
-      case KEEPER_SLEEPS ->
-          splitOffKeeper(UNTIL_LEDGERS_ARE_DELETED, UNTIL_LEDGERS_ARE_DELETED + lasts);
+      case LEADER_SPLIT_OFF -> splitOffLeader(LONGEST + lasts / 2, LONGEST + lasts / 2);
+      case LEADER_SLEEPS ->
+          splitOffLeader(UNTIL_LEDGERS_ARE_DELETED, UNTIL_LEDGERS_ARE_DELETED + lasts);
       case CUT_AT_LEASE_END -> cutAtLeaseEnd(victim);
       case ONE_WAY_CUT -> world.network.cut(victim, time.anyOf(world.machines), lasts);
       case GATEWAY_CUT -> victim.toGateway.cutUntil(until);
@@ -124,14 +124,14 @@ final class Faults {
     time.after(downFor, machine::start);
   }
 
-  /** The keeper keeps some workers and loses the store, so that there are two keepers. */
-  private void splitOffKeeper(long fromStore, long fromOthers) {
-    Machine keeper = world.keeper();
-    keeper.toStore.cutUntil(time.now() + fromStore);
+  /** The leader keeps some workers and loses the store, so that there are two leaders. */
+  private void splitOffLeader(long fromStore, long fromOthers) {
+    Machine leader = world.leader();
+    leader.toStore.cutUntil(time.now() + fromStore);
     separate(
         world.machines.stream()
             .filter(
-                machine -> machine == keeper || (machine.role == Role.WORKER && time.chance(0.5)))
+                machine -> machine == leader || (machine.role == Role.WORKER && time.chance(0.5)))
             .toList(),
         fromOthers);
   }

@@ -6,7 +6,7 @@ import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.knownbugs.KnownBug;
@@ -187,7 +187,7 @@ class FrozenOwnersTest {
   }
 
   private void start(Quota quota, int workers) {
-    world = new World(1, Bug.NONE, Dealer.DEFAULT, quota);
+    world = new World(1, Bug.NONE, OwnerCount.DEFAULT, quota);
     world.start(1, workers);
     world.time.runFor(2 * SECOND);
     Sender.install(world, () -> TOKENS, MILLISECOND);
@@ -195,9 +195,9 @@ class FrozenOwnersTest {
   }
 
   private List<Machine> owners() {
-    var deal = world.keeper().node().control.deal(World.GATEWAY).orElseThrow();
+    var assignment = world.leader().node().control.assignment(World.GATEWAY).orElseThrow();
     return world.withRole(Role.WORKER).stream()
-        .filter(worker -> deal.owners().contains(worker.node().member.peer()))
+        .filter(worker -> assignment.owners().contains(worker.node().member.peer()))
         .toList();
   }
 

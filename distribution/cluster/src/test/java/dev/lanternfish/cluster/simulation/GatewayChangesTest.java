@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.Permits;
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Change;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class GatewayChangesTest {
   private static final Quota PER_MINUTE = new Quota(NONE, 60_000, NONE, NONE);
 
-  private final World world = new World(1, Bug.NONE, Dealer.DEFAULT, PER_MINUTE);
+  private final World world = new World(1, Bug.NONE, OwnerCount.DEFAULT, PER_MINUTE);
   private final Catalog catalog = new Catalog(world.store.truth());
 
   @BeforeEach
@@ -36,7 +36,7 @@ class GatewayChangesTest {
   void aDroppedGatewayGetsNoPermitsAndOneCreatedAgainDoes() {
     commit(Change.NONE.delete("gateway/" + World.GATEWAY));
     assertThat(arrivalsIn(2)).isZero();
-    assertThat(coordinator().control.deal(World.GATEWAY)).isEmpty();
+    assertThat(coordinator().control.assignment(World.GATEWAY)).isEmpty();
 
     commit(World.setQuota(World.GATEWAY, PER_MINUTE));
     assertThat(arrivalsIn(2)).isBetween(1950, 2050);
@@ -69,7 +69,7 @@ class GatewayChangesTest {
   @Test
   void aSenderThatWaitsForASlotIsToldOnce() {
     commit(World.setQuota("other", new Quota(NONE, NONE, NONE, 1)));
-    String owner = coordinator().control.deal("other").orElseThrow().owner(0).name();
+    String owner = coordinator().control.assignment("other").orElseThrow().owner(0).name();
     Permits permits = world.network.machine(owner).node().control.permits("other");
     var told = new AtomicInteger();
 

@@ -5,7 +5,7 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -24,7 +24,7 @@ class HalvedLimitTest {
     var refused = new LongSummaryStatistics();
     var use = new DoubleSummaryStatistics();
     for (int seed = 0; seed < SEEDS; seed++) {
-      World world = new World(seed, Bug.NONE, Dealer.DEFAULT, Scenario.perSecond(QUOTA));
+      World world = new World(seed, Bug.NONE, OwnerCount.DEFAULT, Scenario.perSecond(QUOTA));
       world.start(2, 2);
       world.time.runFor(2 * SECOND);
       Sender.install(world, () -> 100, MILLISECOND);

@@ -5,7 +5,7 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
@@ -94,8 +94,11 @@ class HandoverTest extends Scenario {
   }
 
   private List<String> ownersByShard() {
-    Deal deal = world.keeper().node().control.deal(World.GATEWAY).orElseThrow();
-    return IntStream.range(0, Deal.SHARDS).mapToObj(shard -> deal.owner(shard).name()).toList();
+    ShardAssignment assignment =
+        world.leader().node().control.assignment(World.GATEWAY).orElseThrow();
+    return IntStream.range(0, ShardAssignment.SHARDS)
+        .mapToObj(shard -> assignment.owner(shard).name())
+        .toList();
   }
 
   @Test
@@ -183,8 +186,8 @@ class HandoverTest extends Scenario {
       world.time.runFor(SECOND / 10);
     }
     assertThat(owners()).hasSizeBetween(5, 7);
-    world.keeper().kill(false);
-    world.keeper().start();
+    world.leader().kill(false);
+    world.leader().start();
     rate(30);
     assertThat(owners()).hasSizeBetween(5, 7);
   }

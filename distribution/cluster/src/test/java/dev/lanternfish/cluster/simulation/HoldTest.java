@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The keeper's hold and its ledgers, when the store is slow, down or damaged. */
+/** The leader's hold and its ledgers, when the store is slow, down or damaged. */
 class HoldTest extends Scenario {
   private static final long RATE = 2000;
 
@@ -26,10 +26,10 @@ class HoldTest extends Scenario {
   }
 
   @Test
-  void aKeeperThatPausesDuringAStallGetsItsHoldBack() {
+  void aLeaderThatPausesDuringAStallGetsItsHoldBack() {
     start(perSecond(RATE), 1, 8);
     stallStore(45);
-    world.keeper().node().pause(10 * SECOND);
+    world.leader().node().pause(10 * SECOND);
     rate(12);
     assertThat(rate(20)).isGreaterThan(0.98 * RATE);
   }
@@ -45,54 +45,54 @@ class HoldTest extends Scenario {
   }
 
   @Test
-  void nodesThatAllHearTheirKeeperAreNotCutOffWhenItCannotWrite() {
+  void nodesThatAllHearTheirLeaderAreNotCutOffWhenItCannotWrite() {
     start(perSecond(100), 2, 4);
     stallStore(100);
     rate(75);
     assertThat(world.machines).noneMatch(each -> each.node().control.isCutOff());
 
-    Machine keeper = world.keeper();
-    split(List.of(keeper, workers().getFirst()), 20);
+    Machine leader = world.leader();
+    split(List.of(leader, workers().getFirst()), 20);
     rate(12);
-    assertThat(keeper.node().control.isCutOff()).isTrue();
+    assertThat(leader.node().control.isCutOff()).isTrue();
   }
 
   @Test
   void aWorkerThatOutlivesTheLedgersAsksToBeStartedAgain() {
     start(perSecond(100), 1, 2);
     rate(60);
-    Machine keeper = world.keeper();
-    keeper.kill(true);
+    Machine leader = world.leader();
+    leader.kill(true);
     rate(2);
     world.store.truth().list("keeper/").forEach(file -> world.store.truth().delete(file.key()));
-    keeper.start();
+    leader.start();
     rate(20);
     assertThat(workers()).allMatch(each -> each.node().control.stranded().isDone());
-    assertThat(keeper.node().control.stranded()).isNotDone();
+    assertThat(leader.node().control.stranded()).isNotDone();
   }
 
   @Test
-  void aKeeperWithTheMajorityAndOneWithTheStoreShareTheQuota() {
+  void aLeaderWithTheMajorityAndOneWithTheStoreShareTheQuota() {
     start(perSecond(RATE), 2, 4);
-    Machine first = world.keeper();
+    Machine first = world.leader();
     first.toStore.cutUntil(in(90));
     split(List.of(first, workers().get(0), workers().get(1), workers().get(2)), 90);
     assertThat(rate(55)).isGreaterThan(0.9 * RATE);
-    assertThat(world.keeper()).isNotSameAs(first);
+    assertThat(world.leader()).isNotSameAs(first);
     rate(15);
     assertThat(rate(15)).isGreaterThan(0.97 * RATE);
   }
 
   @Test
-  void theKeepersSideOfASplitGoesOnAtTheFullRate() {
+  void theLeadersSideOfASplitGoesOnAtTheFullRate() {
     start(perSecond(4000), 3, 8);
-    Machine keeper = world.keeper();
-    split(List.of(keeper, workers().get(0), workers().get(1), workers().get(2)), 40);
+    Machine leader = world.leader();
+    split(List.of(leader, workers().get(0), workers().get(1), workers().get(2)), 40);
     rate(7);
     assertThat(rate(30)).isGreaterThan(0.97 * 4000);
-    assertThat(world.keeper()).isSameAs(keeper);
+    assertThat(world.leader()).isSameAs(leader);
     assertThat(world.withRole(Role.COORDINATOR))
-        .allMatch(each -> each.node().control.isCutOff() == (each != keeper));
+        .allMatch(each -> each.node().control.isCutOff() == (each != leader));
   }
 
   @Test
@@ -114,12 +114,12 @@ class HoldTest extends Scenario {
   }
 
   @Test
-  void workersThatWaitToJoinLeaveTheStoreAloneWhileTheKeeperCannotWrite() {
+  void workersThatWaitToJoinLeaveTheStoreAloneWhileTheLeaderCannotWrite() {
     start(perSecond(100), 1, 20);
     List<Machine> late = workers().subList(2, 20);
     late.forEach(worker -> worker.kill(false));
     rate(3);
-    world.keeper().toStore.cutUntil(in(20));
+    world.leader().toStore.cutUntil(in(20));
     rate(2);
     late.forEach(Machine::start);
     rate(2);
@@ -127,7 +127,7 @@ class HoldTest extends Scenario {
     rate(10);
     assertThat(world.store.ledgerProbes()).isEqualTo(probes);
     rate(8);
-    assertThat(world.keeper().node().control.members()).hasSize(21);
+    assertThat(world.leader().node().control.members()).hasSize(21);
   }
 
   @Test
@@ -135,13 +135,13 @@ class HoldTest extends Scenario {
     start(perSecond(100), 2, 2);
     long listings = world.store.ledgerListings();
     rate(100);
-    Machine keeper = world.keeper();
-    keeper.kill(false);
+    Machine leader = world.leader();
+    leader.kill(false);
     workers().getFirst().kill(false);
     rate(5);
     world.machines.forEach(Machine::start);
     rate(5);
-    assertThat(keeper.node().control.members()).hasSize(4);
+    assertThat(leader.node().control.members()).hasSize(4);
     assertThat(world.store.ledgerListings()).isEqualTo(listings);
     assertThat(world.store.truth().list("keeper/")).hasSizeLessThan(25);
   }
@@ -174,7 +174,7 @@ class HoldTest extends Scenario {
     start(perSecond(100), 2, 2);
     Machine stray =
         world.withRole(role).stream()
-            .filter(each -> each != world.keeper())
+            .filter(each -> each != world.leader())
             .findFirst()
             .orElseThrow();
     stray.kill(false);
@@ -184,7 +184,7 @@ class HoldTest extends Scenario {
     stray.start();
     for (int tenth = 0; tenth < 150; tenth++) {
       world.time.runFor(SECOND / 10);
-      assertThat(world.keeper().node().control.member(stray.name)).isEmpty();
+      assertThat(world.leader().node().control.member(stray.name)).isEmpty();
     }
     assertThat(stray.node().control.joined())
         .failsWithin(Duration.ZERO)

@@ -4,14 +4,14 @@ import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
-import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.protocol.Amounts;
 import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
 import dev.lanternfish.cluster.protocol.Message.Renewal;
 import dev.lanternfish.cluster.protocol.Message.StatementsAnswer;
-import dev.lanternfish.cluster.protocol.Usage;
+import dev.lanternfish.cluster.protocol.PermitUsage;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import java.util.HashMap;
@@ -133,18 +133,29 @@ final class Network {
   }
 
   /** Lets one node's vote, or its adoption of a ledger, count for every member. */
-  private void speakForAll(Heartbeat beat, Node keeper) {
+  private void speakForAll(Heartbeat beat, Node leader) {
     boolean votes = world.bug == Bug.ONE_VOTE_IS_A_MAJORITY;
     if (!votes && world.bug != Bug.SUCCESSOR_DOES_NOT_WAIT_FOR_VOTERS) {
       return;
     }
-    for (Member member : keeper.control.members()) {
+    for (Member member : leader.control.members()) {
       var echo = new Message.Echo(NEVER, votes ? beat.echo().stamp() : NEVER);
       long adopted = votes ? 0 : beat.adopted();
-      keeper.control.receive(
+      leader.control.receive(
           member.peer(),
           new Heartbeat(
-              NEVER, member, Load.NONE, false, false, null, echo, 0, adopted, 0, 0, List.of(),
+              NEVER,
+              member,
+              NodeLoad.NONE,
+              false,
+              false,
+              null,
+              echo,
+              0,
+              adopted,
+              0,
+              0,
+              List.of(),
               Map.of()));
     }
   }
@@ -162,11 +173,11 @@ final class Network {
   }
 
   private static Heartbeat withoutCooling(Heartbeat beat) {
-    Map<String, Usage> usage = new TreeMap<>(beat.usage());
+    Map<String, PermitUsage> usage = new TreeMap<>(beat.usage());
     usage.replaceAll(
         (_, real) -> {
           Amounts spent = real.spent();
-          return new Usage(
+          return new PermitUsage(
               spent,
               spent,
               spent,
@@ -180,7 +191,7 @@ final class Network {
         beat.askedAt(),
         beat.member(),
         beat.load(),
-        beat.hearsKeeper(),
+        beat.hearsLeader(),
         beat.wantsLedger(),
         beat.replaces(),
         beat.echo(),

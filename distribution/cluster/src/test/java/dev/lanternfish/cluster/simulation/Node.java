@@ -4,10 +4,10 @@ import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
-import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
-import dev.lanternfish.cluster.keeper.LedgerLog;
-import dev.lanternfish.cluster.keeper.Quotas;
+import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.leader.LedgerLog;
+import dev.lanternfish.cluster.leader.Quotas;
 import dev.lanternfish.cluster.node.ControlNode;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message;
@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 final class Node implements Environment {
   private static final double MOST_DRIFT = 0.0005;
 
-  /** Short, so that a keeper can sleep until its next number is deleted. */
+  /** Short, so that a leader can sleep until its next number is deleted. */
   private static final int LEDGER_STRIDE = 16;
 
   final Machine machine;
@@ -53,8 +53,8 @@ final class Node implements Environment {
             member,
             new LedgerLog(this, store, LedgerLog.FOLDER, LEDGER_STRIDE),
             this::quotas,
-            world.dealer,
-            () -> Load.NONE);
+            world.ownerCount,
+            () -> NodeLoad.NONE);
     after(0, this::tick);
   }
 
@@ -132,7 +132,7 @@ final class Node implements Environment {
   }
 
   @Override
-  public CompletableFuture<Boolean> writesReach(Peer keeper) {
+  public CompletableFuture<Boolean> writesReach(Peer leader) {
     return CompletableFuture.completedFuture(true);
   }
 
@@ -147,7 +147,7 @@ final class Node implements Environment {
   }
 
   @Override
-  public CompletableFuture<Map<String, Load>> loads(Peer keeper) {
+  public CompletableFuture<Map<String, NodeLoad>> loads(Peer leader) {
     throw new UnsupportedOperationException("loads are not simulated");
   }
 

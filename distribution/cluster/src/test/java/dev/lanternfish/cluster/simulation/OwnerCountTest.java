@@ -5,10 +5,10 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.Permits.Permit;
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.net.Peer;
 import java.util.ArrayDeque;
@@ -32,9 +32,9 @@ class OwnerCountTest {
 
   @Test
   void oneOwnerServesASmallQuotaBest() {
-    Figures chosen = new Run(50, Dealer.DEFAULT).measure(120);
-    Figures five = new Run(50, new Dealer(10)).measure(120);
-    Figures many = new Run(50, new Dealer(3)).measure(120);
+    Figures chosen = new Run(50, OwnerCount.DEFAULT).measure(120);
+    Figures five = new Run(50, new OwnerCount(10)).measure(120);
+    Figures many = new Run(50, new OwnerCount(3)).measure(120);
     assertThat(chosen.owners()).isEqualTo(1);
     assertThat(chosen.burstMillis()).isLessThan(2100).isLessThan(five.burstMillis());
     assertThat(chosen.p99Millis()).isLessThan(five.p99Millis()).isLessThan(many.p99Millis());
@@ -42,9 +42,9 @@ class OwnerCountTest {
 
   @Test
   void moreOwnersOfALargeQuotaWaitLongerAndRiskLess() {
-    Figures few = new Run(15_000, new Dealer(2000)).measure(4);
-    Figures chosen = new Run(15_000, Dealer.DEFAULT).measure(4);
-    Figures all = new Run(15_000, new Dealer(100)).measure(4);
+    Figures few = new Run(15_000, new OwnerCount(2000)).measure(4);
+    Figures chosen = new Run(15_000, OwnerCount.DEFAULT).measure(4);
+    Figures all = new Run(15_000, new OwnerCount(100)).measure(4);
     assertThat(chosen.owners()).isEqualTo(30);
     assertThat(chosen.largestShare()).isLessThan(few.largestShare() / 2);
     assertThat(chosen.p99Millis()).isLessThan(all.p99Millis());
@@ -53,16 +53,16 @@ class OwnerCountTest {
   private static final class Run {
     private final long perSecond;
     private final World world;
-    private final Deal deal;
+    private final ShardAssignment assignment;
     private final Map<Peer, Deque<Long>> queues = new HashMap<>();
     private final List<Long> waits = new ArrayList<>();
 
-    Run(long perSecond, Dealer dealer) {
+    Run(long perSecond, OwnerCount ownerCount) {
       this.perSecond = perSecond;
-      world = new World(1, Bug.NONE, dealer, new Quota(perSecond, NONE, NONE, NONE));
+      world = new World(1, Bug.NONE, ownerCount, new Quota(perSecond, NONE, NONE, NONE));
       world.start(1, 80);
       world.time.runFor(4 * SECOND);
-      deal = world.keeper().node().control.deal(World.GATEWAY).orElseThrow();
+      assignment = world.leader().node().control.assignment(World.GATEWAY).orElseThrow();
     }
 
     Figures measure(int seconds) {
@@ -77,19 +77,20 @@ class OwnerCountTest {
         world.time.runFor((long) (world.time.random.nextExponential() * SECOND / perSecond / 0.9));
       }
       waits.sort(null);
-      int mostShards = deal.owners().stream().mapToInt(deal::shardCount).max().orElseThrow();
+      int mostShards =
+          assignment.owners().stream().mapToInt(assignment::shardCount).max().orElseThrow();
       var figures =
           new Figures(
-              deal.owners().size(),
+              assignment.owners().size(),
               burst / MILLISECOND,
               waits.get(waits.size() * 99 / 100) / MILLISECOND,
-              mostShards / (double) Deal.SHARDS);
+              mostShards / (double) ShardAssignment.SHARDS);
       System.out.printf("%d a second: %s%n", perSecond, figures);
       return figures;
     }
 
     private void request() {
-      Peer owner = deal.owner(Deal.shardOf(world.time.random.nextLong()));
+      Peer owner = assignment.owner(ShardAssignment.shardOf(world.time.random.nextLong()));
       Deque<Long> queue = queues.computeIfAbsent(owner, _ -> new ArrayDeque<>());
       queue.add(world.time.now());
       if (queue.size() == 1) {

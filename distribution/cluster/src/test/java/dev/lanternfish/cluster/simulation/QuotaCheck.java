@@ -1,8 +1,8 @@
 package dev.lanternfish.cluster.simulation;
 
 import dev.lanternfish.cluster.Member.Role;
-import dev.lanternfish.cluster.keeper.Quotas;
-import dev.lanternfish.cluster.protocol.Limit;
+import dev.lanternfish.cluster.leader.Quotas;
+import dev.lanternfish.cluster.protocol.QuotaLimit;
 import dev.lanternfish.cluster.protocol.Timing;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
@@ -51,7 +51,8 @@ final class QuotaCheck {
   }
 
   /**
-   * Requests that a frozen owner wrote late count wherever docs/quota.md promises to cover them.
+   * Requests that a frozen owner wrote late count wherever docs/internals/quota.md promises to
+   * cover them.
    */
   void checkEveryWindow() {
     checkRequests("requests a second", 1, Quota::requestsPerSecond);
@@ -68,7 +69,7 @@ final class QuotaCheck {
             .filter(
                 setting ->
                     limit.applyAsLong(setting.quota) / 10
-                        < workers * Limit.mostPerWrite(setting.quota))
+                        < workers * QuotaLimit.mostPerWrite(setting.quota))
             .mapToLong(setting -> setting.committedAt)
             .findFirst()
             .orElse(Long.MAX_VALUE);

@@ -6,7 +6,7 @@ import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.knownbugs.KnownBug;
@@ -102,19 +102,19 @@ class RateTest {
 
   @ParameterizedTest
   @CsvSource({"kill, 1", "powerLoss, 1", "pause, 1", "loseStore, 1", "kill, 60"})
-  void losingTheKeeperDoesNotDipTheRate(String fault, int window) {
+  void losingTheLeaderDoesNotDipTheRate(String fault, int window) {
     start(perWindow(2000, window), 8, () -> 100);
     for (int round = 0; round < 10; round++) {
-      Machine keeper = world.keeper();
+      Machine leader = world.leader();
       switch (fault) {
-        case "pause" -> keeper.node().pause(8 * SECOND);
-        case "loseStore" -> keeper.toStore.cutUntil(world.time.now() + 8 * SECOND);
-        default -> keeper.kill(fault.equals("powerLoss"));
+        case "pause" -> leader.node().pause(8 * SECOND);
+        case "loseStore" -> leader.toStore.cutUntil(world.time.now() + 8 * SECOND);
+        default -> leader.kill(fault.equals("powerLoss"));
       }
       assertThat(run(7).size() / 7.0 / 2000).isGreaterThan(0.985);
-      assertThat(world.keeper()).isNotSameAs(keeper);
-      assertThat(keeper.node().control.keeper()).isNotEqualTo(Optional.of(keeper.name));
-      keeper.start();
+      assertThat(world.leader()).isNotSameAs(leader);
+      assertThat(leader.node().control.leader()).isNotEqualTo(Optional.of(leader.name));
+      leader.start();
       world.time.runFor(world.time.between(3 * SECOND, 4 * SECOND));
     }
   }
@@ -297,7 +297,7 @@ class RateTest {
   }
 
   private void startIdle(Quota quota, int workers) {
-    world = new World(1, Bug.NONE, Dealer.DEFAULT, quota);
+    world = new World(1, Bug.NONE, OwnerCount.DEFAULT, quota);
     quotas = new QuotaCheck(world);
     world.start(2, workers);
     run(2);

@@ -6,7 +6,7 @@ import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.core.model.Quota;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -27,7 +27,7 @@ abstract class Scenario {
   }
 
   void startIdle(Quota quota, int coordinators, int workers) {
-    world = new World(1, Bug.NONE, Dealer.DEFAULT, quota);
+    world = new World(1, Bug.NONE, OwnerCount.DEFAULT, quota);
     quotas = new QuotaCheck(world);
     world.start(coordinators, workers);
     world.time.runFor(2 * SECOND);
@@ -57,7 +57,7 @@ abstract class Scenario {
   }
 
   List<Machine> owners() {
-    return world.keeper().node().control.deal(World.GATEWAY).orElseThrow().owners().stream()
+    return world.leader().node().control.assignment(World.GATEWAY).orElseThrow().owners().stream()
         .map(owner -> world.network.machine(owner.name()))
         .toList();
   }

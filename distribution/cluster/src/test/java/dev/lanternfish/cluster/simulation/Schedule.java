@@ -5,7 +5,7 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
 
 import dev.lanternfish.cluster.Member;
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Quota;
@@ -51,8 +51,8 @@ final class Schedule {
           case 15 -> Binding.TOKENS_PER_MINUTE;
           default -> Binding.REQUESTS_PER_SECOND;
         };
-    var dealer = new Dealer(binding == Binding.REQUESTS_PER_MINUTE ? 2 : 15);
-    this.world = new World(seed, bug, dealer, drawQuota());
+    var ownerCount = new OwnerCount(binding == Binding.REQUESTS_PER_MINUTE ? 2 : 15);
+    this.world = new World(seed, bug, ownerCount, drawQuota());
     if (seed % 32 == 31) {
       world.gateway.count(estimate -> world.time.between(estimate / 2, estimate));
     }
@@ -81,7 +81,7 @@ final class Schedule {
     world.time.runFor(2 * SECOND + binding.window / 2);
     faults.runFor(12 * SECOND + binding.window);
     committers.stopAltering();
-    // The slowest way back: messages 6 s late, a new keeper's wait of 9 s, and then one window.
+    // The slowest way back: messages 6 s late, a new leader's wait of 9 s, and then one window.
     world.time.runFor(16 * SECOND + binding.window);
     statements.expectCalm();
     int commits = committers.acknowledgedCount();

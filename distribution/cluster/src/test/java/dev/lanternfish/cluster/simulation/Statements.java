@@ -7,8 +7,8 @@ import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.cluster.StatementLeases.End;
 import dev.lanternfish.cluster.StatementLeases.Lease;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
 import java.time.Instant;
 import java.time.ZoneOffset;
 

@@ -3,7 +3,7 @@ package dev.lanternfish.cluster.simulation;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
-import dev.lanternfish.cluster.keeper.Ledger;
+import dev.lanternfish.cluster.leader.ControlLedger;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -66,10 +66,10 @@ final class Store {
     return machine.toStore.delay(time.now()) + time.between(MILLISECOND, most);
   }
 
-  Optional<String> keeper() {
+  Optional<String> leader() {
     return newestLedger()
         .flatMap(truth::get)
-        .map(json -> Sealed.read(json, Ledger.class, "ledger").keeper().name());
+        .map(json -> Sealed.read(json, ControlLedger.class, "ledger").leader().name());
   }
 
   Optional<String> newestLedger() {

@@ -5,7 +5,7 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,7 @@ class TokenSettlementTest {
   }
 
   private static World run(Bug bug, long estimate, long least, long most, long millis) {
-    var world = new World(1, bug, Dealer.DEFAULT, new Quota(15_000, NONE, LIMIT, NONE));
+    var world = new World(1, bug, OwnerCount.DEFAULT, new Quota(15_000, NONE, LIMIT, NONE));
     var quotas = new QuotaCheck(world);
     world.gateway.count(_ -> world.time.between(least, most));
     world.gateway.answerAfter(millis * MILLISECOND);

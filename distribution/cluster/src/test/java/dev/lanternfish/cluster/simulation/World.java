@@ -3,7 +3,7 @@ package dev.lanternfish.cluster.simulation;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 
 import dev.lanternfish.cluster.Member.Role;
-import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.store.catalog.Catalog;
@@ -20,7 +20,7 @@ final class World {
 
   final Timeline time;
   final Bug bug;
-  final Dealer dealer;
+  final OwnerCount ownerCount;
   final Network network;
   final Store store;
   final ModelGateway gateway;
@@ -28,10 +28,10 @@ final class World {
   final List<String> violations = new ArrayList<>();
   private final List<Consumer<Node>> programs = new ArrayList<>();
 
-  World(long seed, Bug bug, Dealer dealer, Quota quota) {
+  World(long seed, Bug bug, OwnerCount ownerCount, Quota quota) {
     this.time = new Timeline(seed);
     this.bug = bug;
-    this.dealer = dealer;
+    this.ownerCount = ownerCount;
     this.network = new Network(this);
     this.store = new Store(this);
     this.gateway = new ModelGateway(time);
@@ -72,8 +72,8 @@ final class World {
   }
 
   /** The machine that wrote the newest ledger. */
-  Machine keeper() {
-    return store.keeper().map(network::machine).orElse(machines.getFirst());
+  Machine leader() {
+    return store.leader().map(network::machine).orElse(machines.getFirst());
   }
 
   void check(boolean holds, String violation, Object... details) {

@@ -1,7 +1,7 @@
 package dev.lanternfish.scheduler.exchange;
 
 import dev.lanternfish.scheduler.protocol.PieceSpec;
-import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.spi.PageSource;
 import io.trino.spi.Page;
 import io.trino.spi.connector.SourcePage;
 import java.util.List;

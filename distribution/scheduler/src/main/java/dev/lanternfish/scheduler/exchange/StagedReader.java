@@ -2,8 +2,8 @@ package dev.lanternfish.scheduler.exchange;
 
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.Page;
 import io.trino.spi.connector.SourcePage;
 import java.util.ArrayDeque;

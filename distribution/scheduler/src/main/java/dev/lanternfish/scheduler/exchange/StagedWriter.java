@@ -8,7 +8,7 @@ import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.exec.memory.DiskBuffer;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.Page;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -15,7 +15,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;

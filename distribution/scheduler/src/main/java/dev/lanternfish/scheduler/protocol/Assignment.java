@@ -1,6 +1,6 @@
 package dev.lanternfish.scheduler.protocol;
 
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.exec.memory.Reserve;
 import java.util.List;
 

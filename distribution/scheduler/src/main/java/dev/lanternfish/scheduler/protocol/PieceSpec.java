@@ -1,6 +1,6 @@
 package dev.lanternfish.scheduler.protocol;
 
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.lanternfish.scheduler.protocol;
 
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.SiteOutcomes;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Report(
     boolean ended,
-    @Nullable Failure failure,
+    @Nullable AssignmentFailure failure,
     long bufferedBytes,
     Duration storeSilence,
     boolean metTimeWord,
@@ -49,7 +49,7 @@ public record Report(
       List<byte[]> pages,
       List<Split> files) {}
 
-  public static Report failed(Failure failure) {
+  public static Report failed(AssignmentFailure failure) {
     return new Report(true, failure, 0, Duration.ZERO, false, List.of());
   }
 }

@@ -2,7 +2,7 @@ package dev.lanternfish.scheduler.protocol;
 
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.net.Method;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +34,7 @@ final class ElasticStage {
 
   final Stage stage;
 
-  private final Statement statement;
+  private final ScheduledStatement statement;
   private final RemoteOutlet outlet;
   private final Breadth breadth;
   private final Map<Placement, Reader> readers = new HashMap<>();
@@ -51,7 +51,7 @@ final class ElasticStage {
   /**
    * @param outlet where its rows go
    */
-  ElasticStage(Statement statement, Stage stage, Placement first, RemoteOutlet outlet) {
+  ElasticStage(ScheduledStatement statement, Stage stage, Placement first, RemoteOutlet outlet) {
     this.statement = statement;
     this.stage = stage;
     this.outlet = outlet;

@@ -21,7 +21,7 @@ import java.math.BigDecimal;
  */
 record FailureLimit(double rate) {
   /** Fails as soon as the rows that are left could not bring the share down far enough. */
-  void checkSoFar(Statement statement, Tally tally) {
+  void checkSoFar(ScheduledStatement statement, TaskTally tally) {
     if (hasAtMostOneAnswerForEachRowAndSite(statement.plan)) {
       check(
           tally,
@@ -29,7 +29,7 @@ record FailureLimit(double rate) {
     }
   }
 
-  void checkAtEnd(Tally tally) {
+  void checkAtEnd(TaskTally tally) {
     check(tally, tally.answers());
   }
 
@@ -37,7 +37,7 @@ record FailureLimit(double rate) {
     return rate < 1;
   }
 
-  private void check(Tally tally, long answers) {
+  private void check(TaskTally tally, long answers) {
     long failed =
         tally.failedAnswers().values().stream().mapToLong(Long::longValue).sum()
             - tally.failedAnswers().getOrDefault(Answer.Reason.NOT_STORED, 0L);

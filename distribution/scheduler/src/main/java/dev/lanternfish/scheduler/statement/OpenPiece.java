@@ -4,7 +4,7 @@ import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods.Allowance;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

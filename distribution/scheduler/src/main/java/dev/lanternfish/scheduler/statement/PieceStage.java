@@ -16,7 +16,7 @@ import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,7 +50,7 @@ final class PieceStage {
   final Coverage coverage;
   final List<OpenPiece> open = new ArrayList<>();
 
-  private final Statement statement;
+  private final ScheduledStatement statement;
   private final Reserve reserve;
   private final Breadth breadth;
   private final boolean calls;
@@ -63,7 +63,7 @@ final class PieceStage {
    * @param folder where its pieces stage their rows, or null if they are the result
    */
   PieceStage(
-      Statement statement,
+      ScheduledStatement statement,
       Reserve reserve,
       StageInput input,
       Coverage coverage,
@@ -170,7 +170,7 @@ final class PieceStage {
     // A second reader would at once take a second unit, which is too much if one makes a piece.
     boolean oneReader = alone || (readsAhead && first.getFirst().rows() >= SplitRequest.PIECE_ROWS);
     TaskSpec.Size size =
-        Layout.size(
+        TaskLayout.size(
             input.fragment,
             tasks,
             coverage.rows(),

@@ -6,13 +6,13 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.protocol.Assignment;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import dev.lanternfish.scheduler.task.RootTies;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +31,18 @@ final class Placement {
   final Peer node;
   final List<TaskSpec> tasks;
 
-  private final Statement statement;
+  private final ScheduledStatement statement;
   private final Reserve reserve;
   private final Splits splits;
   private final CompletableFuture<Report> ended = new CompletableFuture<>();
   private volatile Report report = Report.NOTHING_YET;
 
-  Placement(Statement statement, Reserve reserve, Splits splits, Peer node, List<TaskSpec> tasks) {
+  Placement(
+      ScheduledStatement statement,
+      Reserve reserve,
+      Splits splits,
+      Peer node,
+      List<TaskSpec> tasks) {
     this.id = statement.scheduler.nextId();
     this.statement = statement;
     this.reserve = reserve;
@@ -81,7 +86,7 @@ final class Placement {
             ? statement.scheduler.host.poll(request)
             : statement.node.rpc().call(node, TaskMethods.POLL, request);
     polled
-        .exceptionally(thrown -> Report.failed(Failure.of(thrown, node)))
+        .exceptionally(thrown -> Report.failed(AssignmentFailure.of(thrown, node)))
         .thenApply(this::giveUpIfCutOff)
         .thenAccept(
             latest -> {
@@ -108,8 +113,8 @@ final class Placement {
     }
     stop();
     return Report.failed(
-        new Failure(
-            Failure.Cause.STORE_SILENT,
+        new AssignmentFailure(
+            AssignmentFailure.Cause.STORE_SILENT,
             node,
             SqlState.IO_ERROR,
             "%s has had no answer from the store for %d s"

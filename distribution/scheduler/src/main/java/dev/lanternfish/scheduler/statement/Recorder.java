@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ final class Recorder {
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final PieceLog log;
-  private final Statement statement;
+  private final ScheduledStatement statement;
   private final Runnable onRecorded;
   private final Semaphore urgent = new Semaphore(0);
   private final List<Piece> waiting = new ArrayList<>();
@@ -32,7 +32,7 @@ final class Recorder {
   private boolean dealtMore;
   private volatile @Nullable String trouble;
 
-  Recorder(PieceLog log, Statement statement, Runnable onRecorded) {
+  Recorder(PieceLog log, ScheduledStatement statement, Runnable onRecorded) {
     this.log = log;
     this.statement = statement;
     this.onRecorded = onRecorded;
@@ -70,7 +70,7 @@ final class Recorder {
         trouble = null;
       } catch (RuntimeException e) {
         SqlException error = SqlException.from(e);
-        if (Failure.passes(error)) {
+        if (AssignmentFailure.passes(error)) {
           trouble = error.getMessage();
         } else {
           statement.cancelled.complete(error);

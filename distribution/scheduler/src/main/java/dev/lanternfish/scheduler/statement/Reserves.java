@@ -25,7 +25,7 @@ final class Reserves {
 
   private Reserves() {}
 
-  static Reserve of(Statement statement, Submitter submitter) {
+  static Reserve of(ScheduledStatement statement, Submitter submitter) {
     if (statement.context.job()) {
       return Reserve.JOB;
     }
@@ -36,7 +36,7 @@ final class Reserves {
   }
 
   /** Whether its result is sure to fit in the buffers on its way, unless the rows are very wide. */
-  static boolean returnsFewRows(Statement statement) {
+  static boolean returnsFewRows(ScheduledStatement statement) {
     boolean multiplies = statement.has(Generate.class) || statement.has(Recursion.class);
     return statement.has(TableWrite.class)
         || hasRootNode(statement, Reserves::isSmallLimit)
@@ -45,7 +45,7 @@ final class Reserves {
   }
 
   /** Whether the root is such a node, or only passes on its rows. */
-  private static boolean hasRootNode(Statement statement, Predicate<PlanNode> wanted) {
+  private static boolean hasRootNode(ScheduledStatement statement, Predicate<PlanNode> wanted) {
     PlanNode node = statement.plan.root().root();
     while (!wanted.test(node) && node.inputs().size() == 1 && !(node instanceof Generate)) {
       node = node.inputs().getFirst();
@@ -58,7 +58,7 @@ final class Reserves {
         || (node instanceof TopK top && top.count() <= FEW_RESULT_ROWS);
   }
 
-  private static boolean isSmall(Statement statement) {
+  private static boolean isSmall(ScheduledStatement statement) {
     boolean limited =
         statement
             .plan

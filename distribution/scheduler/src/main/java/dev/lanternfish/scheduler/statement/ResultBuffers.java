@@ -31,7 +31,7 @@ final class ResultBuffers implements AutoCloseable {
   private final Reservation lastPage;
   private final long minimumBytes;
 
-  ResultBuffers(Statement statement, Reserve reserve) {
+  ResultBuffers(ScheduledStatement statement, Reserve reserve) {
     memory =
         statement
             .node
@@ -43,7 +43,7 @@ final class ResultBuffers implements AutoCloseable {
     narrow = !few && statement.node.memory().usedBytes() > memory.poolBytes() * ROOMY_SHARE;
     long pageBytes = few || !makesPages(statement.plan.root()) ? 0 : OWN_PAGE_BYTES;
     long queueBytes = few ? 0 : Math.max(QUEUE_BYTES, pageBytes);
-    long windowBytes = few || narrow || statement.isPaced() ? 0 : Layout.READER_WINDOW_BYTES;
+    long windowBytes = few || narrow || statement.isPaced() ? 0 : TaskLayout.READER_WINDOW_BYTES;
     queue = new PageQueue(memory.reserve(queueBytes), QUEUE_BYTES, 1);
     lastPage = memory.reserve(pageBytes);
     minimumBytes = queueBytes + pageBytes + windowBytes;

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
@@ -68,7 +68,7 @@ public final class Scheduler implements StatementRunner {
   @Override
   public Execution start(
       DistributedPlan plan, StatementContext context, CoordinatorRows rows, Submitter submitter) {
-    Statement statement = new Statement(this, plan, context, rows, submitter);
+    ScheduledStatement statement = new ScheduledStatement(this, plan, context, rows, submitter);
 
     if (submitter.pieces().isPresent() && !StagedStatement.stopsCallsEarly(plan)) {
       return new StagedStatement(statement, submitter, submitter.pieces().get());
@@ -82,7 +82,7 @@ public final class Scheduler implements StatementRunner {
    * Statements wait only behind those that have the same limits, so a stalled gateway holds up no
    * plain SQL, and large statements no small one, and one user's statements nobody else's.
    */
-  AdmissionLine lineFor(Statement statement, Reserve reserve) {
+  AdmissionLine lineFor(ScheduledStatement statement, Reserve reserve) {
     return lines.computeIfAbsent(
         List.of(statement.callsModels(), reserve, statement.context.user()),
         _ -> new AdmissionLine());

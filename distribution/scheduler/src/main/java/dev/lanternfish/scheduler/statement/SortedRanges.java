@@ -11,7 +11,7 @@ import dev.lanternfish.scheduler.exchange.SortKeys;
 import dev.lanternfish.scheduler.exchange.SortSampler;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

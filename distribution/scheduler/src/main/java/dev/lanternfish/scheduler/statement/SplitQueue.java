@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.net.Peer;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.Collections;

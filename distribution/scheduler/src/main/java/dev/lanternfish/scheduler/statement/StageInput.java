@@ -10,7 +10,7 @@ import dev.lanternfish.scheduler.piece.StageKey;
 import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -48,7 +48,10 @@ final class StageInput {
    * @param outputs gives the pieces of an earlier fragment
    */
   StageInput(
-      Statement statement, Fragment fragment, IntFunction<Collection<Piece>> outputs, int buckets) {
+      ScheduledStatement statement,
+      Fragment fragment,
+      IntFunction<Collection<Piece>> outputs,
+      int buckets) {
     this.fragment = fragment;
     this.buckets = buckets;
     shape = StageShape.of(statement.plan, fragment);

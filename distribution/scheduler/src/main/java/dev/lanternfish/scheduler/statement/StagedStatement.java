@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.call.ClientDemand;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.net.Peer;
@@ -25,16 +25,16 @@ import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Coverage;
-import dev.lanternfish.scheduler.piece.Lineage;
 import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.piece.PieceLineage;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.scheduler.piece.Unit;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.task.LimitHistory;
 import dev.lanternfish.scheduler.task.RootTies;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.time.Duration;
@@ -72,7 +72,7 @@ final class StagedStatement implements Execution {
   /** In the progress, all the calls together count for this many stages. */
   private static final int CALLING_WEIGHT = 50;
 
-  private final Statement statement;
+  private final ScheduledStatement statement;
   private final Submitter submitter;
   private final FailureLimit failures;
   private final @Nullable PieceLog log;
@@ -99,7 +99,7 @@ final class StagedStatement implements Execution {
   private long storeFailedNanos;
   private boolean refused;
 
-  StagedStatement(Statement statement, Submitter submitter, @Nullable PieceLog log) {
+  StagedStatement(ScheduledStatement statement, Submitter submitter, @Nullable PieceLog log) {
     this.statement = statement;
     this.submitter = submitter;
     this.failures = new FailureLimit(submitter.maxFailureRate());
@@ -184,7 +184,7 @@ final class StagedStatement implements Execution {
     Optional<String> lineage =
         carryOver.flatMap(
             _ ->
-                Lineage.of(
+                PieceLineage.of(
                     statement.plan,
                     statement.node.storage()::splits,
                     statement.context.timeZone()));
@@ -242,12 +242,14 @@ final class StagedStatement implements Execution {
     if (done || statement.workers.active() > 0 || openPieces().findAny().isPresent()) {
       lastServedNanos = System.nanoTime();
     } else if (!statement.waitsForWorkers(lastServedNanos)) {
-      throw Statement.noWorker();
+      throw ScheduledStatement.noWorker();
     }
     return done;
   }
 
-  /** What a later stage builds on must outlive this run, or its pieces and samples would not. */
+  /**
+   * What a later stage builds on must outlive this run, or its pieces and random answers would not.
+   */
   private boolean isSettled(int fragment) {
     return stages.get(fragment) instanceof PieceStage stage
         && stage.isComplete()
@@ -308,7 +310,7 @@ final class StagedStatement implements Execution {
       piece.uploads = new UploadWait(statement);
     }
     Placement placement = piece.placement;
-    RootTies ties = new RootTies(statement.rows, null, Demand.all(), LimitHistory.none());
+    RootTies ties = new RootTies(statement.rows, null, ClientDemand.all(), LimitHistory.none());
     CompletableFuture.completedFuture(ties)
         .thenComposeAsync(placement::prepare, Thread::startVirtualThread)
         .whenCompleteAsync(
@@ -333,7 +335,7 @@ final class StagedStatement implements Execution {
       stage.coverage.giveBack(piece.units, piece.line);
       rest(placement.node, AFTER_REFUSAL);
       if (thrown != null) {
-        Failure failure = Failure.of(thrown, placement.node);
+        AssignmentFailure failure = AssignmentFailure.of(thrown, placement.node);
         if (failure.retryable()) {
           statement.workers.blame(failure);
         } else {
@@ -363,7 +365,7 @@ final class StagedStatement implements Execution {
     if (statement.cancelled.isDone() || !stage.open.contains(piece)) {
       return;
     }
-    if (report.failure() instanceof Failure failure) {
+    if (report.failure() instanceof AssignmentFailure failure) {
       redo(stage, piece);
       onLost(stage, piece, failure);
     } else if (piece.uploads instanceof UploadWait uploads) {
@@ -424,7 +426,7 @@ final class StagedStatement implements Execution {
     }
   }
 
-  private void onLost(PieceStage stage, OpenPiece piece, Failure failure) {
+  private void onLost(PieceStage stage, OpenPiece piece, AssignmentFailure failure) {
     boolean awaited = statement.context.job() && failure.cause().passes();
     boolean handedBack = statement.workers.isDraining(piece.placement.node);
     if (!failure.retryable()
@@ -462,8 +464,8 @@ final class StagedStatement implements Execution {
     statement.cancelled.complete(reason);
   }
 
-  private synchronized Tally tally() {
-    Tally tally = new Tally(statement.plan);
+  private synchronized TaskTally tally() {
+    TaskTally tally = new TaskTally(statement.plan);
     stages.forEach(
         (id, stage) -> {
           stage.coverage.finished().forEach(piece -> tally.add(id, piece));
@@ -474,7 +476,7 @@ final class StagedStatement implements Execution {
 
   @Override
   public synchronized ExecutionStats stats() {
-    Tally tally = tally();
+    TaskTally tally = tally();
     double progress = 0;
     double weights = 0;
     for (Fragment fragment : fragments) {

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.call.ClientDemand;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.ModelCall;
@@ -12,7 +12,7 @@ import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import io.trino.spi.Page;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -34,7 +34,7 @@ final class StreamingStatement implements Execution {
   private static final long LONGEST_PAUSE_MILLIS = 64;
   private static final long LAST_REPORTS_MILLIS = 1000;
 
-  private final Statement statement;
+  private final ScheduledStatement statement;
   private final Submitter submitter;
   private final FailureLimit failures;
   private final CompletableFuture<SqlException> cancelled;
@@ -43,7 +43,7 @@ final class StreamingStatement implements Execution {
   /** A write's result, which is held until it is whole. */
   private final ArrayDeque<Page> files = new ArrayDeque<>();
 
-  private volatile @Nullable Attempt attempt;
+  private volatile @Nullable PlanAttempt attempt;
 
   private volatile boolean queued;
   private volatile boolean finished;
@@ -54,7 +54,7 @@ final class StreamingStatement implements Execution {
   private int losses;
   private long callsAtLastLoss;
 
-  StreamingStatement(Statement statement, Submitter submitter) {
+  StreamingStatement(ScheduledStatement statement, Submitter submitter) {
     this.statement = statement;
     this.submitter = submitter;
     this.failures = new FailureLimit(submitter.maxFailureRate());
@@ -67,7 +67,7 @@ final class StreamingStatement implements Execution {
     if (opened) {
       statement.demand.raiseTo(totalRows);
     } else if (!writes) {
-      statement.demand = new Demand(totalRows);
+      statement.demand = new ClientDemand(totalRows);
     }
   }
 
@@ -77,7 +77,7 @@ final class StreamingStatement implements Execution {
     statement.readerLeftNanos = null;
     try {
       while (!finished) {
-        Attempt current = attempt == null ? admit() : attempt;
+        PlanAttempt current = attempt == null ? admit() : attempt;
         CompletableFuture.anyOf(current.result.ready(), current.failure, cancelled).join();
         Page page = current.result.poll();
         // A cancel empties the result, so it is looked for only after this.
@@ -114,7 +114,7 @@ final class StreamingStatement implements Execution {
    * Stops an attempt whose result is whole, and waits for its last reports. Those that count NULL
    * answers are part of the result, so losing one fails the attempt.
    */
-  private boolean hasLastCounts(Attempt whole) {
+  private boolean hasLastCounts(PlanAttempt whole) {
     whole.stop();
     CompletableFuture<?> figures =
         whole.lastReports().completeOnTimeout(null, LAST_REPORTS_MILLIS, MILLISECONDS);
@@ -127,14 +127,14 @@ final class StreamingStatement implements Execution {
   }
 
   /** An attempt that has started or has failed. */
-  private Attempt admit() {
+  private PlanAttempt admit() {
     statement.checkCancelled();
     if (!opened) {
       opened = true;
       statement.open();
       reserve = Reserves.of(statement, submitter);
     }
-    Attempt tried = tryAttempt();
+    PlanAttempt tried = tryAttempt();
     if (tried != null) {
       return tried;
     }
@@ -157,7 +157,7 @@ final class StreamingStatement implements Execution {
   }
 
   /** Null if some node had no room. */
-  private @Nullable Attempt tryAttempt() {
+  private @Nullable PlanAttempt tryAttempt() {
     statement.checkCancelled();
     List<Peer> workers = awaitWorkers();
     // One that was refused tries workers at random, since others may have room.
@@ -166,7 +166,7 @@ final class StreamingStatement implements Execution {
         && (reserve == Reserve.SMALL || reserve == Reserve.ADMINISTRATOR)) {
       workers = statement.scheduler.forFewCalls(workers);
     }
-    Attempt tried = new Attempt(statement, reserve, workers);
+    PlanAttempt tried = new PlanAttempt(statement, reserve, workers);
     if (!tried.tryStart(cancelled) && !tried.failure.isDone()) {
       tried.discard();
       return null;
@@ -191,20 +191,22 @@ final class StreamingStatement implements Execution {
         return workers;
       }
       if (!statement.waitsForWorkers(start)) {
-        throw Statement.noWorker();
+        throw ScheduledStatement.noWorker();
       }
       pause(LONGEST_PAUSE_MILLIS);
     }
   }
 
   /** Clears the way for a replay, or throws if there can be none. */
-  private void recover(Attempt lost) {
-    Failure failure = lost.failure.join();
+  private void recover(PlanAttempt lost) {
+    AssignmentFailure failure = lost.failure.join();
     lost.discard();
     // An attempt that bought new answers got somewhere, since the next will not wait for them.
     long callsNow = statement.callsBySite().values().stream().mapToLong(CallStats::calls).sum();
     losses =
-        callsNow > callsAtLastLoss && failure.cause() == Failure.Cause.NODE_LOST ? 1 : losses + 1;
+        callsNow > callsAtLastLoss && failure.cause() == AssignmentFailure.Cause.NODE_LOST
+            ? 1
+            : losses + 1;
     callsAtLastLoss = callsNow;
     if (!failure.retryable() || losses > statement.maxLosses()) {
       throw failure.toFinalException();
@@ -237,8 +239,8 @@ final class StreamingStatement implements Execution {
 
   @Override
   public ExecutionStats stats() {
-    Attempt current = attempt;
-    Tally tally = tally();
+    PlanAttempt current = attempt;
+    TaskTally tally = tally();
     return new ExecutionStats(
         queued,
         statement.waitingFor(Optional.empty(), queued),
@@ -250,16 +252,16 @@ final class StreamingStatement implements Execution {
         tally.failedRows());
   }
 
-  private Tally tally() {
-    Tally tally = new Tally(statement.plan);
-    if (attempt instanceof Attempt current) {
+  private TaskTally tally() {
+    TaskTally tally = new TaskTally(statement.plan);
+    if (attempt instanceof PlanAttempt current) {
       current.reports().forEach(tally::add);
     }
     return tally;
   }
 
   /** Calls above an exchange may have hardly begun when the scans end, so they are counted too. */
-  private double progress(Tally tally) {
+  private double progress(TaskTally tally) {
     double scanned = tally.processedRows() / Math.max(1.0, statement.splitRows());
     if (statement.plan.fragments().stream()
         .noneMatch(fragment -> fragment.has(ModelCall.class) && fragment.scan().isEmpty())) {

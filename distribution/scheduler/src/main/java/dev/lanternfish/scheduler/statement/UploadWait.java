@@ -26,7 +26,7 @@ final class UploadWait {
     LOST
   }
 
-  private final Statement statement;
+  private final ScheduledStatement statement;
 
   /** The workers that were up while the piece ran, and have not uploaded since. */
   private final Set<Peer> owing = new HashSet<>();
@@ -34,7 +34,7 @@ final class UploadWait {
   private final Map<Peer, CompletableFuture<Void>> asked = new HashMap<>();
   private long endedNanos;
 
-  UploadWait(Statement statement) {
+  UploadWait(ScheduledStatement statement) {
     this.statement = statement;
     noteWorkers();
   }

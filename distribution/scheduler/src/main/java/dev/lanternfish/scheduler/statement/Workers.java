@@ -3,7 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.net.Peer;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** The workers that one statement may use: the active ones, less those that just failed it. */
 final class Workers {
-  /** Longer than the keeper takes to drop a silent node. */
+  /** Longer than the leader takes to drop a silent node. */
   private static final Duration AFTER_LOSS = Duration.ofSeconds(5);
 
   private static final Duration AFTER_STORE_FAILURE = Duration.ofSeconds(60);
@@ -101,10 +101,11 @@ final class Workers {
     }
   }
 
-  void blame(Failure failure) {
-    Duration lasts = failure.cause() == Failure.Cause.NODE_LOST ? AFTER_LOSS : AFTER_STORE_FAILURE;
+  void blame(AssignmentFailure failure) {
+    Duration lasts =
+        failure.cause() == AssignmentFailure.Cause.NODE_LOST ? AFTER_LOSS : AFTER_STORE_FAILURE;
     blamed.put(failure.node(), new Blame(System.nanoTime(), lasts));
-    if (failure.cause() == Failure.Cause.STORE_SILENT) {
+    if (failure.cause() == AssignmentFailure.Cause.STORE_SILENT) {
       tryLeaveOut(failure.node());
     }
   }

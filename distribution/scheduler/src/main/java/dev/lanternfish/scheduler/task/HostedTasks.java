@@ -8,10 +8,10 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.Futures;
 import dev.lanternfish.exec.driver.DriverPool;
 import dev.lanternfish.exec.memory.TaskMemory;
-import dev.lanternfish.expr.TimeWords;
+import dev.lanternfish.expr.value.TimeWords;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.protocol.Assignment;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import java.util.List;
@@ -32,7 +32,7 @@ final class HostedTasks {
   /** What tasks whose minimums pass that are admitted with instead. */
   private static final double IN_TURNS_SHARE = 0.1;
 
-  private final Site site;
+  private final TaskSite site;
   private final DriverPool pool;
   private final List<Task> tasks;
   private final TaskMemory memory;
@@ -41,7 +41,7 @@ final class HostedTasks {
   private volatile CompletableFuture<Void> waitingPoll = CompletableFuture.completedFuture(null);
   private volatile long lastPolledNanos = System.nanoTime();
 
-  HostedTasks(Site site, DriverPool pool) {
+  HostedTasks(TaskSite site, DriverPool pool) {
     this.site = site;
     this.pool = pool;
     memory = site.newAccount();
@@ -161,7 +161,9 @@ final class HostedTasks {
     Peer self = site.node().rpc().self();
     return new Report(
         over,
-        over && ended.isCompletedExceptionally() ? Failure.of(ended.exceptionNow(), self) : null,
+        over && ended.isCompletedExceptionally()
+            ? AssignmentFailure.of(ended.exceptionNow(), self)
+            : null,
         tasks.stream().mapToLong(Task::bufferedBytes).sum(),
         site.node().storage().storeSilence(),
         TimeWords.wereMetUnder(site.assignment().statement()),

@@ -2,8 +2,8 @@ package dev.lanternfish.scheduler.task;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.exchange.HashSink;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.tables.Storage;

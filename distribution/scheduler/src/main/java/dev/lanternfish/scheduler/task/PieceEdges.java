@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.exec.Futures;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
 import dev.lanternfish.exec.exchange.HashSink;
 import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.exec.memory.DiskBuffer;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.exec.stream.Transform;
 import dev.lanternfish.net.PeerLostException;
@@ -30,8 +30,8 @@ import dev.lanternfish.scheduler.exchange.StagedWriter;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
-import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -53,7 +53,7 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
 
   private final TaskSpec spec;
   private final PieceSpec piece;
-  private final Site site;
+  private final TaskSite site;
   private final TaskEdges edges;
   private final ReadAhead readAhead;
   private final boolean readsAhead;
@@ -69,7 +69,7 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
   private volatile @Nullable StagedWriter writer;
   private volatile @Nullable SortSampler sampler;
 
-  PieceEdges(TaskSpec spec, PieceSpec piece, Site site, TaskEdges edges) {
+  PieceEdges(TaskSpec spec, PieceSpec piece, TaskSite site, TaskEdges edges) {
     this.spec = spec;
     this.piece = piece;
     this.site = site;

@@ -1,6 +1,6 @@
 package dev.lanternfish.scheduler.task;
 
-import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.call.ClientDemand;
 import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import org.jspecify.annotations.Nullable;
@@ -11,4 +11,4 @@ import org.jspecify.annotations.Nullable;
  * @param result takes the root fragment's rows, from one writer; null for a piece
  */
 public record RootTies(
-    CoordinatorRows rows, @Nullable Inlet result, Demand demand, LimitHistory history) {}
+    CoordinatorRows rows, @Nullable Inlet result, ClientDemand demand, LimitHistory history) {}

@@ -1,6 +1,6 @@
 package dev.lanternfish.scheduler.task;
 
-import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.spi.PageSource;
 import io.trino.spi.connector.SourcePage;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;

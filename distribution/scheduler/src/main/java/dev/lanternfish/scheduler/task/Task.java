@@ -9,18 +9,18 @@ import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.call.CallCounters;
 import dev.lanternfish.exec.call.CallEnvironment;
 import dev.lanternfish.exec.call.CallOperators;
-import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.call.ClientDemand;
 import dev.lanternfish.exec.call.DemandOperator;
 import dev.lanternfish.exec.call.GateFailures;
 import dev.lanternfish.exec.call.KeptLimits;
 import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.driver.DriverPool;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.match.FirstMatchOperators;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.pipeline.FragmentPlanner;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.stream.RowIdOperators;
 import dev.lanternfish.exec.stream.StreamingOperators;
 import dev.lanternfish.operators.HoldingOperators;
@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 /** One fragment running on this node. However it ends, all that it holds is freed at once. */
 final class Task {
   private final TaskSpec spec;
-  private final Site site;
+  private final TaskSite site;
   private final TaskContext context;
   private final TaskEdges edges;
   private final @Nullable PieceEdges piece;
@@ -64,7 +64,7 @@ final class Task {
   private @Nullable DriverGroup drivers;
   private @Nullable DriverPool pool;
 
-  Task(TaskSpec spec, Site site) {
+  Task(TaskSpec spec, TaskSite site) {
     this.spec = spec;
     this.site = site;
     counters =
@@ -198,18 +198,18 @@ final class Task {
   /**
    * The client's demand paces a call only if each of the call's rows becomes one of the client's.
    */
-  private Demand demandOn(ModelCall call) {
+  private ClientDemand demandOn(ModelCall call) {
     RootTies ties = site.ties();
     if (ties == null || !spec.targets().isEmpty()) {
-      return Demand.all();
+      return ClientDemand.all();
     }
-    Demand demand = ties.demand();
+    ClientDemand demand = ties.demand();
     for (PlanNode node = spec.fragment().root(); node != call; node = node.inputs().getFirst()) {
       if (node instanceof Limit limit) {
         demand = demand.plus(limit.offset());
       } else if (!(node instanceof Project
           || (node instanceof ModelCall above && keepsAllRows(above)))) {
-        return Demand.all();
+        return ClientDemand.all();
       }
     }
     return demand;

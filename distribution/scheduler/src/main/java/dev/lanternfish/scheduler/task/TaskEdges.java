@@ -11,6 +11,7 @@ import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.call.RowKeys;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.exchange.BatchingSink;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
@@ -19,7 +20,6 @@ import dev.lanternfish.exec.exchange.HeldPages;
 import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.exec.exchange.MergeSource;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.ScanFilter;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.exec.stream.Transform;
@@ -33,8 +33,8 @@ import dev.lanternfish.scheduler.exchange.RemoteInlet;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
-import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -66,9 +66,9 @@ final class TaskEdges implements OperatorPlanner {
 
   private final AtomicInteger openScans = new AtomicInteger();
   private final TaskSpec spec;
-  private final Site site;
+  private final TaskSite site;
 
-  TaskEdges(TaskSpec spec, Site site) {
+  TaskEdges(TaskSpec spec, TaskSite site) {
     this.spec = spec;
     this.site = site;
     requests =

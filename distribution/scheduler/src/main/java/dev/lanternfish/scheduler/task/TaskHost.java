@@ -11,7 +11,7 @@ import dev.lanternfish.net.Timers;
 import dev.lanternfish.scheduler.exchange.Exchanges;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Assignment;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
@@ -89,7 +89,7 @@ public final class TaskHost implements AutoCloseable {
   public boolean prepare(Assignment assignment, Peer coordinator, @Nullable RootTies ties) {
     HostedTasks tasks =
         new HostedTasks(
-            new Site(
+            new TaskSite(
                 assignment,
                 coordinator,
                 node,
@@ -134,7 +134,7 @@ public final class TaskHost implements AutoCloseable {
     HostedTasks tasks = hosted.get(id);
     if (tasks == null) {
       return completedFuture(
-          Report.failed(Failure.of(gone("it has dropped the tasks"), node.rpc().self())));
+          Report.failed(AssignmentFailure.of(gone("it has dropped the tasks"), node.rpc().self())));
     }
     return tasks
         .poll(request.idle())

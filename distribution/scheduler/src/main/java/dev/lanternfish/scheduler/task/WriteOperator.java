@@ -5,7 +5,7 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.plan.TableWrite;
-import dev.lanternfish.tables.PageSink;
+import dev.lanternfish.tables.spi.PageSink;
 import io.trino.spi.Page;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;

@@ -9,7 +9,7 @@ import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.store.InMemoryStore;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.connector.SourcePage;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -22,7 +22,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.ValueRows;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;

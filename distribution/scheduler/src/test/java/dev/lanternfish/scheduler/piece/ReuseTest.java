@@ -31,7 +31,7 @@ import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
-import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.spi.WrittenFile;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.net.URI;
@@ -101,7 +101,7 @@ class ReuseTest {
             List.of(),
             Set.of(),
             0);
-    return Lineage.of(plan, _ -> List.of(), ZoneOffset.UTC);
+    return PieceLineage.of(plan, _ -> List.of(), ZoneOffset.UTC);
   }
 
   private static String lineageWith(Model model) {

@@ -10,8 +10,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -27,20 +27,20 @@ import dev.lanternfish.plan.RemoteSource;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.scheduler.Execution;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalog;
-import dev.lanternfish.tables.PageSink;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.Transaction;
-import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.schema.TableColumn;
+import dev.lanternfish.tables.spi.PageSink;
+import dev.lanternfish.tables.spi.WrittenFile;
 import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import java.time.Duration;
@@ -250,8 +250,9 @@ class SchedulerTest {
   void aWorkerWhoseDiskIsFullIsToBlameAndIsNamed() {
     TestNode worker = addWorker();
     try (TaskMemory task = worker.memory.account("q", false)) {
-      Failure failure = Failure.of(catchThrowable(() -> task.spill(1, 0)), worker.rpc.self());
-      assertThat(failure.cause()).isEqualTo(Failure.Cause.DISK);
+      AssignmentFailure failure =
+          AssignmentFailure.of(catchThrowable(() -> task.spill(1, 0)), worker.rpc.self());
+      assertThat(failure.cause()).isEqualTo(AssignmentFailure.Cause.DISK);
       assertThat(failure.toFinalException()).hasMessageContaining("worker-0");
     }
   }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.spi.Split;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

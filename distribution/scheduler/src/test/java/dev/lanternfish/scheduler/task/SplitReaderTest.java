@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterators;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.spi.PageSource;
 import io.trino.spi.connector.SourcePage;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxOutputTokens 0 leaves the cap to each function
  * @param packRows rows in one chat request; 1 does not pack
  * @param systemMessage whether the model takes one
- * @param reuseAnswers whether equal requests share an answer, or each row gets its own sample
+ * @param reuseAnswers whether equal requests share an answer, or each row gets its own random
+ *     answer
  * @param cacheGeneration part of every request's key; CLEAR MODEL CACHE changes it
  * @param common the model's own cache, if a materialized view has put another in its place
  */

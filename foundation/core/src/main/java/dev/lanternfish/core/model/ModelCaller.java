@@ -12,9 +12,9 @@ public interface ModelCaller extends AutoCloseable {
    *
    * @param arguments none null, and of the function's parameter types, except that a first argument
    *     of type text is a Slice of UTF-8 that the callee may keep
-   * @param sample tells apart rows with equal arguments when the temperature is above 0
+   * @param draw tells apart rows with equal arguments when the temperature is above 0
    */
-  CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample);
+  CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long draw);
 
   /** Counts rows that needed no ask. */
   void answeredByProxy(CallSite site, int rows);

@@ -1,6 +1,6 @@
 package dev.lanternfish.core.type;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
@@ -38,7 +38,7 @@ public final class Values {
   }
 
   public static List<@Nullable Object> readAll(SqlType type, Block block) {
-    Effort.spend((long) Effort.OBJECT_BYTES * block.getPositionCount());
+    CancellationCheck.spend((long) CancellationCheck.OBJECT_BYTES * block.getPositionCount());
     List<@Nullable Object> values = new ArrayList<>(block.getPositionCount());
     for (int position = 0; position < block.getPositionCount(); position++) {
       values.add(read(type, block, position));
@@ -63,7 +63,7 @@ public final class Values {
                       ((List<?>) value)
                           .forEach(
                               element -> {
-                                Effort.spend(2 * Long.BYTES);
+                                CancellationCheck.spend(2 * Long.BYTES);
                                 write(type.elementType(), elements, element);
                               }));
     }
@@ -106,7 +106,7 @@ public final class Values {
 
   /** The bytes of a value whose layout is {@link Layout#BYTES}. */
   public static Slice encode(Object value) {
-    Effort.spend(value instanceof String text ? text.length() : weigh(value));
+    CancellationCheck.spend(value instanceof String text ? text.length() : weigh(value));
     return switch (value) {
       case BigDecimal number -> Numerics.encode(number);
       case Interval interval -> interval.encode();
@@ -117,7 +117,7 @@ public final class Values {
 
   /** The reverse of {@link #encode}. */
   public static Object decode(SqlType type, Slice bytes) {
-    Effort.spend(2L * bytes.length());
+    CancellationCheck.spend(2L * bytes.length());
     return switch (type.kind()) {
       case NUMERIC -> Numerics.decode(bytes);
       case INTERVAL -> Interval.decode(bytes);
@@ -130,12 +130,12 @@ public final class Values {
   public static long weigh(@Nullable Object value) {
     return switch (value) {
       case null -> 0;
-      case String text -> Effort.OBJECT_BYTES + 2L * text.length();
-      case Slice bytes -> (long) Effort.OBJECT_BYTES + bytes.length();
-      case Floats numbers -> Effort.OBJECT_BYTES + (long) Float.BYTES * numbers.size();
+      case String text -> CancellationCheck.OBJECT_BYTES + 2L * text.length();
+      case Slice bytes -> (long) CancellationCheck.OBJECT_BYTES + bytes.length();
+      case Floats numbers -> CancellationCheck.OBJECT_BYTES + (long) Float.BYTES * numbers.size();
       case List<?> elements ->
-          Effort.OBJECT_BYTES + elements.stream().mapToLong(Values::weigh).sum();
-      default -> Effort.OBJECT_BYTES;
+          CancellationCheck.OBJECT_BYTES + elements.stream().mapToLong(Values::weigh).sum();
+      default -> CancellationCheck.OBJECT_BYTES;
     };
   }
 }

@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 final class AnswerIndex implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AnswerIndex.class);
 
-  /** The byte after a key's shelf. The first two are what version 1 left on a node's disk. */
+  /** The byte after a key's namespace. The first two are what version 1 left on a node's disk. */
   private enum Kind {
     OLD_ANSWER,
     OLD_NOTE,
@@ -92,7 +92,7 @@ final class AnswerIndex implements AutoCloseable {
   private final Options options;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final ReadOptions inOrder = new ReadOptions().setFillCache(false).setTotalOrderSeek(true);
-  private final Set<Long> shelvesWithOldAnswers = new HashSet<>();
+  private final Set<Long> namespacesWithOldAnswers = new HashSet<>();
 
   /** Keeps native memory from being freed under a running call. */
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
@@ -155,11 +155,11 @@ final class AnswerIndex implements AutoCloseable {
     }
     firstKeys().stream()
         .filter(key -> key[Long.BYTES] == Kind.OLD_ANSWER.ordinal())
-        .forEach(key -> shelvesWithOldAnswers.add(Longs.fromByteArray(key)));
+        .forEach(key -> namespacesWithOldAnswers.add(Longs.fromByteArray(key)));
   }
 
-  static byte[] key(long shelf, long fingerprint) {
-    return key(shelf, Kind.PLACE, Long.BYTES).putLong(fingerprint).array();
+  static byte[] key(long namespace, long fingerprint) {
+    return key(namespace, Kind.PLACE, Long.BYTES).putLong(fingerprint).array();
   }
 
   List<@Nullable Place> get(List<byte[]> keys) {
@@ -181,21 +181,21 @@ final class AnswerIndex implements AutoCloseable {
   }
 
   /** Adds what segments have, except where a newer answer or a local copy is known. */
-  void add(long shelf, List<Addition> additions) {
+  void add(long namespace, List<Addition> additions) {
     if (additions.size() >= LEAST_INGESTED) {
-      use(db -> ingest(db, shelf, additions), false);
+      use(db -> ingest(db, namespace, additions), false);
       return;
     }
     write(
         batch -> {
           for (Addition each : additions) {
-            batch.merge(key(shelf, each.fingerprint()), each.place().encode());
+            batch.merge(key(namespace, each.fingerprint()), each.place().encode());
           }
         });
   }
 
   /** Sorting here and handing over a finished file is quicker than flushing the write buffer. */
-  private synchronized boolean ingest(RocksDB db, long shelf, List<Addition> additions)
+  private synchronized boolean ingest(RocksDB db, long namespace, List<Addition> additions)
       throws RocksDBException {
     List<Addition> sorted = new ArrayList<>(additions);
     sorted.sort(Addition.KEY_THEN_NEWEST);
@@ -209,7 +209,7 @@ final class AnswerIndex implements AutoCloseable {
       for (int i = 0; i < sorted.size(); i++) {
         Addition each = sorted.get(i);
         if (i == 0 || each.fingerprint() != sorted.get(i - 1).fingerprint()) {
-          writer.merge(key(shelf, each.fingerprint()), each.place().encode());
+          writer.merge(key(namespace, each.fingerprint()), each.place().encode());
         }
       }
       writer.finish();
@@ -219,11 +219,11 @@ final class AnswerIndex implements AutoCloseable {
   }
 
   /** An answer that version 1 kept on this disk, and may never have copied to the store. */
-  @Nullable Stored oldAnswer(long shelf, CallKey key) {
-    if (!shelvesWithOldAnswers.contains(shelf)) {
+  @Nullable Stored oldAnswer(long namespace, CallKey key) {
+    if (!namespacesWithOldAnswers.contains(namespace)) {
       return null;
     }
-    byte[] bytes = value(key.write(key(shelf, Kind.OLD_ANSWER, CallKey.BYTES)).array());
+    byte[] bytes = value(key.write(key(namespace, Kind.OLD_ANSWER, CallKey.BYTES)).array());
     if (bytes.length == 0) {
       return null;
     }
@@ -233,30 +233,30 @@ final class AnswerIndex implements AutoCloseable {
   }
 
   /** The shards whose fingerprints were taken from the segment. */
-  BitSet taken(long shelf, Segment.Name segment) {
-    ByteBuffer note = ByteBuffer.wrap(value(noteKey(shelf, segment)));
+  BitSet taken(long namespace, Segment.Name segment) {
+    ByteBuffer note = ByteBuffer.wrap(value(noteKey(namespace, segment)));
     return note.hasRemaining() ? BitSet.valueOf(note.position(Long.BYTES)) : new BitSet();
   }
 
-  void noteTaken(long shelf, Segment.Name segment, BitSet shards) {
+  void noteTaken(long namespace, Segment.Name segment, BitSet shards) {
     byte[] bits = shards.toByteArray();
     var note = ByteBuffer.allocate(Long.BYTES + bits.length).putLong(segment.expiresAtMillis());
-    write(batch -> batch.put(noteKey(shelf, segment), note.put(bits).array()));
+    write(batch -> batch.put(noteKey(namespace, segment), note.put(bits).array()));
   }
 
-  void forget(long shelf, Segment.Name segment) {
-    write(batch -> batch.delete(noteKey(shelf, segment)));
+  void forget(long namespace, Segment.Name segment) {
+    write(batch -> batch.delete(noteKey(namespace, segment)));
   }
 
-  List<Long> shelves() {
+  List<Long> namespaces() {
     return firstKeys().stream().map(Longs::fromByteArray).toList();
   }
 
-  void erase(long shelf) {
+  void erase(long namespace) {
     use(
         db -> {
-          db.deleteRange(unlogged, Longs.toByteArray(shelf), endOf(shelf));
-          db.compactRange(Longs.toByteArray(shelf), endOf(shelf));
+          db.deleteRange(unlogged, Longs.toByteArray(namespace), endOf(namespace));
+          db.compactRange(Longs.toByteArray(namespace), endOf(namespace));
           return true;
         },
         false);
@@ -348,7 +348,7 @@ final class AnswerIndex implements AutoCloseable {
     };
   }
 
-  /** The first key of each shelf. */
+  /** The first key of each namespace. */
   private List<byte[]> firstKeys() {
     List<byte[]> keys = new ArrayList<>();
     return use(
@@ -370,18 +370,18 @@ final class AnswerIndex implements AutoCloseable {
     return use(db -> db.get(key) instanceof byte[] found ? found : new byte[0], new byte[0]);
   }
 
-  private static byte[] noteKey(long shelf, Segment.Name segment) {
+  private static byte[] noteKey(long namespace, Segment.Name segment) {
     byte[] name = segment.toString().getBytes(UTF_8);
-    return key(shelf, Kind.NOTE, name.length).put(name).array();
+    return key(namespace, Kind.NOTE, name.length).put(name).array();
   }
 
-  private static byte[] endOf(long shelf) {
-    return ByteBuffer.allocate(Long.BYTES + 1).putLong(shelf).put(Byte.MAX_VALUE).array();
+  private static byte[] endOf(long namespace) {
+    return ByteBuffer.allocate(Long.BYTES + 1).putLong(namespace).put(Byte.MAX_VALUE).array();
   }
 
-  private static ByteBuffer key(long shelf, Kind kind, int moreBytes) {
+  private static ByteBuffer key(long namespace, Kind kind, int moreBytes) {
     return ByteBuffer.allocate(Long.BYTES + 1 + moreBytes)
-        .putLong(shelf)
+        .putLong(namespace)
         .put((byte) kind.ordinal());
   }
 

@@ -5,8 +5,8 @@ import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Texts;
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -83,7 +83,7 @@ public final class AnswerStore implements AutoCloseable {
   }
 
   /**
-   * The shards of a shelf in which other workers may store what this node does not have yet.
+   * The shards of a namespace in which other workers may store what this node does not have yet.
    *
    * @param number rises whenever they change
    */
@@ -113,8 +113,8 @@ public final class AnswerStore implements AutoCloseable {
   private final Spool scratch;
   private final ExecutorService disk =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("answers").daemon().factory());
-  private final Map<Shelf, OpenShelf> shelves = new HashMap<>();
-  private final Map<Long, SharedShelf> shared = new HashMap<>();
+  private final Map<CacheNamespace, OpenNamespace> namespaces = new HashMap<>();
+  private final Map<Long, SharedNamespace> shared = new HashMap<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
   private Map<CallKey, ? extends Pursuit> pursued = Map.of();
 
@@ -164,38 +164,41 @@ public final class AnswerStore implements AutoCloseable {
         RollCall.CALL,
         (from, claim) ->
             CompletableFuture.supplyAsync(
-                () -> share(claim.shelf()).rivals.answerRollCall(from, claim), loop));
+                () -> share(claim.namespace()).peerWriters.answerRollCall(from, claim), loop));
     detours.handle(
         RollCall.ADOPT,
         (_, absent) ->
             CompletableFuture.supplyAsync(
-                () -> share(absent.shelf()).rivals.adopt(absent.buyers()), loop));
+                () -> share(absent.namespace()).peerWriters.adopt(absent.buyers()), loop));
     rpc.handle(
         Loans.OFFER,
         (_, offer) ->
             CompletableFuture.runAsync(
-                () -> open(offer.shelf()).gate.offered(offer.lendersByShard()), loop));
+                () -> open(offer.namespace()).gate.offered(offer.lendersByShard()), loop));
     rpc.handle(
         Loans.BORROW,
         (_, wanted) ->
             CompletableFuture.completedFuture(wanted)
-                .thenComposeAsync(_ -> Loans.lend(wanted, open(wanted.shelf())::enqueue), loop));
+                .thenComposeAsync(
+                    _ -> Loans.lend(wanted, open(wanted.namespace())::enqueue), loop));
     rpc.handle(
         RelayedReads.READ,
         (_, wanted) ->
-            CompletableFuture.supplyAsync(() -> open(wanted.shelf()).reader, loop)
+            CompletableFuture.supplyAsync(() -> open(wanted.namespace()).reader, loop)
                 .thenApplyAsync(
                     reader -> RelayedReads.serve(wanted, reader), Thread::startVirtualThread));
     detours.handle(
-        Rivals.CLAIM,
+        PeerWriters.CLAIM,
         (from, claim) ->
-            CompletableFuture.runAsync(() -> share(claim.shelf()).rivals.heard(from, claim), loop));
+            CompletableFuture.runAsync(
+                () -> share(claim.namespace()).peerWriters.heard(from, claim), loop));
     detours.handle(
-        Rivals.ASK,
+        PeerWriters.ASK,
         (from, question) ->
             CompletableFuture.completedFuture(question)
                 .thenComposeAsync(
-                    _ -> share(question.claim().shelf()).rivals.reply(from, question), loop));
+                    _ -> share(question.claim().namespace()).peerWriters.reply(from, question),
+                    loop));
   }
 
   /** Takes a live view of the calls that this node has queued or sent, which others wait for. */
@@ -203,20 +206,20 @@ public final class AnswerStore implements AutoCloseable {
     pursued = calls;
   }
 
-  public void lookUp(Shelf shelf, Lookup lookup) {
-    OpenShelf open = open(shelf);
-    open.whole.rivals.greet();
+  public void lookUp(CacheNamespace namespace, Lookup lookup) {
+    OpenNamespace open = open(namespace);
+    open.whole.peerWriters.greet();
     open.new Contested(lookup).start();
   }
 
-  public Contest contest(Shelf shelf) {
-    return share(shelf.id()).rivals.contest();
+  public Contest contest(CacheNamespace namespace) {
+    return share(namespace.id()).peerWriters.contest();
   }
 
   /** Never drops the answer, whether or not there is room. */
-  public void put(Shelf shelf, CallKey key, Stored stored) {
-    OpenShelf open = open(shelf);
-    open.whole.rivals.claim(key.shard());
+  public void put(CacheNamespace namespace, CallKey key, Stored stored) {
+    OpenNamespace open = open(namespace);
+    open.whole.peerWriters.claim(key.shard());
     open.put(Entry.of(key, stored));
   }
 
@@ -227,7 +230,7 @@ public final class AnswerStore implements AutoCloseable {
 
   /** Completes on the loop, once that is true of all puts so far. */
   public CompletableFuture<Void> replicate() {
-    shelves.values().forEach(OpenShelf::flush);
+    namespaces.values().forEach(OpenNamespace::flush);
     return replicated.thenRunAsync(() -> {}, loop);
   }
 
@@ -241,8 +244,8 @@ public final class AnswerStore implements AutoCloseable {
   }
 
   /** Other nodes are about to store answers of this one's shards, and will not pass them on. */
-  public void expectOthers(Shelf shelf) {
-    open(shelf).gate.catchUpLater();
+  public void expectOthers(CacheNamespace namespace) {
+    open(namespace).gate.catchUpLater();
   }
 
   /** False while too many answers wait for the disk or the store. No more should be bought then. */
@@ -256,62 +259,64 @@ public final class AnswerStore implements AutoCloseable {
     return local.index.hasFailedLately();
   }
 
-  public void dealsChanged() {
-    shelves.values().forEach(shelf -> shelf.gate.dealChanged());
-    shared.values().forEach(shelf -> shelf.rivals.membersChanged());
+  public void assignmentsChanged() {
+    namespaces.values().forEach(namespace -> namespace.gate.assignmentChanged());
+    shared.values().forEach(namespace -> namespace.peerWriters.membersChanged());
     upkeep.mayHaveMissedNews();
   }
 
-  /** Completes once the shelf's answers are off this node's disk. None reaches the store again. */
-  public CompletableFuture<Void> erase(Shelf shelf) {
-    for (Shelf known : List.copyOf(shelves.keySet())) {
-      if (known.id() == shelf.id() && shelves.remove(known) instanceof OpenShelf open) {
+  /**
+   * Completes once the namespace's answers are off this node's disk. None reaches the store again.
+   */
+  public CompletableFuture<Void> erase(CacheNamespace namespace) {
+    for (CacheNamespace known : List.copyOf(namespaces.keySet())) {
+      if (known.id() == namespace.id() && namespaces.remove(known) instanceof OpenNamespace open) {
         open.flush();
         open.close();
       }
     }
-    shared.remove(shelf.id());
-    replicas.erase(shelf.id());
-    return CompletableFuture.completedFuture(shelf.id()).thenComposeAsync(upkeep::retire, disk);
+    shared.remove(namespace.id());
+    replicas.erase(namespace.id());
+    return CompletableFuture.completedFuture(namespace.id()).thenComposeAsync(upkeep::retire, disk);
   }
 
   /**
-   * Deletes a shelf for good, also from workers that are down. Blocks.
+   * Deletes a namespace for good, also from workers that are down. Blocks.
    *
    * @param eraseOnWorkers has each worker that can be reached {@link #erase} it, and waits for that
    */
-  public static void retire(ObjectStore store, Shelf shelf, Runnable eraseOnWorkers) {
-    Retirements.mark(store, shelf.id());
+  public static void retire(ObjectStore store, CacheNamespace namespace, Runnable eraseOnWorkers) {
+    Retirements.mark(store, namespace.id());
     eraseOnWorkers.run();
-    Retirements.eraseSegments(store, shelf.id());
+    Retirements.eraseSegments(store, namespace.id());
   }
 
   private void indexReplaced() {
     indexGeneration = local.index.generation();
-    for (OpenShelf shelf : List.copyOf(shelves.values())) {
-      shelf.gate.unload(Segment.allShards());
-      shelf.indexWaits.indexReplaced();
+    for (OpenNamespace namespace : List.copyOf(namespaces.values())) {
+      namespace.gate.unload(Segment.allShards());
+      namespace.indexWaits.indexReplaced();
     }
   }
 
-  private OpenShelf open(Shelf shelf) {
-    return shelves.computeIfAbsent(shelf, OpenShelf::new);
+  private OpenNamespace open(CacheNamespace namespace) {
+    return namespaces.computeIfAbsent(namespace, OpenNamespace::new);
   }
 
-  private SharedShelf share(long id) {
-    return shared.computeIfAbsent(id, SharedShelf::new);
+  private SharedNamespace share(long id) {
+    return shared.computeIfAbsent(id, SharedNamespace::new);
   }
 
   private void adopt(Replicas.Held held) {
-    long shelf = held.shelf().id();
-    held.shards().stream().forEach(open(held.shelf()).whole.rivals::claim);
+    long namespace = held.namespace().id();
+    held.shards().stream().forEach(open(held.namespace()).whole.peerWriters::claim);
     disk.execute(
         () -> {
           try {
-            upkeep.noteUse(shelf);
-            List<Entry> entries = local.unreplaced(shelf, Entry.salvage(held.records().read()));
+            upkeep.noteUse(namespace);
+            List<Entry> entries = local.unreplaced(namespace, Entry.salvage(held.records().read()));
             if (!entries.isEmpty()) {
-              upkeep.writer.add(shelf, entries);
+              upkeep.writer.add(namespace, entries);
             }
           } catch (SqlException diskFailed) {
             LOG.warn("could not read back a lost worker's answers: {}", diskFailed.getMessage());
@@ -322,17 +327,17 @@ public final class AnswerStore implements AutoCloseable {
   }
 
   private void keep(Forwarder.Answers answers) {
-    upkeep.noteUse(answers.shelf());
-    local.copy(answers.shelf(), answers.series(), answers.entries());
+    upkeep.noteUse(answers.namespace());
+    local.copy(answers.namespace(), answers.series(), answers.entries());
   }
 
   /** Once the loop has stopped. */
   @Override
   public void close() {
-    for (OpenShelf shelf : shelves.values()) {
-      shelf.loader.close();
-      shelf.lookups.clear();
-      shelf.flush();
+    for (OpenNamespace namespace : namespaces.values()) {
+      namespace.loader.close();
+      namespace.lookups.clear();
+      namespace.flush();
     }
     disk.close();
     upkeep.close();
@@ -340,21 +345,21 @@ public final class AnswerStore implements AutoCloseable {
     scratch.close();
   }
 
-  /** One shelf under all the gateways that this node has used it with. */
-  private final class SharedShelf implements Rivals.Host {
+  /** One namespace under all the gateways that this node has used it with. */
+  private final class SharedNamespace implements PeerWriters.Host {
     private final long id;
-    private final List<OpenShelf> byGateway = new ArrayList<>();
-    private final Rivals rivals;
+    private final List<OpenNamespace> byGateway = new ArrayList<>();
+    private final PeerWriters peerWriters;
 
-    SharedShelf(long id) {
+    SharedNamespace(long id) {
       this.id = id;
-      rivals = new Rivals(id, this, detours, membership, loop, flusher);
+      peerWriters = new PeerWriters(id, this, detours, membership, loop, flusher);
     }
 
     @Override
     public BitSet ownedShards() {
       BitSet shards = new BitSet();
-      byGateway.forEach(shelf -> shards.or(shelf.ownedShards()));
+      byGateway.forEach(namespace -> shards.or(namespace.ownedShards()));
       return shards;
     }
 
@@ -396,16 +401,16 @@ public final class AnswerStore implements AutoCloseable {
 
     @Override
     public void unload(BitSet shards) {
-      byGateway.forEach(shelf -> shelf.gate.unload(shards));
+      byGateway.forEach(namespace -> namespace.gate.unload(shards));
     }
   }
 
-  /** The way of one shelf's puts and look-ups: through its gate, to the disk, to the store. */
-  private final class OpenShelf implements Flusher.Flushable {
-    private final Shelf shelf;
-    private final SharedShelf whole;
+  /** The way of one namespace's puts and look-ups: through its gate, to the disk, to the store. */
+  private final class OpenNamespace implements Flusher.Flushable {
+    private final CacheNamespace namespace;
+    private final SharedNamespace whole;
     private final SegmentLoader loader;
-    private final ShelfGate gate;
+    private final NamespaceGate gate;
     private final SeriesReader reader;
     private final ReadThrough readThrough;
     private final IndexWaits indexWaits = new IndexWaits(loop);
@@ -413,21 +418,23 @@ public final class AnswerStore implements AutoCloseable {
     private long putBytes;
     private List<Lookup> lookups = new ArrayList<>();
 
-    OpenShelf(Shelf shelf) {
-      this.shelf = shelf;
-      whole = share(shelf.id());
+    OpenNamespace(CacheNamespace namespace) {
+      this.namespace = namespace;
+      whole = share(namespace.id());
       whole.byGateway.add(this);
-      var listing = new SegmentListing(store, shelf.id());
-      loader = new SegmentLoader(store, local, shelf.id(), listing);
-      var loans = new Loans(rpc, loop, flusher, shelf, this::deal);
-      gate = new ShelfGate(loop, ShelfGate.ROUND, this::ownedShards, loader, loans, this::enqueue);
-      reader = new SeriesReader(store, local, shelf.id(), listing);
+      var listing = new SegmentListing(store, namespace.id());
+      loader = new SegmentLoader(store, local, namespace.id(), listing);
+      var loans = new Loans(rpc, loop, flusher, namespace, this::assignment);
+      gate =
+          new NamespaceGate(
+              loop, NamespaceGate.ROUND, this::ownedShards, loader, loans, this::enqueue);
+      reader = new SeriesReader(store, local, namespace.id(), listing);
       readThrough =
           new ReadThrough(
               loop,
               ReadThrough.ROUND,
               reader,
-              new RelayedReads(rpc, membership, shelf),
+              new RelayedReads(rpc, membership, namespace),
               this::enqueue);
     }
 
@@ -445,7 +452,7 @@ public final class AnswerStore implements AutoCloseable {
     void enqueue(Lookup lookup) {
       lookups.add(lookup);
       if (lookups.size() == 1) {
-        whole.byGateway.stream().filter(other -> other != this).forEach(OpenShelf::flush);
+        whole.byGateway.stream().filter(other -> other != this).forEach(OpenNamespace::flush);
         flusher.soon(this);
       } else if (lookups.size() == LOOKUPS_PER_BATCH) {
         flush();
@@ -470,13 +477,13 @@ public final class AnswerStore implements AutoCloseable {
       if (!entries.isEmpty()) {
         replicated =
             CompletableFuture.allOf(
-                    replicated, written.thenCompose(_ -> replicator.replicate(shelf, entries)))
+                    replicated, written.thenCompose(_ -> replicator.replicate(namespace, entries)))
                 .exceptionally(_ -> null);
       }
       disk.execute(
           () -> {
             try {
-              upkeep.noteUse(shelf.id());
+              upkeep.noteUse(namespace.id());
               write(entries);
             } finally {
               unwrittenBytes.addAndGet(-bytes);
@@ -491,18 +498,18 @@ public final class AnswerStore implements AutoCloseable {
 
     private void write(List<Entry> entries) {
       if (!entries.isEmpty()) {
-        membership.noteAnswers(shelf.gateway(), Entry.size(entries));
-        forwarder.forward(shelf, upkeep.writer.add(shelf.id(), entries), entries);
+        membership.noteAnswers(namespace.gateway(), Entry.size(entries));
+        forwarder.forward(namespace, upkeep.writer.add(namespace.id(), entries), entries);
       }
     }
 
     /** What only an earlier release's files have is stored when it is first used. */
     private List<Found> find(List<CallKey> keys) {
-      List<Found> found = local.get(shelf.id(), keys, System.currentTimeMillis());
+      List<Found> found = local.get(namespace.id(), keys, System.currentTimeMillis());
       List<Entry> rescued = new ArrayList<>();
       for (int i = 0; i < keys.size(); i++) {
         if (found.get(i) instanceof Found.Nowhere
-            && local.index.oldAnswer(shelf.id(), keys.get(i)) instanceof Stored old) {
+            && local.index.oldAnswer(namespace.id(), keys.get(i)) instanceof Stored old) {
           found.set(i, new Found.Here(old));
           rescued.add(Entry.of(keys.get(i), old));
         }
@@ -523,15 +530,15 @@ public final class AnswerStore implements AutoCloseable {
       readThrough.start();
     }
 
-    private Optional<Deal> deal() {
-      return membership.deal(shelf.gateway());
+    private Optional<ShardAssignment> assignment() {
+      return membership.assignment(namespace.gateway());
     }
 
     private BitSet ownedShards() {
       BitSet shards = new BitSet();
-      if (deal().orElse(null) instanceof Deal deal) {
-        for (int shard = 0; shard < Deal.SHARDS; shard++) {
-          shards.set(shard, deal.owner(shard).equals(rpc.self()));
+      if (assignment().orElse(null) instanceof ShardAssignment assignment) {
+        for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
+          shards.set(shard, assignment.owner(shard).equals(rpc.self()));
         }
       }
       return shards;
@@ -542,7 +549,7 @@ public final class AnswerStore implements AutoCloseable {
       loader.close();
     }
 
-    /** Goes on to the shelf's {@link Rivals} with what this node has found. */
+    /** Goes on to the namespace's {@link PeerWriters} with what this node has found. */
     private final class Contested extends ForwardingLookup {
       private long epoch;
       private int generation;
@@ -552,7 +559,7 @@ public final class AnswerStore implements AutoCloseable {
       }
 
       void start() {
-        epoch = whole.rivals.epoch();
+        epoch = whole.peerWriters.epoch();
         generation = indexGeneration;
         gate.pass(this);
       }
@@ -560,7 +567,7 @@ public final class AnswerStore implements AutoCloseable {
       @Override
       public void found(@Nullable Stored stored) {
         if (stored != null || local.index.isSound(generation)) {
-          whole.rivals.complete(lookup, stored, true, epoch, this::start);
+          whole.peerWriters.complete(lookup, stored, true, epoch, this::start);
         } else {
           unknown();
         }
@@ -578,7 +585,7 @@ public final class AnswerStore implements AutoCloseable {
       }
 
       private void giveUp() {
-        whole.rivals.complete(lookup, null, false, epoch, this::start);
+        whole.peerWriters.complete(lookup, null, false, epoch, this::start);
       }
     }
   }

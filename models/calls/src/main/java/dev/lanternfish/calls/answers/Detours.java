@@ -19,8 +19,8 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls between workers that go through the keeper where the direct path fails. Every member can
- * reach the keeper, so two that buy in one shard always hear of each other. A request may arrive
+ * Calls between workers that go through the leader where the direct path fails. Every member can
+ * reach the leader, so two that buy in one shard always hear of each other. A request may arrive
  * twice. Any thread may use it.
  */
 public final class Detours {
@@ -52,7 +52,7 @@ public final class Detours {
             requireNonNull(handlers.get(sent.method())).apply(sent.from(), sent.request()));
   }
 
-  /** For a node that can be the keeper. */
+  /** For a node that can be the leader. */
   public static void forwardOn(Rpc rpc) {
     rpc.handle(FORWARD, (_, sent) -> rpc.call(sent.to(), DELIVER, sent));
   }
@@ -70,21 +70,21 @@ public final class Detours {
   }
 
   <Q, R> CompletableFuture<R> call(Peer to, Method<Q, R> method, Q request) {
-    if (cutOff.contains(to) && keeper() instanceof Peer keeper) {
+    if (cutOff.contains(to) && leader() instanceof Peer leader) {
       pingIfIdle(to);
-      return detour(keeper, to, method, request);
+      return detour(leader, to, method, request);
     }
     return rpc.call(to, method, request)
         .exceptionallyCompose(
             failure ->
-                isMember(to) && keeper() instanceof Peer keeper
-                    ? detour(keeper, to, method, request)
+                isMember(to) && leader() instanceof Peer leader
+                    ? detour(leader, to, method, request)
                     : failedFuture(failure));
   }
 
-  private <Q, R> CompletableFuture<R> detour(Peer keeper, Peer to, Method<Q, R> method, Q request) {
+  private <Q, R> CompletableFuture<R> detour(Peer leader, Peer to, Method<Q, R> method, Q request) {
     cutOff.add(to);
-    return rpc.call(keeper, FORWARD, new Envelope(self(), to, method.name(), Json.write(request)))
+    return rpc.call(leader, FORWARD, new Envelope(self(), to, method.name(), Json.write(request)))
         .thenApply(response -> Json.read(response, method.response()))
         .whenComplete(
             (_, failure) -> {
@@ -106,7 +106,7 @@ public final class Detours {
     return membership.members().stream().anyMatch(member -> member.peer().equals(peer));
   }
 
-  private @Nullable Peer keeper() {
-    return membership.keeper().flatMap(membership::member).map(Member::peer).orElse(null);
+  private @Nullable Peer leader() {
+    return membership.leader().flatMap(membership::member).map(Member::peer).orElse(null);
   }
 }

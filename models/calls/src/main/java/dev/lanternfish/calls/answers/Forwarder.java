@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Rpc;
 import java.time.Duration;
@@ -18,30 +18,31 @@ final class Forwarder {
   private static final Method<Answers, Void> KEEP =
       new Method<>("answers.keep", Answers.class, Void.class, Duration.ofSeconds(3));
 
-  record Answers(long shelf, long series, List<Entry> entries) {}
+  record Answers(long namespace, long series, List<Entry> entries) {}
 
   private final Rpc rpc;
   private final Membership membership;
 
-  /** {@code keeper} takes what other nodes pass on, and may block. */
-  Forwarder(Rpc rpc, Membership membership, Consumer<Answers> keeper) {
+  /** {@code leader} takes what other nodes pass on, and may block. */
+  Forwarder(Rpc rpc, Membership membership, Consumer<Answers> leader) {
     this.rpc = rpc;
     this.membership = membership;
     rpc.handleBlocking(
         KEEP,
         (_, answers) -> {
-          keeper.accept(answers);
+          leader.accept(answers);
           return null;
         });
   }
 
   /** Sent once: what an owner misses, it finds in the store when it next loads. */
-  void forward(Shelf shelf, long series, List<Entry> entries) {
-    if (membership.deal(shelf.gateway()).orElse(null) instanceof Deal deal) {
+  void forward(CacheNamespace namespace, long series, List<Entry> entries) {
+    if (membership.assignment(namespace.gateway()).orElse(null)
+        instanceof ShardAssignment assignment) {
       entries.stream()
-          .filter(entry -> !deal.owner(entry.key().shard()).equals(rpc.self()))
-          .collect(Collectors.groupingBy(entry -> deal.owner(entry.key().shard())))
-          .forEach((owner, its) -> rpc.call(owner, KEEP, new Answers(shelf.id(), series, its)));
+          .filter(entry -> !assignment.owner(entry.key().shard()).equals(rpc.self()))
+          .collect(Collectors.groupingBy(entry -> assignment.owner(entry.key().shard())))
+          .forEach((owner, its) -> rpc.call(owner, KEEP, new Answers(namespace.id(), series, its)));
     }
   }
 }

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Holds one shelf's look-ups while the index has failed, since a miss there would buy a stored
+ * Holds one namespace's look-ups while the index has failed, since a miss there would buy a stored
  * answer again. The wait ends well if the index is replaced, or their calls go to another worker.
  * If neither helps, they go on as unknown. It lives on the loop.
  */

@@ -3,7 +3,7 @@ package dev.lanternfish.calls.answers;
 import com.google.common.collect.Lists;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
@@ -22,10 +22,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shelf's loans. A worker that loses a shard still has its answers on disk, and offers them to
- * the new owner, which can then serve the shard while it is loading.
+ * One namespace's loans. A worker that loses a shard still has its answers on disk, and offers them
+ * to the new owner, which can then serve the shard while it is loading.
  */
-final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
+final class Loans implements NamespaceGate.Lenders, Flusher.Flushable {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final int KEYS_PER_REQUEST = 128;
 
@@ -34,9 +34,9 @@ final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
   static final Method<Keys, Found> BORROW =
       new Method<>("answers.borrow", Keys.class, Found.class, PATIENCE);
 
-  record Offer(Shelf shelf, Map<Integer, Peer> lendersByShard) {}
+  record Offer(CacheNamespace namespace, Map<Integer, Peer> lendersByShard) {}
 
-  record Keys(Shelf shelf, List<CallKey> keys) {}
+  record Keys(CacheNamespace namespace, List<CallKey> keys) {}
 
   record Found(List<@Nullable Stored> answers) {}
 
@@ -64,17 +64,22 @@ final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
   private final Rpc rpc;
   private final EventLoop loop;
   private final Flusher flusher;
-  private final Shelf shelf;
-  private final Supplier<Optional<Deal>> deal;
+  private final CacheNamespace namespace;
+  private final Supplier<Optional<ShardAssignment>> assignment;
   private final Map<Integer, Peer> lenders = new HashMap<>();
   private Map<Peer, List<Borrower>> unsent = new HashMap<>();
 
-  Loans(Rpc rpc, EventLoop loop, Flusher flusher, Shelf shelf, Supplier<Optional<Deal>> deal) {
+  Loans(
+      Rpc rpc,
+      EventLoop loop,
+      Flusher flusher,
+      CacheNamespace namespace,
+      Supplier<Optional<ShardAssignment>> assignment) {
     this.rpc = rpc;
     this.loop = loop;
     this.flusher = flusher;
-    this.shelf = shelf;
-    this.deal = deal;
+    this.namespace = namespace;
+    this.assignment = assignment;
   }
 
   /** The lender's side: looks up each key on the loop. */
@@ -105,12 +110,12 @@ final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
   /** A shard that moves on before it was loaded takes its lender with it. */
   @Override
   public void handOver(BitSet loaded) {
-    Deal current = deal.get().orElse(null);
+    ShardAssignment current = assignment.get().orElse(null);
     if (current == null) {
       return;
     }
     Map<Peer, Map<Integer, Peer>> offers = new HashMap<>();
-    for (int shard = 0; shard < Deal.SHARDS; shard++) {
+    for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
       Peer owner = current.owner(shard);
       if (!owner.equals(rpc.self())) {
         Peer borrowedFrom = lenders.remove(shard);
@@ -120,7 +125,7 @@ final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
         }
       }
     }
-    offers.forEach((owner, byShard) -> rpc.call(owner, OFFER, new Offer(shelf, byShard)));
+    offers.forEach((owner, byShard) -> rpc.call(owner, OFFER, new Offer(namespace, byShard)));
   }
 
   @Override
@@ -146,7 +151,7 @@ final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
 
   private void ask(Peer lender, List<Borrower> borrowers) {
     List<CallKey> keys = borrowers.stream().map(borrower -> borrower.lookup.key()).toList();
-    rpc.call(lender, BORROW, new Keys(shelf, keys))
+    rpc.call(lender, BORROW, new Keys(namespace, keys))
         .whenCompleteAsync(
             (found, failure) -> {
               if (failure != null) {

@@ -57,11 +57,11 @@ final class LocalAnswers implements AutoCloseable {
     indexSpools();
   }
 
-  synchronized List<Found> get(long shelf, List<CallKey> keys, long nowMillis) {
+  synchronized List<Found> get(long namespace, List<CallKey> keys, long nowMillis) {
     List<@Nullable Entry> inMemory = new ArrayList<>(keys.size());
     List<byte[]> older = new ArrayList<>();
     for (CallKey key : keys) {
-      byte[] indexKey = AnswerIndex.key(shelf, Fingerprint.bitsOf(key));
+      byte[] indexKey = AnswerIndex.key(namespace, Fingerprint.bitsOf(key));
       byte[] record = closed ? null : recent.get(indexKey);
       inMemory.add(record == null ? null : new Entry(record));
       if (record == null) {
@@ -91,15 +91,15 @@ final class LocalAnswers implements AutoCloseable {
    * @return their series
    * @throws IOException if the disk refused them
    */
-  synchronized long spool(long shelf, List<Entry> entries) throws IOException {
-    ValueFiles.Start start = values.append(shelf, true, entries);
-    record(shelf, start, entries);
+  synchronized long spool(long namespace, List<Entry> entries) throws IOException {
+    ValueFiles.Start start = values.append(namespace, true, entries);
+    record(namespace, start, entries);
     return start.series();
   }
 
   /** Those of the entries of which no newer answer is known. */
-  synchronized List<Entry> unreplaced(long shelf, List<Entry> entries) {
-    Iterator<@Nullable Place> places = index.get(keys(shelf, entries)).iterator();
+  synchronized List<Entry> unreplaced(long namespace, List<Entry> entries) {
+    Iterator<@Nullable Place> places = index.get(keys(namespace, entries)).iterator();
     List<Entry> left = new ArrayList<>();
     for (Entry entry : entries) {
       Place known = places.next();
@@ -111,14 +111,14 @@ final class LocalAnswers implements AutoCloseable {
   }
 
   /** Notes what segments have. Memory forgets the answers that these replace. */
-  void add(long shelf, List<AnswerIndex.Addition> additions) {
-    index.add(shelf, additions);
-    Lists.partition(additions, RESTORED_AT_ONCE).forEach(some -> forgetReplaced(shelf, some));
+  void add(long namespace, List<AnswerIndex.Addition> additions) {
+    index.add(namespace, additions);
+    Lists.partition(additions, RESTORED_AT_ONCE).forEach(some -> forgetReplaced(namespace, some));
   }
 
-  private synchronized void forgetReplaced(long shelf, List<AnswerIndex.Addition> additions) {
+  private synchronized void forgetReplaced(long namespace, List<AnswerIndex.Addition> additions) {
     for (AnswerIndex.Addition addition : additions) {
-      byte[] key = AnswerIndex.key(shelf, addition.fingerprint());
+      byte[] key = AnswerIndex.key(namespace, addition.fingerprint());
       if (!closed
           && recent.get(key) instanceof byte[] record
           && new Entry(record).storedAtMillis() < addition.storedAtMillis()) {
@@ -128,24 +128,24 @@ final class LocalAnswers implements AutoCloseable {
   }
 
   /** Keeps copies of answers of a series, unless newer ones are known. */
-  void copy(long shelf, long series, List<Entry> entries) {
-    copy(shelf, series, entries, true);
+  void copy(long namespace, long series, List<Entry> entries) {
+    copy(namespace, series, entries, true);
   }
 
   /** The same, but only for those that are in the index: the others are not of its shards. */
-  void restore(long shelf, long series, List<Entry> entries) {
+  void restore(long namespace, long series, List<Entry> entries) {
     // One reader at a time and in small steps, since every look-up waits for the same lock.
     synchronized (restoring) {
       for (List<Entry> some : Lists.partition(entries, RESTORED_AT_ONCE)) {
-        copy(shelf, series, some, false);
+        copy(namespace, series, some, false);
         Thread.yield();
       }
     }
   }
 
   private synchronized void copy(
-      long shelf, long series, List<Entry> entries, boolean evenUnknown) {
-    Iterator<@Nullable Place> places = index.get(keys(shelf, entries)).iterator();
+      long namespace, long series, List<Entry> entries, boolean evenUnknown) {
+    Iterator<@Nullable Place> places = index.get(keys(namespace, entries)).iterator();
     List<Entry> wanted = new ArrayList<>();
     for (Entry entry : entries) {
       if (places.next() instanceof Place known ? improvesOn(entry, known) : evenUnknown) {
@@ -156,11 +156,11 @@ final class LocalAnswers implements AutoCloseable {
       return;
     }
     try {
-      ValueFiles.Start start = values.append(shelf, false, wanted);
-      record(shelf, new ValueFiles.Start(start.file(), start.offset(), series), wanted);
+      ValueFiles.Start start = values.append(namespace, false, wanted);
+      record(namespace, new ValueFiles.Start(start.file(), start.offset(), series), wanted);
     } catch (IOException e) {
       LOG.debug("could not keep answers on disk", e);
-      record(shelf, new ValueFiles.Start(0, 0, series), wanted);
+      record(namespace, new ValueFiles.Start(0, 0, series), wanted);
     }
   }
 
@@ -169,8 +169,8 @@ final class LocalAnswers implements AutoCloseable {
         || (entry.storedAtMillis() == known.storedAtMillis() && values.read(known) == null);
   }
 
-  private void record(long shelf, ValueFiles.Start start, List<Entry> entries) {
-    List<byte[]> keys = keys(shelf, entries);
+  private void record(long namespace, ValueFiles.Start start, List<Entry> entries) {
+    List<byte[]> keys = keys(namespace, entries);
     List<Place> places = new ArrayList<>(entries.size());
     int offset = start.offset();
     for (Entry entry : entries) {
@@ -195,7 +195,7 @@ final class LocalAnswers implements AutoCloseable {
   void indexSpools() {
     for (ValueFiles.Spool spool : values.spools()) {
       try {
-        copy(spool.shelf(), spool.series(), Entry.salvage(values.read(spool, 0)));
+        copy(spool.namespace(), spool.series(), Entry.salvage(values.read(spool, 0)));
       } catch (IOException e) {
         LOG.warn("could not read spooled answers: {}", e.getMessage());
       }
@@ -227,25 +227,25 @@ final class LocalAnswers implements AutoCloseable {
     values.evictIf(file -> file <= last && !inUse.get(file));
   }
 
-  Set<Long> shelves() {
-    Set<Long> shelves = new HashSet<>(index.shelves());
-    shelves.addAll(values.shelves());
-    return shelves;
+  Set<Long> namespaces() {
+    Set<Long> namespaces = new HashSet<>(index.namespaces());
+    namespaces.addAll(values.namespaces());
+    return namespaces;
   }
 
-  void erase(long shelf) {
+  void erase(long namespace) {
     synchronized (this) {
       if (!closed) {
         recent.clear();
       }
-      values.erase(shelf);
+      values.erase(namespace);
     }
-    index.erase(shelf);
+    index.erase(namespace);
   }
 
-  private static List<byte[]> keys(long shelf, List<Entry> entries) {
+  private static List<byte[]> keys(long namespace, List<Entry> entries) {
     return entries.stream()
-        .map(entry -> AnswerIndex.key(shelf, Fingerprint.bitsOf(entry.key())))
+        .map(entry -> AnswerIndex.key(namespace, Fingerprint.bitsOf(entry.key())))
         .toList();
   }
 

@@ -2,16 +2,16 @@ package dev.lanternfish.calls.answers;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import java.util.BitSet;
 
-/** The shards of one shelf in which this node may be buying answers that the store lacks. */
+/** The shards of one namespace in which this node may be buying answers that the store lacks. */
 final class OwnClaim {
   /** An answer has reached the spool so long after it was put, at the latest. */
   private static final long SPOOLED_NANOS = SECONDS.toNanos(2);
 
   private final BitSet shards = new BitSet();
-  private final long[] usedAtNanos = new long[Deal.SHARDS];
+  private final long[] usedAtNanos = new long[ShardAssignment.SHARDS];
 
   BitSet shards() {
     return (BitSet) shards.clone();

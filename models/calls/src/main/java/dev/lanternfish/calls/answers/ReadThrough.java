@@ -23,10 +23,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds one shelf's look-ups whose answers are only in the store, while those are read. Look-ups of
- * one series share a read. If the store does not answer, other workers try. If they cannot read it
- * either, a small statement soon gives up, since someone is watching it, and a large one waits for
- * ten minutes. It lives on the loop.
+ * Holds one namespace's look-ups whose answers are only in the store, while those are read.
+ * Look-ups of one series share a read. If the store does not answer, other workers try. If they
+ * cannot read it either, a small statement soon gives up, since someone is watching it, and a large
+ * one waits for ten minutes. It lives on the loop.
  */
 final class ReadThrough {
   private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);

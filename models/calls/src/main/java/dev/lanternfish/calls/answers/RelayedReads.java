@@ -14,12 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
-/** Reads one shelf's answers from the store through another worker, chosen at random. */
-record RelayedReads(Rpc rpc, Membership membership, Shelf shelf) implements ReadThrough.Relay {
+/** Reads one namespace's answers from the store through another worker, chosen at random. */
+record RelayedReads(Rpc rpc, Membership membership, CacheNamespace namespace)
+    implements ReadThrough.Relay {
   static final Method<Wanted, Found> READ =
       new Method<>("answers.read", Wanted.class, Found.class, Duration.ofSeconds(10));
 
-  record Wanted(Shelf shelf, long series, Set<CallKey> keys) {}
+  record Wanted(CacheNamespace namespace, long series, Set<CallKey> keys) {}
 
   record Found(List<Entry> entries) {}
 
@@ -42,7 +43,7 @@ record RelayedReads(Rpc rpc, Membership membership, Shelf shelf) implements Read
       return CompletableFuture.failedFuture(new IllegalStateException("there is no other worker"));
     }
     Peer other = others.get(ThreadLocalRandom.current().nextInt(others.size()));
-    return rpc.call(other, READ, new Wanted(shelf, series, keys))
+    return rpc.call(other, READ, new Wanted(namespace, series, keys))
         .thenApply(
             found -> found.entries().stream().collect(Collectors.toMap(Entry::key, Entry::stored)));
   }

@@ -42,10 +42,10 @@ final class Replicas {
   /**
    * @param spooledAtNanos by the buyer's clock
    */
-  record Batch(Shelf shelf, List<Entry> entries, long spooledAtNanos) {}
+  record Batch(CacheNamespace namespace, List<Entry> entries, long spooledAtNanos) {}
 
   /** A batch as it is kept. Whoever takes it from here must release it. */
-  record Held(Shelf shelf, BitSet shards, long spooledAtNanos, Texts.Text records) {
+  record Held(CacheNamespace namespace, BitSet shards, long spooledAtNanos, Texts.Text records) {
     void release() {
       records.release();
     }
@@ -94,11 +94,12 @@ final class Replicas {
     }
   }
 
-  void erase(long shelf) {
+  void erase(long namespace) {
     byBuyer
         .values()
         .forEach(
-            batches -> remove(batches, held -> held.shelf().id() == shelf).forEach(Held::release));
+            batches ->
+                remove(batches, held -> held.namespace().id() == namespace).forEach(Held::release));
   }
 
   /** If there is no room or the disk fails, the buyer hears so, and tries another worker. */
@@ -112,7 +113,7 @@ final class Replicas {
         Bytes.concat(batch.entries().stream().map(Entry::bytes).toArray(byte[][]::new));
     var held =
         new Held(
-            batch.shelf(),
+            batch.namespace(),
             shards,
             batch.spooledAtNanos(),
             texts.keep(Slices.wrappedBuffer(records)));

@@ -3,9 +3,9 @@ package dev.lanternfish.calls.answers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import java.util.Comparator;
@@ -30,10 +30,10 @@ final class Replicator {
   }
 
   /** Takes answers that are in the spool. Completes once a worker has them, or none answers. */
-  CompletableFuture<Void> replicate(Shelf shelf, List<Entry> entries) {
+  CompletableFuture<Void> replicate(CacheNamespace namespace, List<Entry> entries) {
     long now = System.nanoTime();
     silentSince.values().removeIf(since -> now - since > AVOID_NANOS);
-    return send(new Replicas.Batch(shelf, entries, now), MOST_TRIES);
+    return send(new Replicas.Batch(namespace, entries, now), MOST_TRIES);
   }
 
   private CompletableFuture<Void> send(Replicas.Batch batch, int tries) {
@@ -63,7 +63,7 @@ final class Replicator {
             Comparator.comparing((Member member) -> silentSince.containsKey(member.peer()))
                 .thenComparing(member -> !member.isActiveWorker())
                 .thenComparing(member -> member.peer().host().equals(self.host()))
-                .thenComparing(member -> Deal.hash(self.name() + " " + member.name())))
+                .thenComparing(member -> ShardAssignment.hash(self.name() + " " + member.name())))
         .map(Member::peer)
         .orElse(null);
   }

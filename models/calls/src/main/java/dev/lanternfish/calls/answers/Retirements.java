@@ -8,9 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
 /**
- * Knows the shelves whose answers must go. Each has an empty marker in the store, by which a worker
- * that missed the news learns of it. A statement that still runs may add to such a shelf, on this
- * node's disk alone, until it stops asking.
+ * Knows the namespaces whose answers must go. Each has an empty marker in the store, by which a
+ * worker that missed the news learns of it. A statement that still runs may add to such a
+ * namespace, on this node's disk alone, until it stops asking.
  */
 final class Retirements {
   private final ObjectStore store;
@@ -21,46 +21,46 @@ final class Retirements {
     this.store = store;
   }
 
-  static void mark(ObjectStore store, long shelf) {
-    store.put(marker(shelf), new byte[0]);
+  static void mark(ObjectStore store, long namespace) {
+    store.put(marker(namespace), new byte[0]);
   }
 
-  static void eraseSegments(ObjectStore store, long shelf) {
-    store.list(Shelf.prefix(shelf)).forEach(file -> store.delete(file.key()));
+  static void eraseSegments(ObjectStore store, long namespace) {
+    store.list(CacheNamespace.prefix(namespace)).forEach(file -> store.delete(file.key()));
   }
 
-  boolean isRetired(long shelf) {
-    return retired.contains(shelf);
+  boolean isRetired(long namespace) {
+    return retired.contains(namespace);
   }
 
-  void retire(long shelf) {
-    retired.add(shelf);
+  void retire(long namespace) {
+    retired.add(namespace);
   }
 
   /** This node may have missed the retirement of these. */
-  void checkLater(Collection<Long> shelves) {
-    unchecked.addAll(shelves);
+  void checkLater(Collection<Long> namespaces) {
+    unchecked.addAll(namespaces);
   }
 
   /** Has each of them that was retired erased, here and in the store. Blocks. */
   void check(LongConsumer eraseLocally) {
-    for (long shelf : List.copyOf(unchecked)) {
-      unchecked.remove(shelf);
+    for (long namespace : List.copyOf(unchecked)) {
+      unchecked.remove(namespace);
       try {
-        if (store.stat(marker(shelf)).isPresent()) {
-          if (retired.add(shelf)) {
-            eraseLocally.accept(shelf);
+        if (store.stat(marker(namespace)).isPresent()) {
+          if (retired.add(namespace)) {
+            eraseLocally.accept(namespace);
           }
-          eraseSegments(store, shelf);
+          eraseSegments(store, namespace);
         }
       } catch (RuntimeException e) {
-        unchecked.add(shelf);
+        unchecked.add(namespace);
         throw e;
       }
     }
   }
 
-  private static String marker(long shelf) {
-    return "retired-answers/" + Shelf.hex(shelf);
+  private static String marker(long namespace) {
+    return "retired-answers/" + CacheNamespace.hex(namespace);
   }
 }

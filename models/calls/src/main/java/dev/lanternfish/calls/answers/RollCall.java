@@ -2,7 +2,7 @@ package dev.lanternfish.calls.answers;
 
 import static java.util.concurrent.CompletableFuture.allOf;
 
-import dev.lanternfish.calls.answers.Rivals.Claim;
+import dev.lanternfish.calls.answers.PeerWriters.Claim;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import java.time.Duration;
@@ -15,8 +15,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
 /**
- * Asks workers for their claims on a shelf. Those that hold {@link Replicas} for a worker that is
- * absent then adopt them, so that some claim covers each answer that the store lacks.
+ * Asks workers for their claims on a namespace. Those that hold {@link Replicas} for a worker that
+ * is absent then adopt them, so that some claim covers each answer that the store lacks.
  */
 final class RollCall {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -28,7 +28,7 @@ final class RollCall {
 
   record Presence(Claim claim, List<Peer> holdsFor) {}
 
-  record Absent(long shelf, List<Peer> buyers) {}
+  record Absent(long namespace, List<Peer> buyers) {}
 
   private final Detours rpc;
   private final Executor loop;
@@ -75,7 +75,7 @@ final class RollCall {
     List<Peer> absent = absent(present.getOrDefault(holder, List.of()));
     return absent.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : rpc.call(holder, ADOPT, new Absent(own.shelf(), absent))
+        : rpc.call(holder, ADOPT, new Absent(own.namespace(), absent))
             .thenAcceptAsync(claim -> listener.accept(holder, claim), loop);
   }
 

@@ -2,7 +2,7 @@ package dev.lanternfish.calls.answers;
 
 import com.google.common.base.Joiner;
 import com.google.common.io.BaseEncoding;
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 final class Segment {
   static final int VERSION_1 = 0x4C464101;
   static final int VERSION_2 = 0x4C464102;
-  static final int OFFSETS = Deal.SHARDS + 1;
+  static final int OFFSETS = ShardAssignment.SHARDS + 1;
   static final int HEAD_BYTES = Integer.BYTES + Records.HEADER_BYTES + 2 * OFFSETS * Integer.BYTES;
 
   /**
@@ -44,7 +44,7 @@ final class Segment {
     static Name of(long createdAtMillis, long series, List<Entry> entries) {
       BitSet shards = new BitSet();
       entries.forEach(entry -> shards.set(entry.key().shard()));
-      shards.set(Deal.SHARDS);
+      shards.set(ShardAssignment.SHARDS);
       long expiresAt = entries.stream().mapToLong(Entry::expiresAtMillis).max().orElse(0);
       return new Name(createdAtMillis, expiresAt, series, shards);
     }
@@ -63,7 +63,7 @@ final class Segment {
     }
 
     boolean mayHoldAny(BitSet wanted) {
-      int bits = shards.get(Deal.SHARDS) ? Deal.SHARDS : FOLDED_BITS;
+      int bits = shards.get(ShardAssignment.SHARDS) ? ShardAssignment.SHARDS : FOLDED_BITS;
       return wanted.stream().anyMatch(shard -> shards.get(shard % bits));
     }
 
@@ -82,13 +82,13 @@ final class Segment {
 
   static BitSet allShards() {
     BitSet all = new BitSet();
-    all.set(0, Deal.SHARDS);
+    all.set(0, ShardAssignment.SHARDS);
     return all;
   }
 
   static byte[] encode(List<Entry> entries) {
     List<List<Entry>> shards =
-        Stream.<List<Entry>>generate(ArrayList::new).limit(Deal.SHARDS).toList();
+        Stream.<List<Entry>>generate(ArrayList::new).limit(ShardAssignment.SHARDS).toList();
     entries.forEach(entry -> shards.get(entry.key().shard()).add(entry));
     long indexBytes =
         shards.stream().filter(shard -> !shard.isEmpty()).count() * Records.HEADER_BYTES
@@ -97,16 +97,16 @@ final class Segment {
         ByteBuffer.allocate(Math.toIntExact(HEAD_BYTES + indexBytes + Entry.size(entries)));
     int[] offsets = new int[2 * OFFSETS];
     out.position(HEAD_BYTES);
-    for (int shard = 0; shard < Deal.SHARDS; shard++) {
+    for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
       offsets[OFFSETS + shard] = out.position();
       writeFingerprints(shards.get(shard), out);
     }
-    offsets[OFFSETS + Deal.SHARDS] = out.position();
-    for (int shard = 0; shard < Deal.SHARDS; shard++) {
+    offsets[OFFSETS + ShardAssignment.SHARDS] = out.position();
+    for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
       offsets[shard] = out.position();
       shards.get(shard).forEach(entry -> out.put(entry.bytes()));
     }
-    offsets[Deal.SHARDS] = out.position();
+    offsets[ShardAssignment.SHARDS] = out.position();
     out.putInt(0, VERSION_2).position(Integer.BYTES + Records.HEADER_BYTES);
     out.asIntBuffer().put(offsets);
     Records.seal(out.position(HEAD_BYTES), Integer.BYTES, Records.Kind.DIRECTORY);

@@ -5,19 +5,19 @@ import com.google.common.collect.Multimaps;
 import dev.lanternfish.store.ObjectStore;
 import java.util.List;
 
-/** One shelf's segments, as the store last listed them. */
+/** One namespace's segments, as the store last listed them. */
 final class SegmentListing {
   record Listed(Segment.Name name, ObjectStore.Listed file) {}
 
   private final ObjectStore store;
-  private final long shelf;
+  private final long namespace;
   private volatile ImmutableListMultimap<Long, Listed> bySeries = ImmutableListMultimap.of();
   private volatile long begun;
   private long succeeded;
 
-  SegmentListing(ObjectStore store, long shelf) {
+  SegmentListing(ObjectStore store, long namespace) {
     this.store = store;
-    this.shelf = shelf;
+    this.namespace = namespace;
   }
 
   static List<Listed> list(ObjectStore store, String prefix) {
@@ -36,7 +36,9 @@ final class SegmentListing {
     synchronized (this) {
       if (succeeded <= before) {
         begun++;
-        bySeries = Multimaps.index(list(store, Shelf.prefix(shelf)), each -> each.name().series());
+        bySeries =
+            Multimaps.index(
+                list(store, CacheNamespace.prefix(namespace)), each -> each.name().series());
         succeeded = begun;
       }
       return bySeries.values().asList();

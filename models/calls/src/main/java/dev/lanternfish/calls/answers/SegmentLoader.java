@@ -18,8 +18,10 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Brings one shelf's fingerprints from the store into this node's index, reading nothing twice. */
-final class SegmentLoader implements ShelfGate.Loader {
+/**
+ * Brings one namespace's fingerprints from the store into this node's index, reading nothing twice.
+ */
+final class SegmentLoader implements NamespaceGate.Loader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLoader.class);
   private static final int READS_AT_ONCE = 16;
   private static final int ADDITIONS_AT_ONCE = 400_000;
@@ -37,17 +39,17 @@ final class SegmentLoader implements ShelfGate.Loader {
   private final ObjectStore store;
   private final LocalAnswers local;
   private final AnswerIndex index;
-  private final long shelf;
+  private final long namespace;
   private final SegmentListing listing;
   private final AtomicInteger segmentsLeft = new AtomicInteger();
   private volatile String lastFailure = "";
   private volatile boolean closed;
 
-  SegmentLoader(ObjectStore store, LocalAnswers local, long shelf, SegmentListing listing) {
+  SegmentLoader(ObjectStore store, LocalAnswers local, long namespace, SegmentListing listing) {
     this.store = store;
     this.local = local;
     this.index = local.index;
-    this.shelf = shelf;
+    this.namespace = namespace;
     this.listing = listing;
   }
 
@@ -73,7 +75,8 @@ final class SegmentLoader implements ShelfGate.Loader {
         throw StoreException.unclear(lastFailure, null);
       }
       if (pass == QUICK_PASSES + 1) {
-        LOG.warn("cannot yet load all answers in {}: {}", Shelf.prefix(shelf), lastFailure);
+        LOG.warn(
+            "cannot yet load all answers in {}: {}", CacheNamespace.prefix(namespace), lastFailure);
       }
       if (pass >= QUICK_PASSES) {
         Uninterruptibles.sleepUninterruptibly(REST);
@@ -110,7 +113,7 @@ final class SegmentLoader implements ShelfGate.Loader {
 
   private boolean isUnread(Listed segment, BitSet shards) {
     return segment.name().mayHoldAny(shards)
-        && !missing(shards, index.taken(shelf, segment.name())).isEmpty();
+        && !missing(shards, index.taken(namespace, segment.name())).isEmpty();
   }
 
   /** A store that lists its files and gives none of them is down, and they are not damaged. */
@@ -126,7 +129,7 @@ final class SegmentLoader implements ShelfGate.Loader {
       var pairs = ImmutableLongArray.builder();
       new SegmentReader(store, segment.file())
           .fingerprints(
-              missing(shards, index.taken(shelf, segment.name())),
+              missing(shards, index.taken(namespace, segment.name())),
               some -> some.forEach(each -> pairs.add(each.bits()).add(each.storedAtMillis())));
       return Optional.of(new Read(segment.name(), pairs.build().trimmed()));
     } catch (RuntimeException e) {
@@ -158,12 +161,12 @@ final class SegmentLoader implements ShelfGate.Loader {
 
     void flush() {
       int generation = index.generation();
-      local.add(shelf, additions);
+      local.add(namespace, additions);
       // An index that has replaced the one that took them must not be told that it has them.
       for (Segment.Name segment : index.isSound(generation) ? segments : List.<Segment.Name>of()) {
-        BitSet taken = index.taken(shelf, segment);
+        BitSet taken = index.taken(namespace, segment);
         taken.or(shards);
-        index.noteTaken(shelf, segment, taken);
+        index.noteTaken(namespace, segment, taken);
       }
       additions.clear();
       segments.clear();

@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.answers;
 
 import com.google.common.collect.Lists;
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -103,7 +103,7 @@ final class SegmentReader {
   }
 
   boolean isSound() {
-    if (answerOffsets.length == 0 || answerOffsets[Deal.SHARDS] != file.size()) {
+    if (answerOffsets.length == 0 || answerOffsets[ShardAssignment.SHARDS] != file.size()) {
       return false;
     }
     return holdsOnly(Records.Kind.FINGERPRINTS, fingerprintOffsets)
@@ -135,8 +135,9 @@ final class SegmentReader {
     ByteBuffer.wrap(head).position(at).asIntBuffer().get(offsets);
     boolean sound =
         offsets[0] > 0
-            && offsets[Deal.SHARDS] <= file.size()
-            && IntStream.range(0, Deal.SHARDS).allMatch(i -> offsets[i] <= offsets[i + 1]);
+            && offsets[ShardAssignment.SHARDS] <= file.size()
+            && IntStream.range(0, ShardAssignment.SHARDS)
+                .allMatch(i -> offsets[i] <= offsets[i + 1]);
     return sound ? offsets : new int[0];
   }
 

@@ -38,7 +38,7 @@ final class SegmentWriter {
   }
 
   /** Answers that the disk refused. */
-  private record Unspooled(long shelf, long series, List<Entry> entries) {}
+  private record Unspooled(long namespace, long series, List<Entry> entries) {}
 
   private final ObjectStore store;
   private final LocalAnswers local;
@@ -55,8 +55,8 @@ final class SegmentWriter {
   private boolean failing;
 
   /**
-   * @param retired tells the shelves that must stay out of the store
-   * @param onUpload is told the shelf of each attempt
+   * @param retired tells the namespaces that must stay out of the store
+   * @param onUpload is told the namespace of each attempt
    */
   SegmentWriter(
       ObjectStore store, LocalAnswers local, LongPredicate retired, LongConsumer onUpload) {
@@ -67,15 +67,15 @@ final class SegmentWriter {
   }
 
   /** Returns the answers' series. It never waits for the store, and never drops one. */
-  long add(long shelf, List<Entry> entries) {
+  long add(long namespace, List<Entry> entries) {
     try {
-      return local.spool(shelf, entries);
+      return local.spool(namespace, entries);
     } catch (IOException e) {
       LOG.debug("could not spool answers", e);
       long series = Segment.newSeries();
-      local.copy(shelf, series, entries);
+      local.copy(namespace, series, entries);
       heapBytes.addAndGet(Entry.size(entries));
-      unspooled.add(new Unspooled(shelf, series, entries));
+      unspooled.add(new Unspooled(namespace, series, entries));
       return series;
     }
   }
@@ -122,12 +122,14 @@ final class SegmentWriter {
     }
   }
 
-  /** Once this returns, nothing more is written for a shelf that was retired before the call. */
+  /**
+   * Once this returns, nothing more is written for a namespace that was retired before the call.
+   */
   synchronized void awaitOpenUpload() {}
 
   private synchronized void upload(Unspooled next) {
     if (unspooled.peek() == next) {
-      write(next.shelf(), next.series(), next.entries());
+      write(next.namespace(), next.series(), next.entries());
       unspooled.remove();
       heapBytes.addAndGet(-Entry.size(next.entries()));
     }
@@ -142,12 +144,12 @@ final class SegmentWriter {
     if (merge || spool.size() > so.bytes) {
       List<Entry> entries = Entry.salvage(local.values.read(spool, merge ? 0 : so.bytes));
       List<Segment.Name> replaced = merge ? List.copyOf(so.parts) : List.of();
-      so.parts.addAll(write(spool.shelf(), spool.series(), entries));
+      so.parts.addAll(write(spool.namespace(), spool.series(), entries));
       so.bytes = spool.size();
       so.parts.removeAll(replaced);
       // If the disk has damaged an answer, its part has the only sound copy.
       if (Entry.size(entries) == spool.size()) {
-        replaced.forEach(part -> delete(spool.shelf(), part));
+        replaced.forEach(part -> delete(spool.namespace(), part));
       }
     }
     if (spool.complete()) {
@@ -157,27 +159,27 @@ final class SegmentWriter {
   }
 
   /** Returns the segment's name, or none if there was nothing to write. */
-  private List<Segment.Name> write(long shelf, long series, List<Entry> entries) {
-    if (entries.isEmpty() || retired.test(shelf)) {
+  private List<Segment.Name> write(long namespace, long series, List<Entry> entries) {
+    if (entries.isEmpty() || retired.test(namespace)) {
       return List.of();
     }
     // No two of a series may have one name, whatever the clock does.
     lastCreated = Math.max(lastCreated + 1, System.currentTimeMillis());
     Segment.Name name = Segment.Name.of(lastCreated, series, entries);
     try {
-      store.put(Shelf.prefix(shelf) + name, Segment.encode(entries));
+      store.put(CacheNamespace.prefix(namespace) + name, Segment.encode(entries));
     } finally {
-      onUpload.accept(shelf);
+      onUpload.accept(namespace);
     }
-    local.index.noteTaken(shelf, name, Segment.allShards());
+    local.index.noteTaken(namespace, name, Segment.allShards());
     segments.incrementAndGet();
     return List.of(name);
   }
 
   /** A failure leaves parts that expire in time. */
-  private void delete(long shelf, Segment.Name part) {
-    store.delete(Shelf.prefix(shelf) + part);
-    local.index.forget(shelf, part);
+  private void delete(long namespace, Segment.Name part) {
+    store.delete(CacheNamespace.prefix(namespace) + part);
+    local.index.forget(namespace, part);
   }
 
   private synchronized void noteFailing(boolean now, String reason) {

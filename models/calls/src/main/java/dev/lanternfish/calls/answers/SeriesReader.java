@@ -14,13 +14,13 @@ import java.util.Set;
 final class SeriesReader implements ReadThrough.Source {
   private final ObjectStore store;
   private final LocalAnswers local;
-  private final long shelf;
+  private final long namespace;
   private final SegmentListing listing;
 
-  SeriesReader(ObjectStore store, LocalAnswers local, long shelf, SegmentListing listing) {
+  SeriesReader(ObjectStore store, LocalAnswers local, long namespace, SegmentListing listing) {
     this.store = store;
     this.local = local;
-    this.shelf = shelf;
+    this.namespace = namespace;
     this.listing = listing;
   }
 
@@ -56,7 +56,7 @@ final class SeriesReader implements ReadThrough.Source {
 
   /** Only the answer that the index knows is restored, and a later segment may have that one. */
   private boolean areNewest(Set<CallKey> keys) {
-    return local.get(shelf, List.copyOf(keys), System.currentTimeMillis()).stream()
+    return local.get(namespace, List.copyOf(keys), System.currentTimeMillis()).stream()
         .allMatch(LocalAnswers.Found.Here.class::isInstance);
   }
 
@@ -70,6 +70,6 @@ final class SeriesReader implements ReadThrough.Source {
             (one, other) -> one.storedAtMillis() > other.storedAtMillis() ? one : other);
       }
     }
-    local.restore(shelf, series, entries);
+    local.restore(namespace, series, entries);
   }
 }

@@ -33,7 +33,7 @@ final class Upkeep implements AutoCloseable {
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(
           4, Thread.ofPlatform().name("answers-upkeep").daemon().factory());
-  private final Set<Long> shelves = ConcurrentHashMap.newKeySet();
+  private final Set<Long> namespaces = ConcurrentHashMap.newKeySet();
   private final Set<Long> recentlyUsed = ConcurrentHashMap.newKeySet();
 
   Upkeep(ObjectStore store, LocalAnswers local, Runnable onIndexLost) {
@@ -43,8 +43,11 @@ final class Upkeep implements AutoCloseable {
     retirements = new Retirements(store);
     writer =
         new SegmentWriter(
-            store, local, retirements::isRetired, shelf -> retirements.checkLater(List.of(shelf)));
-    shelves.addAll(local.shelves());
+            store,
+            local,
+            retirements::isRetired,
+            namespace -> retirements.checkLater(List.of(namespace)));
+    namespaces.addAll(local.namespaces());
     mayHaveMissedNews();
     every(Duration.ZERO, UPLOADS, writer::upload);
     every(Duration.ZERO, UPLOADS, local::keepUnderCap);
@@ -53,24 +56,26 @@ final class Upkeep implements AutoCloseable {
     every(Duration.ofHours(1), EXPIRY, this::expire);
   }
 
-  void noteUse(long shelf) {
-    shelves.add(shelf);
-    recentlyUsed.add(shelf);
+  void noteUse(long namespace) {
+    namespaces.add(namespace);
+    recentlyUsed.add(namespace);
   }
 
   void mayHaveMissedNews() {
-    retirements.checkLater(shelves);
+    retirements.checkLater(namespaces);
   }
 
-  /** Completes once the shelf is off this node's disk, and no more of it can reach the store. */
-  CompletableFuture<Void> retire(long shelf) {
-    retirements.retire(shelf);
-    return CompletableFuture.runAsync(() -> erase(shelf), Thread::startVirtualThread);
+  /**
+   * Completes once the namespace is off this node's disk, and no more of it can reach the store.
+   */
+  CompletableFuture<Void> retire(long namespace) {
+    retirements.retire(namespace);
+    return CompletableFuture.runAsync(() -> erase(namespace), Thread::startVirtualThread);
   }
 
-  private void erase(long shelf) {
-    shelves.remove(shelf);
-    local.erase(shelf);
+  private void erase(long namespace) {
+    namespaces.remove(namespace);
+    local.erase(namespace);
     writer.awaitOpenUpload();
   }
 
@@ -85,13 +90,13 @@ final class Upkeep implements AutoCloseable {
   }
 
   private void checkRetirements() {
-    Set<Long> unused = new HashSet<>(shelves);
+    Set<Long> unused = new HashSet<>(namespaces);
     unused.removeIf(recentlyUsed::remove);
     unused.stream().filter(retirements::isRetired).forEach(this::erase);
     retirements.check(this::erase);
   }
 
-  /** In the store, of any node and any shelf. */
+  /** In the store, of any node and any namespace. */
   private void expire() {
     long now = System.currentTimeMillis();
     mayHaveMissedNews();
@@ -100,7 +105,7 @@ final class Upkeep implements AutoCloseable {
   }
 
   static void deleteExpired(ObjectStore store, long nowMillis) {
-    SegmentListing.list(store, Shelf.ROOT).stream()
+    SegmentListing.list(store, CacheNamespace.ROOT).stream()
         .filter(segment -> segment.name().expiresAtMillis() <= nowMillis)
         .forEach(segment -> store.delete(segment.file().key()));
   }

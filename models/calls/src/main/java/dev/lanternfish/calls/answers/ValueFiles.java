@@ -45,22 +45,22 @@ final class ValueFiles implements AutoCloseable {
    *
    * @param complete whether it has stopped growing
    */
-  record Spool(int file, long shelf, long series, int size, boolean complete) {}
+  record Spool(int file, long namespace, long series, int size, boolean complete) {}
 
   /** Where appended entries begin. */
   record Start(int file, int offset, long series) {}
 
-  private record Tail(long shelf, boolean spool) {}
+  private record Tail(long namespace, boolean spool) {}
 
   private static final class File {
     final int number;
-    final long shelf;
+    final long namespace;
     long series;
     int size;
 
-    File(int number, long shelf, long series) {
+    File(int number, long namespace, long series) {
       this.number = number;
-      this.shelf = shelf;
+      this.namespace = namespace;
       this.series = series;
     }
 
@@ -99,12 +99,12 @@ final class ValueFiles implements AutoCloseable {
     }
   }
 
-  /** Adds to the shelf's spool, or else to its copies. */
-  synchronized Start append(long shelf, boolean spool, List<Entry> entries) throws IOException {
-    Tail tail = new Tail(shelf, spool);
+  /** Adds to the namespace's spool, or else to its copies. */
+  synchronized Start append(long namespace, boolean spool, List<Entry> entries) throws IOException {
+    Tail tail = new Tail(namespace, spool);
     File file = tails.remove(tail);
     if (file == null) {
-      file = new File(++lastNumber, shelf, spool ? Segment.newSeries() : NO_SERIES);
+      file = new File(++lastNumber, namespace, spool ? Segment.newSeries() : NO_SERIES);
       files.put(file.number, file);
     }
     ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(Entry.size(entries)));
@@ -153,7 +153,7 @@ final class ValueFiles implements AutoCloseable {
   synchronized List<Spool> spools() {
     return files.values().stream()
         .filter(File::isSpool)
-        .map(f -> new Spool(f.number, f.shelf, f.series, f.size, !tails.containsValue(f)))
+        .map(f -> new Spool(f.number, f.namespace, f.series, f.size, !tails.containsValue(f)))
         .toList();
   }
 
@@ -178,12 +178,12 @@ final class ValueFiles implements AutoCloseable {
     return lastNumber;
   }
 
-  synchronized List<Long> shelves() {
-    return files.values().stream().map(file -> file.shelf).distinct().toList();
+  synchronized List<Long> namespaces() {
+    return files.values().stream().map(file -> file.namespace).distinct().toList();
   }
 
-  synchronized void erase(long shelf) {
-    deleteIf(file -> file.shelf == shelf);
+  synchronized void erase(long namespace) {
+    deleteIf(file -> file.namespace == namespace);
   }
 
   /** Spool files stay. */
@@ -264,7 +264,10 @@ final class ValueFiles implements AutoCloseable {
 
   private Path path(File file) {
     return directory.resolve(
-        file.number + "-" + Shelf.hex(file.shelf) + (file.isSpool() ? "-" + file.series : ""));
+        file.number
+            + "-"
+            + CacheNamespace.hex(file.namespace)
+            + (file.isSpool() ? "-" + file.series : ""));
   }
 
   @Override

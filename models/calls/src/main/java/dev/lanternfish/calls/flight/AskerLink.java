@@ -36,7 +36,7 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   private final Loop loop;
   private final Outbox outbox;
   private final Flusher flusher;
-  private final Storage storage;
+  private final AnswerStorage storage;
 
   /** What is done once the puts so far are replicated. */
   private List<Runnable> unreplicated = new ArrayList<>();
@@ -45,7 +45,7 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   private boolean replicating;
   private boolean flushedMeanwhile;
 
-  AskerLink(Link link, Loop loop, Flusher flusher, Storage storage) {
+  AskerLink(Link link, Loop loop, Flusher flusher, AnswerStorage storage) {
     this.storage = storage;
     this.link = link;
     this.loop = loop;

@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.answers.AnswerStore;
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
-import dev.lanternfish.calls.batch.Call;
-import dev.lanternfish.calls.batch.SiteQueue;
+import dev.lanternfish.calls.request.Call;
+import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.calls.wire.Frame;
@@ -51,7 +51,7 @@ final class Flight implements AnswerStore.Pursuit {
   static final class Table {
     final Map<CallKey, Flight> byKey = new HashMap<>();
 
-    /** The views' flights that are buying, by their keys on the common shelf. */
+    /** The views' flights that are buying, by their keys on the common namespace. */
     final Map<CallKey, Flight> ofViews = new HashMap<>();
 
     /** Another flight that is about to store an answer under this common key. */
@@ -63,7 +63,7 @@ final class Flight implements AnswerStore.Pursuit {
           : null;
     }
 
-    /** Another flight for the same input, on another shelf. */
+    /** Another flight for the same input, on another namespace. */
     @Nullable Flight twinOf(CallKey common, Flight asking) {
       Flight view = ofViews.isEmpty() ? null : ofViews.get(common);
       Flight other = view != null && view != asking ? view : byKey.get(common);
@@ -112,8 +112,8 @@ final class Flight implements AnswerStore.Pursuit {
     this.host = host;
     lookedUpAt = loop.nanos();
     host.hold(BYTES);
-    Flight rival = table.byKey.put(key, this);
-    checkState(rival == null, "a key has two flights");
+    Flight peerWriter = table.byKey.put(key, this);
+    checkState(peerWriter == null, "a key has two flights");
   }
 
   /** The site that should look after an open request whose own site has ended. */
@@ -160,7 +160,7 @@ final class Flight implements AnswerStore.Pursuit {
     }
   }
 
-  Interest join(Site site, Prompt prompt, Waiter waiter) {
+  Interest join(OwnedSite site, Prompt prompt, Waiter waiter) {
     checkState(!over, "an ask joined a flight that is over");
     Interest interest = interestOf(site, prompt);
     if (interest == null) {
@@ -179,7 +179,7 @@ final class Flight implements AnswerStore.Pursuit {
   }
 
   /** Rows of one site can name different caps, which the key leaves out. */
-  private @Nullable Interest interestOf(Site site, Prompt prompt) {
+  private @Nullable Interest interestOf(OwnedSite site, Prompt prompt) {
     for (Interest interest : interests) {
       if (interest.site == site && interest.prompt().question().equals(prompt.question())) {
         return interest;
@@ -229,14 +229,14 @@ final class Flight implements AnswerStore.Pursuit {
 
   /** One site's part in the flight. */
   final class Interest extends Call implements Outcomes.Reader {
-    private final Site site;
+    private final OwnedSite site;
     private final Chain<Waiter> waiters = new Chain<>();
     private boolean overtaken;
 
     /** As its look-up began, which may miss an answer that this one stores meanwhile. */
     private @Nullable Flight twin;
 
-    private Interest(Site site, Prompt prompt) {
+    private Interest(OwnedSite site, Prompt prompt) {
       super(prompt);
       this.site = site;
     }
@@ -338,7 +338,7 @@ final class Flight implements AnswerStore.Pursuit {
     }
 
     private CallKey inCommon() {
-      return Shelf.inCommon(prompt().model(), key);
+      return CacheNamespace.inCommon(prompt().model(), key);
     }
 
     private @Nullable Flight awaitedBuyer() {
@@ -376,8 +376,8 @@ final class Flight implements AnswerStore.Pursuit {
     }
 
     @Override
-    public void outdated(Shelf shelf, Stored stored) {
-      replaced.note(shelf, stored);
+    public void outdated(CacheNamespace namespace, Stored stored) {
+      replaced.note(namespace, stored);
       if (!over) {
         host.hold(BYTES + replaced.bytes() - heldBytes);
         heldBytes = BYTES + replaced.bytes();

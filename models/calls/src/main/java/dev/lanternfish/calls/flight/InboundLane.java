@@ -7,9 +7,9 @@ import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.HashMap;
@@ -27,11 +27,11 @@ final class InboundLane {
   private static final int COPIES_OF_A_QUESTION = 3;
 
   /** The memory of a question that rows bring after the lane's first, charged while it has asks. */
-  private static final class QuestionCharge {
+  private static final class QuestionCause {
     final long bytes;
     int asks;
 
-    QuestionCharge(long bytes) {
+    QuestionCause(long bytes) {
       this.bytes = bytes;
     }
   }
@@ -56,9 +56,9 @@ final class InboundLane {
   private final Reply link;
   private final Map<Integer, Ask> asks = new HashMap<>();
   private @Nullable Question question;
-  private QuestionCharge charge = new QuestionCharge(0);
+  private QuestionCause cause = new QuestionCause(0);
   private @Nullable Prompt prompt;
-  private @Nullable Site site;
+  private @Nullable OwnedSite site;
   private int departed;
   private int departedAsTold;
   private boolean changed;
@@ -74,7 +74,7 @@ final class InboundLane {
 
   void use(Question question) {
     if (this.question != null) {
-      charge = new QuestionCharge((long) COPIES_OF_A_QUESTION * Json.write(question).length);
+      cause = new QuestionCause((long) COPIES_OF_A_QUESTION * Json.write(question).length);
     }
     this.question = question;
     prompt = null;
@@ -82,20 +82,20 @@ final class InboundLane {
 
   /** What the next ask takes, besides its flight and its text. */
   long nextAskBytes() {
-    return ASK_BYTES + (charge.asks == 0 ? charge.bytes : 0);
+    return ASK_BYTES + (cause.asks == 0 ? cause.bytes : 0);
   }
 
   /** Null until it is attached, and again once that site has ended. */
-  @Nullable Site site() {
+  @Nullable OwnedSite site() {
     return site;
   }
 
-  void attach(Site site) {
+  void attach(OwnedSite site) {
     this.site = site;
   }
 
   void ask(int askId, Flight flight) {
-    Site own = requireNonNull(site);
+    OwnedSite own = requireNonNull(site);
     if (prompt == null) {
       prompt = own.queue().prompt(requireNonNull(question));
     }
@@ -198,14 +198,14 @@ final class InboundLane {
     private final int id;
     private final Room.Share share;
     private Flight.@Nullable Interest interest;
-    private final QuestionCharge ownCharge = charge;
+    private final QuestionCause ownCause = cause;
     private boolean hasDeparted;
 
     Ask(int id, Room.Share share) {
       this.id = id;
       this.share = share;
       share.hold(nextAskBytes());
-      ownCharge.asks++;
+      ownCause.asks++;
     }
 
     Flight.Interest interest() {
@@ -245,7 +245,7 @@ final class InboundLane {
     private void end() {
       boolean waited = asks.remove(id, this);
       checkState(waited, "an ask ended twice");
-      share.hold(-ASK_BYTES - (--ownCharge.asks == 0 ? ownCharge.bytes : 0));
+      share.hold(-ASK_BYTES - (--ownCause.asks == 0 ? ownCause.bytes : 0));
       departed -= hasDeparted ? 1 : 0;
     }
   }

@@ -3,21 +3,21 @@ package dev.lanternfish.calls.flight;
 import com.google.common.collect.Multimap;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.answers.AnswerStore;
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
-import dev.lanternfish.calls.batch.Call;
+import dev.lanternfish.calls.request.Call;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * keeps what was there for each open statement that may have seen it, under a key of that run's.
  * After a change of nodes it does not know them all, so it also keeps a {@link Predecessor}.
  *
- * <p>A materialized view has a shelf of its own. It copies what it misses there from the model's
- * common shelf, and leaves what it buys on both.
+ * <p>A materialized view has a namespace of its own. It copies what it misses there from the
+ * model's common namespace, and leaves what it buys on both.
  */
 final class Outcomes implements Flusher.Flushable {
   /** How long after its cache_ttl an answer is kept, for the statements that began in time. */
@@ -71,7 +71,7 @@ final class Outcomes implements Flusher.Flushable {
     void unknown();
 
     /** An answer that it may not use, and would replace. */
-    void outdated(Shelf shelf, Stored stored);
+    void outdated(CacheNamespace namespace, Stored stored);
 
     /** What it has heard of so. */
     Replaced replaced();
@@ -80,14 +80,14 @@ final class Outcomes implements Flusher.Flushable {
     default void held() {}
   }
 
-  private final Storage storage;
+  private final AnswerStorage storage;
   private final Multimap<Long, Outcomes> open;
   private final Loop loop;
   private final Flusher flusher;
   private final StatementContext statement;
   private final Room.Share share;
   private final Model model;
-  private final Shelf shelf;
+  private final CacheNamespace namespace;
   private final long salt;
   private final @Nullable Outcomes common;
   private final FailureMarks failureMarks;
@@ -113,10 +113,10 @@ final class Outcomes implements Flusher.Flushable {
   private long contestNumber;
 
   /**
-   * @param open all of this owner's, by shelf, among which this one stays until it is closed
+   * @param open all of this owner's, by namespace, among which this one stays until it is closed
    */
   Outcomes(
-      Storage storage,
+      AnswerStorage storage,
       Multimap<Long, Outcomes> open,
       Loop loop,
       Flusher flusher,
@@ -130,8 +130,8 @@ final class Outcomes implements Flusher.Flushable {
     this.statement = statement;
     this.share = share;
     this.model = model;
-    shelf = Shelf.of(model);
-    salt = Shelf.salt(model);
+    namespace = CacheNamespace.of(model);
+    salt = CacheNamespace.salt(model);
     failureMarks = new FailureMarks(model);
     // The view's keys are another user's then, whose other answers are not for this one.
     boolean foreign =
@@ -140,17 +140,18 @@ final class Outcomes implements Flusher.Flushable {
         model.common() != null && model.reuseAnswers() && !foreign
             ? new Outcomes(storage, open, loop, flusher, statement, share, model.inCommon())
             : null;
-    writer = Deal.hash(statement.id());
+    writer = ShardAssignment.hash(statement.id());
     // A failure under one cap says nothing about another.
     run =
-        Deal.hash(statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
+        ShardAssignment.hash(
+            statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
     long now = loop.epochMillis();
     // Only in a job's first run is now() the statement's start, on which all owners then agree.
     startedAtMillis =
         !statement.job() || statement.models().run() > 0
             ? now
             : Math.clamp(statement.now().toEpochMilli(), now - GRACE_MILLIS, now);
-    open.put(shelf.id(), this);
+    open.put(namespace.id(), this);
   }
 
   /**
@@ -180,7 +181,7 @@ final class Outcomes implements Flusher.Flushable {
 
   void close() {
     held.clear();
-    open.remove(shelf.id(), this);
+    open.remove(namespace.id(), this);
     if (common != null) {
       common.close();
     }
@@ -203,35 +204,35 @@ final class Outcomes implements Flusher.Flushable {
 
   /** The fallback gateway has owners of its own, whose answers come through the store. */
   void failingOver() {
-    storage.expectOthers(shelf);
+    storage.expectOthers(namespace);
     if (common != null) {
       common.failingOver();
     }
   }
 
   /** Another owner may have had its shards for a while. */
-  void dealsChanged() {
+  void assignmentsChanged() {
     checkedShards = new BitSet();
     cleanShards = new BitSet();
   }
 
   /**
    * Tells the listener whose vectors the model's are, at once after the first time. If the two
-   * shelves differ, it hears the one that does not admit the offer.
+   * namespaces differ, it hears the one that does not admit the offer.
    */
   void vectorSpace(VectorSpace offered, Consumer<VectorSpace> listener) {
-    shelfSpace(
+    namespaceSpace(
         offered,
         own -> {
           if (common != null && own.admits(offered)) {
-            common.shelfSpace(offered, listener);
+            common.namespaceSpace(offered, listener);
           } else {
             listener.accept(own);
           }
         });
   }
 
-  private void shelfSpace(VectorSpace offered, Consumer<VectorSpace> listener) {
+  private void namespaceSpace(VectorSpace offered, Consumer<VectorSpace> listener) {
     if (vectorSpace != null) {
       listener.accept(vectorSpace);
       return;
@@ -279,11 +280,11 @@ final class Outcomes implements Flusher.Flushable {
 
   /** Whether the statement would use the newest of these answers. */
   boolean wouldFindAgain(Replaced replaced) {
-    return !(replaced.on(shelf) instanceof Stored newest) || reuse(newest) != null;
+    return !(replaced.on(namespace) instanceof Stored newest) || reuse(newest) != null;
   }
 
   private CallKey keyOn(Outcomes other, CallKey key) {
-    return other.shelf.turn(shelf.turn(key, salt), salt);
+    return other.namespace.turn(namespace.turn(key, salt), salt);
   }
 
   private void keep(
@@ -293,21 +294,21 @@ final class Outcomes implements Flusher.Flushable {
       long atMillis,
       boolean mark,
       Replaced replaced) {
-    Stored old = replaced.on(shelf);
+    Stored old = replaced.on(namespace);
     // The newest answer wins everywhere, whatever the clock of the old one's worker said.
     long stamp = Math.max(atMillis, old == null ? 0 : old.storedAtMillis() + 1);
     var stored = new Stored(stamp, expiry(), writer, value.bytes());
-    for (Outcomes other : open.get(shelf.id())) {
+    for (Outcomes other : open.get(namespace.id())) {
       if (other.writer != writer) {
         other.keepWhatItSaw(key, old, stored);
       }
     }
     if (old != null && old.writer() != writer) {
       var before = new Predecessor(old, loop.epochMillis());
-      storage.put(shelf, Predecessor.keyOf(key, stored), before.toStored());
+      storage.put(namespace, Predecessor.keyOf(key, stored), before.toStored());
     }
-    storage.put(shelf, key, stored);
-    replaced.note(shelf, stored);
+    storage.put(namespace, key, stored);
+    replaced.note(namespace, stored);
     if (mark) {
       put(CallKey.inShard(key.shard(), markOf(question) + FAILURES_MARKED), MARK);
     }
@@ -322,7 +323,7 @@ final class Outcomes implements Flusher.Flushable {
     if (seen != null) {
       markShard(key.shard());
       storage.put(
-          shelf,
+          namespace,
           keyBefore(key, next),
           new Stored(
               seen.storedAtMillis(),
@@ -334,7 +335,8 @@ final class Outcomes implements Flusher.Flushable {
 
   /** Where this run keeps what an answer replaced. No later answer overwrites it. */
   private CallKey keyBefore(CallKey key, Stored next) {
-    return key.derive(Deal.hash(run + " " + next.writer() + " " + next.storedAtMillis()));
+    return key.derive(
+        ShardAssignment.hash(run + " " + next.writer() + " " + next.storedAtMillis()));
   }
 
   void store(CallKey key, Question question, Result.Failure failure) {
@@ -409,7 +411,7 @@ final class Outcomes implements Flusher.Flushable {
   }
 
   private void put(CallKey key, byte[] value) {
-    storage.put(shelf, key, new Stored(loop.epochMillis(), expiry(), writer, value));
+    storage.put(namespace, key, new Stored(loop.epochMillis(), expiry(), writer, value));
   }
 
   private long expiry() {
@@ -418,7 +420,7 @@ final class Outcomes implements Flusher.Flushable {
 
   private void get(CallKey key, Consumer<@Nullable Stored> listener) {
     storage.lookUp(
-        shelf,
+        namespace,
         new AnswerStore.Lookup() {
           @Override
           public CallKey key() {
@@ -448,10 +450,10 @@ final class Outcomes implements Flusher.Flushable {
 
   /** Also forgets which shards were clean, if a rival has come or gone. */
   private boolean isContested(int shard) {
-    AnswerStore.Contest contest = storage.contest(shelf);
+    AnswerStore.Contest contest = storage.contest(namespace);
     if (contest.number() != contestNumber) {
       contestNumber = contest.number();
-      dealsChanged();
+      assignmentsChanged();
     }
     return contest.shards().get(shard);
   }
@@ -495,7 +497,7 @@ final class Outcomes implements Flusher.Flushable {
     }
   }
 
-  /** Copies an answer from the common shelf, unless it is a vector unlike those on this one. */
+  /** Copies an answer from the common namespace, unless it is a vector unlike those on this one. */
   private final class Loan implements Reader {
     private final Outcomes lender;
     private final CallKey key;
@@ -519,9 +521,9 @@ final class Outcomes implements Flusher.Flushable {
       if (!(result instanceof Result.Value value)) {
         reader.found(result, source);
       } else if (model.kind() == Model.Kind.EMBEDDING) {
-        lender.shelfSpace(
+        lender.namespaceSpace(
             VectorSpace.of("", value),
-            theirs -> shelfSpace(theirs, ours -> take(ours.admits(theirs), value, source)));
+            theirs -> namespaceSpace(theirs, ours -> take(ours.admits(theirs), value, source)));
       } else {
         take(true, value, source);
       }
@@ -547,7 +549,7 @@ final class Outcomes implements Flusher.Flushable {
     }
 
     @Override
-    public void outdated(Shelf on, Stored stored) {
+    public void outdated(CacheNamespace on, Stored stored) {
       reader.outdated(on, stored);
     }
 
@@ -587,7 +589,7 @@ final class Outcomes implements Flusher.Flushable {
         pending++;
         findFailure(this::arrived);
       }
-      storage.lookUp(shelf, this);
+      storage.lookUp(namespace, this);
     }
 
     private void findFailure(Runnable then) {
@@ -648,7 +650,7 @@ final class Outcomes implements Flusher.Flushable {
     public void found(@Nullable Stored stored) {
       value = stored;
       if (stored != null && !accepts(stored)) {
-        reader.outdated(shelf, stored);
+        reader.outdated(namespace, stored);
       }
       goBack(stored);
     }

@@ -3,14 +3,14 @@ package dev.lanternfish.calls.flight;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Multimap;
-import dev.lanternfish.calls.batch.RemoteModel;
-import dev.lanternfish.calls.batch.SiteQueue;
+import dev.lanternfish.calls.request.RemoteModel;
+import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Loop;
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
@@ -36,7 +36,7 @@ final class OwnedStatement implements Account.Spender {
   record Services(
       Loop loop,
       Flusher flusher,
-      Storage storage,
+      AnswerStorage storage,
       Multimap<Long, Outcomes> openOutcomes,
       Senders senders,
       Membership membership,
@@ -46,7 +46,7 @@ final class OwnedStatement implements Account.Spender {
   private final Account account;
   private final Room.Share share;
   private final Runnable onEnd;
-  private final Map<CallSite, Site> sites = new LinkedHashMap<>();
+  private final Map<CallSite, OwnedSite> sites = new LinkedHashMap<>();
   private final Map<Model, Outcomes> outcomes = new LinkedHashMap<>();
   private final Set<InboundLane> lanes = new LinkedHashSet<>();
   private @Nullable SqlException failure;
@@ -75,11 +75,11 @@ final class OwnedStatement implements Account.Spender {
     lanes.remove(lane);
   }
 
-  void dealsChanged() {
-    outcomes.values().forEach(Outcomes::dealsChanged);
+  void assignmentsChanged() {
+    outcomes.values().forEach(Outcomes::assignmentsChanged);
   }
 
-  private Site open(CallSite site) {
+  private OwnedSite open(CallSite site) {
     Outcomes stored =
         outcomes.computeIfAbsent(
             site.model(),
@@ -101,7 +101,7 @@ final class OwnedStatement implements Account.Spender {
             services.senders().of(site.model().gateway()),
             services.remoteModels().apply(site.model()),
             new SiteHost(site, stored, precedent));
-    return new Site(
+    return new OwnedSite(
         queue,
         account.tally(site),
         stored,
@@ -182,9 +182,10 @@ final class OwnedStatement implements Account.Spender {
 
     private int[] ownedShards() {
       Peer self = services.membership().self().peer();
-      Optional<Deal> deal = services.membership().deal(site.model().gateway().name());
-      return IntStream.range(0, Deal.SHARDS)
-          .filter(shard -> deal.isPresent() && deal.get().owner(shard).equals(self))
+      Optional<ShardAssignment> assignment =
+          services.membership().assignment(site.model().gateway().name());
+      return IntStream.range(0, ShardAssignment.SHARDS)
+          .filter(shard -> assignment.isPresent() && assignment.get().owner(shard).equals(self))
           .toArray();
     }
 

@@ -2,7 +2,7 @@ package dev.lanternfish.calls.flight;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.LinkedHashMultimap;
-import dev.lanternfish.calls.batch.RemoteModel;
+import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.send.Transmitter;
 import dev.lanternfish.calls.spending.Account;
@@ -15,8 +15,8 @@ import dev.lanternfish.calls.wire.Parts;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
 import io.airlift.slice.Slice;
 import java.util.HashMap;
@@ -46,7 +46,7 @@ public final class Owner {
 
   /** What only a worker has. */
   public record Resources(
-      Storage storage, Transmitter.Factory transmitters, Spool spool, long memoryBytes) {}
+      AnswerStorage storage, Transmitter.Factory transmitters, Spool spool, long memoryBytes) {}
 
   public Owner(
       Loop loop,
@@ -84,8 +84,8 @@ public final class Owner {
     return room.bytes();
   }
 
-  public void dealsChanged() {
-    statements.values().forEach(OwnedStatement::dealsChanged);
+  public void assignmentsChanged() {
+    statements.values().forEach(OwnedStatement::assignmentsChanged);
   }
 
   public void receive(Link from, List<Frame> frames) {
@@ -132,7 +132,7 @@ public final class Owner {
     if (lane.site() == null) {
       statements.computeIfAbsent(lane.statement, this::admit).attach(lane);
     }
-    if (!(lane.site() instanceof Site site)) {
+    if (!(lane.site() instanceof OwnedSite site)) {
       return;
     }
     Flight flight = flights.byKey.get(key);

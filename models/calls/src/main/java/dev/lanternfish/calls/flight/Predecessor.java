@@ -4,7 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import java.util.Arrays;
 
 /**
@@ -18,7 +18,8 @@ record Predecessor(Stored answer, long replacedAtMillis) {
   private static final long SKEW_MILLIS = 10_000;
 
   static CallKey keyOf(CallKey key, Stored successor) {
-    return key.derive(Deal.hash("before " + successor.writer() + " " + successor.storedAtMillis()));
+    return key.derive(
+        ShardAssignment.hash("before " + successor.writer() + " " + successor.storedAtMillis()));
   }
 
   static Predecessor of(Stored kept) {

@@ -1,30 +1,32 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** For one input, the newest answer that is known on each shelf, which the next would replace. */
+/**
+ * For one input, the newest answer that is known on each namespace, which the next would replace.
+ */
 final class Replaced {
-  private Map<Long, Stored> byShelf = Map.of();
+  private Map<Long, Stored> byNamespace = Map.of();
 
-  @Nullable Stored on(Shelf shelf) {
-    return byShelf.get(shelf.id());
+  @Nullable Stored on(CacheNamespace namespace) {
+    return byNamespace.get(namespace.id());
   }
 
-  void note(Shelf shelf, Stored stored) {
-    byShelf = new HashMap<>(byShelf);
-    byShelf.merge(
-        shelf.id(),
+  void note(CacheNamespace namespace, Stored stored) {
+    byNamespace = new HashMap<>(byNamespace);
+    byNamespace.merge(
+        namespace.id(),
         stored,
         (one, other) -> one.storedAtMillis() > other.storedAtMillis() ? one : other);
   }
 
   long bytes() {
-    return byShelf.isEmpty()
+    return byNamespace.isEmpty()
         ? 0
-        : byShelf.values().stream().mapToLong(stored -> stored.value().length).sum();
+        : byNamespace.values().stream().mapToLong(stored -> stored.value().length).sum();
   }
 }

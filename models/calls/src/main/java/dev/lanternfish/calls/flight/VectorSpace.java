@@ -2,7 +2,7 @@ package dev.lanternfish.calls.flight;
 
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerIdentity;
@@ -40,16 +40,16 @@ public record VectorSpace(String servedBy, int dimensions) {
   /** Changes whenever the model's answers start afresh. */
   static String key(Model model) {
     byte[] identity = AnswerIdentity.of(model, ModelFunction.EMBED.question(List.of()));
-    return prefix(Shelf.of(model)) + Hashing.sha256().hashBytes(identity);
+    return prefix(CacheNamespace.of(model)) + Hashing.sha256().hashBytes(identity);
   }
 
-  /** Deletes the records for a shelf whose answers are erased. */
-  public static void erase(ObjectStore store, Shelf shelf) {
-    store.list(prefix(shelf)).forEach(each -> store.delete(each.key()));
+  /** Deletes the records for a namespace whose answers are erased. */
+  public static void erase(ObjectStore store, CacheNamespace namespace) {
+    store.list(prefix(namespace)).forEach(each -> store.delete(each.key()));
   }
 
-  private static String prefix(Shelf shelf) {
-    return FOLDER + HexFormat.of().toHexDigits(shelf.id()) + "/";
+  private static String prefix(CacheNamespace namespace) {
+    return FOLDER + HexFormat.of().toHexDigits(namespace.id()) + "/";
   }
 
   boolean admits(VectorSpace other) {

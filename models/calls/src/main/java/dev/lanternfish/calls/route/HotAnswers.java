@@ -1,6 +1,6 @@
 package dev.lanternfish.calls.route;
 
-import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.model.Answer;
@@ -15,7 +15,7 @@ final class HotAnswers {
   private static final int SLOTS = 1 << 13;
   static final int MAX_VALUE_BYTES = 1024;
 
-  private record Entry(Tally site, CallKey key, Answer answer, Frame.Source source) {}
+  private record Entry(SiteTally site, CallKey key, Answer answer, Frame.Source source) {}
 
   private final AtomicReferenceArray<Entry> slots = new AtomicReferenceArray<>(SLOTS);
 
@@ -31,7 +31,7 @@ final class HotAnswers {
   }
 
   /** Counts the hit, too. */
-  @Nullable Answer find(@Nullable Tally site, CallKey key) {
+  @Nullable Answer find(@Nullable SiteTally site, CallKey key) {
     Entry entry = slots.get(slot(key));
     if (entry == null || entry.site() != site || !entry.key().equals(key)) {
       return null;
@@ -40,7 +40,7 @@ final class HotAnswers {
     return entry.answer();
   }
 
-  void keep(Tally site, CallKey key, Answer answer, Frame.Source source) {
+  void keep(SiteTally site, CallKey key, Answer answer, Frame.Source source) {
     slots.lazySet(slot(key), new Entry(site, key, answer, source));
   }
 

@@ -3,14 +3,14 @@ package dev.lanternfish.calls.route;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.wire.CallKey;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slice;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -26,15 +26,15 @@ final class KeyMaker {
   final Question question;
   private final byte[] digest;
   private final boolean sampled;
-  private final Shelf shelf;
+  private final CacheNamespace namespace;
   private final long salt;
 
   KeyMaker(StatementContext statement, CallSite site, List<Object> options) {
     this.options = options;
     question = site.function().question(options);
     sampled = !site.model().reuseAnswers();
-    shelf = Shelf.of(site.model());
-    salt = Shelf.salt(site.model());
+    namespace = CacheNamespace.of(site.model());
+    salt = CacheNamespace.salt(site.model());
     MessageDigest hash = SHA_256.get();
     hash.update(Longs.toByteArray(salt));
     hash.update(AnswerIdentity.of(site.model(), question));
@@ -50,15 +50,15 @@ final class KeyMaker {
     digest = hash.digest();
   }
 
-  /** A sample belongs to one row of one statement, where a replay finds it again. */
-  CallKey key(Slice text, long sample) {
+  /** A random answer belongs to one row of one statement, where a replay finds it again. */
+  CallKey key(Slice text, long draw) {
     MessageDigest hash = SHA_256.get();
     hash.update(digest);
     if (sampled) {
-      hash.update(Longs.toByteArray(sample));
+      hash.update(Longs.toByteArray(draw));
     }
     hash.update(text.byteArray(), text.byteArrayOffset(), text.length());
-    return shelf.turn(CallKey.read(ByteBuffer.wrap(hash.digest())), salt);
+    return namespace.turn(CallKey.read(ByteBuffer.wrap(hash.digest())), salt);
   }
 
   private static MessageDigest sha256() {

@@ -5,8 +5,8 @@ import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Outbox;
 import dev.lanternfish.calls.wire.Parts;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -102,7 +102,7 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
     }
   }
 
-  /** Closes the link if the owner is silent, even though the keeper may still hear it. */
+  /** Closes the link if the owner is silent, even though the leader may still hear it. */
   void check() {
     if (lanes.isEmpty()) {
       silentChecks = 0;

@@ -7,8 +7,8 @@ import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Parts;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.Spool;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
 import dev.lanternfish.net.Rpc;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class Router {
       Parts parts,
       Spool spool) {
     this.spool = spool;
-    Owners owners = new Owners(rpc, membership, loop, flusher, parts);
+    OwnerLinks owners = new OwnerLinks(rpc, membership, loop, flusher, parts);
     services = new SiteCaller.Services(loop, new Inbox(loop), owners, accounts, new HotAnswers());
   }
 
@@ -40,7 +40,7 @@ public final class Router {
     services.owners().receive(from, frames);
   }
 
-  public void dealsChanged() {
-    services.owners().dealsChanged();
+  public void assignmentsChanged() {
+    services.owners().assignmentsChanged();
   }
 }

@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.route;
 
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.net.Peer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * The keeper's deals, less the owners that this node has just lost. Their shards go to the other
- * owners, as the keeper will deal them unless it has a worker to spare.
+ * The leader's deals, less the owners that this node has just lost. Their shards go to the other
+ * owners, as the leader will deal them unless it has a worker to spare.
  */
 final class Routes {
   private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -21,31 +21,34 @@ final class Routes {
   private final Membership membership;
   private final LongSupplier clock;
   private final Map<Peer, Long> avoidedSince = new LinkedHashMap<>();
-  private final Map<String, Deal> deals = new HashMap<>();
+  private final Map<String, ShardAssignment> assignments = new HashMap<>();
 
   Routes(Membership membership, LongSupplier clock) {
     this.clock = clock;
     this.membership = membership;
   }
 
-  Optional<Deal> deal(String gateway) {
-    Deal known = deals.get(gateway);
+  Optional<ShardAssignment> assignment(String gateway) {
+    ShardAssignment known = assignments.get(gateway);
     if (known != null) {
       return Optional.of(known);
     }
-    Optional<Deal> deal = membership.deal(gateway).flatMap(this::withoutAvoided);
-    deal.ifPresent(found -> deals.put(gateway, found));
-    return deal;
+    Optional<ShardAssignment> assignment =
+        membership.assignment(gateway).flatMap(this::withoutAvoided);
+    assignment.ifPresent(found -> assignments.put(gateway, found));
+    return assignment;
   }
 
-  private Optional<Deal> withoutAvoided(Deal deal) {
+  private Optional<ShardAssignment> withoutAvoided(ShardAssignment assignment) {
     List<Peer> owners =
-        deal.owners().stream().filter(owner -> !avoidedSince.containsKey(owner)).toList();
+        assignment.owners().stream().filter(owner -> !avoidedSince.containsKey(owner)).toList();
     if (owners.isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
-        owners.size() == deal.owners().size() ? deal : new Deal(owners, deal.standIns()));
+        owners.size() == assignment.owners().size()
+            ? assignment
+            : new ShardAssignment(owners, assignment.standIns()));
   }
 
   void avoid(Peer owner) {
@@ -69,6 +72,6 @@ final class Routes {
   }
 
   void forget() {
-    deals.clear();
+    assignments.clear();
   }
 }

@@ -6,17 +6,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Accounts;
-import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
 
   /** What all of a node's callers use. */
   record Services(
-      Loop loop, Inbox inbox, Owners owners, Accounts accounts, HotAnswers hotAnswers) {}
+      Loop loop, Inbox inbox, OwnerLinks owners, Accounts accounts, HotAnswers hotAnswers) {}
 
   /** The task that it belongs to. */
   interface Task {
@@ -65,7 +65,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   private final AtomicLong underWay = new AtomicLong();
 
   private volatile @Nullable KeyMaker latest;
-  private volatile @Nullable Tally tally;
+  private volatile @Nullable SiteTally tally;
 
   // Only the loop touches the rest.
   private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
@@ -75,7 +75,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   private long failedOverAt;
   private @Nullable Account account;
   private long freeInARow;
-  private @Nullable Tally stalledIn;
+  private @Nullable SiteTally stalledIn;
   private long stalledSince;
   private long lastStalledAt;
   private long gatewaySeenAt;
@@ -99,8 +99,8 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   }
 
   /** Any thread. */
-  CompletableFuture<Answer> ask(KeyMaker keys, Slice text, long sample) {
-    CallKey key = keys.key(text, sample);
+  CompletableFuture<Answer> ask(KeyMaker keys, Slice text, long draw) {
+    CallKey key = keys.key(text, draw);
     if (services.hotAnswers().find(tally, key) instanceof Answer hot) {
       return completedFuture(hot);
     }
@@ -330,8 +330,8 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     }
   }
 
-  private Tally liveTally() {
-    Tally current = tally;
+  private SiteTally liveTally() {
+    SiteTally current = tally;
     if (current == null || account == null || account.hasEnded()) {
       account = services.accounts().of(statement);
       current = account.tally(site);

@@ -6,11 +6,11 @@ import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slice;
 import java.util.List;
 import java.util.Map;
@@ -41,25 +41,25 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   }
 
   @Override
-  public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample) {
+  public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long draw) {
     SiteCaller caller = callerAt(site);
     try {
       KeyMaker keys = caller.keys(arguments.subList(1, arguments.size()));
-      Function<Slice, CompletableFuture<Answer>> ask = part -> ask(caller, keys, part, sample);
+      Function<Slice, CompletableFuture<Answer>> ask = part -> ask(caller, keys, part, draw);
       if (site.function() == ModelFunction.AGGREGATE) {
         return GroupReduction.start((List<?>) arguments.getFirst(), ask);
       }
       Slice text = (Slice) arguments.getFirst();
       return keys.question.splits()
           ? GroupReduction.start(List.of(text.toStringUtf8()), ask)
-          : ask(caller, keys, text, sample);
+          : ask(caller, keys, text, draw);
     } catch (SqlException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
   private static CompletableFuture<Answer> ask(
-      SiteCaller caller, KeyMaker keys, Slice text, long sample) {
+      SiteCaller caller, KeyMaker keys, Slice text, long draw) {
     if (text.length() > MAX_TEXT_BYTES) {
       return completedFuture(
           new Answer.RowFailure(Answer.Reason.INPUT_TOO_LONG, "the input is longer than 16 MB"));
@@ -68,7 +68,7 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
       return completedFuture(
           new Answer.RowFailure(Answer.Reason.INVALID_INPUT, "an empty text has no embedding"));
     }
-    return caller.ask(keys, text, sample);
+    return caller.ask(keys, text, draw);
   }
 
   private SiteCaller callerAt(CallSite site) {

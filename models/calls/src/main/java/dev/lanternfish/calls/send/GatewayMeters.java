@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.send;
 
-import dev.lanternfish.calls.spending.Tally;
-import dev.lanternfish.gateway.provider.Usage;
+import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
@@ -44,7 +44,7 @@ final class GatewayMeters {
     Arrays.stream(USUAL_STATUSES).forEach(status -> replies(status).increment(0));
     unanswered = counter("replies", gateway, "status", "none");
     requests =
-        Arrays.stream(Tally.Purpose.values())
+        Arrays.stream(SiteTally.Purpose.values())
             .map(purpose -> purpose.name().toLowerCase(Locale.ROOT))
             .map(purpose -> counter("requests", gateway, "purpose", purpose))
             .toList();
@@ -62,7 +62,7 @@ final class GatewayMeters {
     return Metrics.counter("lanternfish.gateway." + name, "gateway", gateway, tag, value);
   }
 
-  void sent(Tally.Purpose purpose) {
+  void sent(SiteTally.Purpose purpose) {
     inFlight.incrementAndGet();
     requests.get(purpose.ordinal()).increment();
   }
@@ -80,7 +80,7 @@ final class GatewayMeters {
         status, code -> counter("replies", gateway, "status", code.toString()));
   }
 
-  void answered(long nanos, Usage usage) {
+  void answered(long nanos, TokenUsage usage) {
     latency.record(nanos, TimeUnit.NANOSECONDS);
     inputTokens.increment(usage.inputTokens());
     outputTokens.increment(usage.outputTokens());

@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.send;
 
 import dev.lanternfish.calls.spending.Account;
-import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.List;
@@ -10,9 +10,9 @@ import java.util.List;
 public interface Request {
   Prompt prompt();
 
-  Load load();
+  TokenLoad load();
 
-  Tally.Purpose purpose();
+  SiteTally.Purpose purpose();
 
   /** Whether its rows have another request open, and so can do without it. */
   boolean isOptional();
@@ -42,6 +42,6 @@ public interface Request {
     void abort();
 
     /** Its payer is ending, and another statement still wants the answer. */
-    void passTo(Account heir, Tally site);
+    void passTo(Account heir, SiteTally site);
   }
 }

@@ -4,16 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Amount;
+import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
-import dev.lanternfish.calls.spending.Pace;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ public final class Sender {
   private Transmitter transmitter;
   private Reachability reachability;
   private final ModelLimits modelLimits = new ModelLimits();
-  private final Attempt.Observer observer = new Observer();
+  private final HttpAttempt.Observer observer = new Observer();
   private final FairQueue<Source> queue = new FairQueue<>();
   private final Set<Source> sources = new LinkedHashSet<>();
   private final List<Account> unwritten = new ArrayList<>();
@@ -112,7 +112,7 @@ public final class Sender {
   }
 
   /** The tokens that a request takes from the limit. */
-  public long weight(Load load) {
+  public long weight(TokenLoad load) {
     return load.weight(permits.tokenCounting());
   }
 
@@ -137,8 +137,8 @@ public final class Sender {
   }
 
   /** Of a source that has requests queued or open. */
-  public Pace pace() {
-    return lacksPermits ? Pace.QUOTA : Pace.REPLIES;
+  public Bottleneck pace() {
+    return lacksPermits ? Bottleneck.QUOTA : Bottleneck.REPLIES;
   }
 
   boolean isIdle() {
@@ -307,7 +307,7 @@ public final class Sender {
     queue.served(source, request.load().share(quota));
     meters.sent(request.purpose());
     modelLimits.sent(model.remoteName(), now);
-    new Attempt(request, permit, worstCase, encoded.decoder(), observer, now)
+    new HttpAttempt(request, permit, worstCase, encoded.decoder(), observer, now)
         .send(account, source.tally(), transmitter, encoded.post());
     return Step.SENT;
   }
@@ -316,7 +316,7 @@ public final class Sender {
    * A site's first requests would all be short by one factor, so they take the most that they can
    * come to, until they are settled.
    */
-  private long spareTokens(Load load) {
+  private long spareTokens(TokenLoad load) {
     long likely = weight(load);
     long heaviest = permits.heaviestRequest();
     long spare = Math.min(heaviest / MOST_SPARE_ONE_IN, Math.max(0, heaviest - likely));
@@ -339,7 +339,7 @@ public final class Sender {
     }
   }
 
-  private final class Observer implements Attempt.Observer {
+  private final class Observer implements HttpAttempt.Observer {
     @Override
     public long nanos() {
       return loop.nanos();

@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.send;
 
 import dev.lanternfish.calls.spending.Account;
-import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.SqlException;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface Source {
   Account account();
 
-  Tally tally();
+  SiteTally tally();
 
   /**
    * What it would send now, if anything.

@@ -5,9 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.statement.StatementContext;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -46,7 +46,7 @@ public final class Account {
   private final StatementContext statement;
   private final StatementLeases.Lease lease;
   private final Runnable reportSoon;
-  private final Map<CallSite, Tally> tallies = new LinkedHashMap<>();
+  private final Map<CallSite, SiteTally> tallies = new LinkedHashMap<>();
   private @Nullable Spender spender;
   private Reports.@Nullable Report acknowledged;
 
@@ -79,8 +79,8 @@ public final class Account {
     return statement;
   }
 
-  public Tally tally(CallSite site) {
-    return tallies.computeIfAbsent(site, Tally::new);
+  public SiteTally tally(CallSite site) {
+    return tallies.computeIfAbsent(site, SiteTally::new);
   }
 
   /** Asks for the first grant at once, so that it comes with the lease. */
@@ -122,7 +122,7 @@ public final class Account {
    * its cap. The open ones that those do not vouch for must fit a small part of the budget even if
    * it does not.
    */
-  public boolean awaitsReplies(Tally site, Model model) {
+  public boolean awaitsReplies(SiteTally site, Model model) {
     long excess = (site.unproven() + 1) * LIKELY_EXCESS;
     return site.unproven() >= LEAST_UNPROVEN
         && (excess * PARTS_OF_BUDGET > statement.models().budget().tokens()
@@ -148,7 +148,7 @@ public final class Account {
   }
 
   /** Counts a request that is being sent. */
-  public void send(Tally site, Tally.Purpose purpose, Amount worstCase) {
+  public void send(SiteTally site, SiteTally.Purpose purpose, Amount worstCase) {
     reserve(site, worstCase);
     site.sent(purpose);
     sentSinceReport++;
@@ -156,7 +156,7 @@ public final class Account {
   }
 
   /** Each reservation must be settled once. */
-  public void reserve(Tally site, Amount worstCase) {
+  public void reserve(SiteTally site, Amount worstCase) {
     checkState(!ended && covers(worstCase), "a request is outside its statement's budget");
     open++;
     site.reserved();
@@ -164,7 +164,7 @@ public final class Account {
     reservedCost += worstCase.cost();
   }
 
-  public void settle(Tally site, Amount worstCase, Bill bill) {
+  public void settle(SiteTally site, Amount worstCase, Bill bill) {
     checkState(open > 0, "a request was billed twice");
     site.add(bill);
     reservedTokens -= worstCase.tokens();
@@ -181,7 +181,7 @@ public final class Account {
   Reports.Report report() {
     List<Reports.Site> sites = new ArrayList<>();
     long waiting = spender == null ? 0 : spender.demand();
-    for (Tally tally : tallies.values()) {
+    for (SiteTally tally : tallies.values()) {
       sites.add(tally.report());
       waiting += tally.hedgesDue();
     }
@@ -233,7 +233,7 @@ public final class Account {
 
   private boolean isWaiting(Reports.Report report) {
     return stuckOn != null
-        || tallies.values().stream().anyMatch(Tally::isInDoubt)
+        || tallies.values().stream().anyMatch(SiteTally::isInDoubt)
         || report.sites().stream().anyMatch(site -> site.health().isPending());
   }
 
@@ -251,7 +251,7 @@ public final class Account {
       }
       return;
     }
-    Iterator<Tally> inOrder = tallies.values().iterator();
+    Iterator<SiteTally> inOrder = tallies.values().iterator();
     for (int i = 0; i < report.sites().size(); i++) {
       inOrder.next().granted(report.sites().get(i), grant.sites().get(i));
     }
@@ -276,7 +276,7 @@ public final class Account {
 
   private Amount spent() {
     Amount spent = Amount.ZERO;
-    for (Tally tally : tallies.values()) {
+    for (SiteTally tally : tallies.values()) {
       spent = spent.plus(tally.spent());
     }
     return spent;

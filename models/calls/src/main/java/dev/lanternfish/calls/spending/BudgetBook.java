@@ -3,8 +3,8 @@ package dev.lanternfish.calls.spending;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.Map;

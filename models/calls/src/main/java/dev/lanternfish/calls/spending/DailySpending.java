@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.spending;
 
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.statement.StatementContext;
 import org.jspecify.annotations.Nullable;
 
 /** The totals and limits that span statements. No method may block. */

@@ -19,14 +19,14 @@ public record Health(
     String lastFailure,
     Check check,
     Standing standing,
-    Pace pace,
+    Bottleneck pace,
     @Nullable Trouble trouble) {
   public static final Health IDLE =
-      new Health(0, 0, 0, 0, "", Check.NONE, Standing.SOUND, Pace.NO_CALLS, null);
+      new Health(0, 0, 0, 0, "", Check.NONE, Standing.SOUND, Bottleneck.NO_CALLS, null);
 
   /** Whether it has requests queued or open, and no trouble. */
   boolean busy() {
-    return pace != Pace.NO_CALLS;
+    return pace != Bottleneck.NO_CALLS;
   }
 
   /** Whether the ledger's verdict may depend on it, so that its owner must keep reporting. */
@@ -44,7 +44,15 @@ public record Health(
   /** Only its counts still matter. */
   public Health retired() {
     return new Health(
-        answers, replies, failedRows, 0, lastFailure, Check.NONE, standing, Pace.NO_CALLS, null);
+        answers,
+        replies,
+        failedRows,
+        0,
+        lastFailure,
+        Check.NONE,
+        standing,
+        Bottleneck.NO_CALLS,
+        null);
   }
 
   /** What a job's failed rows say about its question. */

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.cluster.Membership;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ public final class Ledgers {
   private final Rpc rpc;
   private final Membership membership;
   private final LongSupplier clock;
-  private final Map<String, Ledger> open = new HashMap<>();
+  private final Map<String, StatementLedger> open = new HashMap<>();
   private final Map<String, Latency> latencies =
       CacheBuilder.newBuilder().maximumSize(REMEMBERED_KINDS).<String, Latency>build().asMap();
   private DailySpending daily = DailySpending.UNTRACKED;
@@ -43,15 +43,15 @@ public final class Ledgers {
   }
 
   public synchronized Open open(StatementContext statement, long maxHedgesPerSite) {
-    Ledger ledger = new Ledger(statement, maxHedgesPerSite, daily, latencies);
+    StatementLedger ledger = new StatementLedger(statement, maxHedgesPerSite, daily, latencies);
     open.put(statement.id(), ledger);
     return new Open(statement.id(), ledger);
   }
 
-  public synchronized Pace pace(String statement) {
-    return open.get(statement) instanceof Ledger ledger
+  public synchronized Bottleneck pace(String statement) {
+    return open.get(statement) instanceof StatementLedger ledger
         ? ledger.pace(clock.getAsLong())
-        : Pace.NO_CALLS;
+        : Bottleneck.NO_CALLS;
   }
 
   private synchronized Reports.Grants grant(String worker, Reports batch) {
@@ -59,7 +59,7 @@ public final class Ledgers {
     int workers = membership.activeWorkers().size();
     Map<Long, Reports.Grant> grants = new HashMap<>();
     for (Reports.Report report : batch.reports()) {
-      if (open.get(report.statement()) instanceof Ledger ledger
+      if (open.get(report.statement()) instanceof StatementLedger ledger
           && ledger.record(batch.sequence(), report, now)) {
         grants.put(report.account(), ledger.grant(worker, report, workers, now));
       }
@@ -70,10 +70,10 @@ public final class Ledgers {
   /** One statement's ledger. Any thread may use it. */
   public final class Open {
     private final String id;
-    private final Ledger ledger;
+    private final StatementLedger ledger;
     private final Supplier<CompletableFuture<Void>> settled = Suppliers.memoize(this::collect);
 
-    private Open(String id, Ledger ledger) {
+    private Open(String id, StatementLedger ledger) {
       this.id = id;
       this.ledger = ledger;
     }

@@ -1,6 +1,6 @@
 package dev.lanternfish.calls.wire;
 
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import java.nio.ByteBuffer;
 
 /** The SHA-256 of all that shapes an answer. */
@@ -26,7 +26,7 @@ public record CallKey(long first, long second, long third, long fourth) {
   }
 
   public int shard() {
-    return Deal.shardOf(first);
+    return ShardAssignment.shardOf(first);
   }
 
   // Spelled out because a record's generated methods are slow until they are compiled.

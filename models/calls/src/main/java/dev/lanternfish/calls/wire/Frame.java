@@ -1,9 +1,9 @@
 package dev.lanternfish.calls.wire;
 
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
 

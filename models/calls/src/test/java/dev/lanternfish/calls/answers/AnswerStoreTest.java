@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.answers;
 
 import static dev.lanternfish.calls.answers.Samples.DAY;
+import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
-import static dev.lanternfish.calls.answers.Samples.SHELF;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -181,11 +181,11 @@ class AnswerStoreTest {
   @Test
   void aFileThatCannotBeReadCostsNoOtherFilesAnswers() {
     List<Entry> entries = stored(samples.entries(100, 100));
-    List<ObjectStore.Listed> readable = store.list(Shelf.ROOT);
+    List<ObjectStore.Listed> readable = store.list(CacheNamespace.ROOT);
     try (Worker other = start("other", LARGE_DISK)) {
       other.put(samples.entries(20, 100));
     }
-    store.list(Shelf.ROOT).stream()
+    store.list(CacheNamespace.ROOT).stream()
         .filter(file -> !readable.contains(file))
         .forEach(file -> store.unreadableKey = file.key());
     assertThat(store.unreadableKey).isNotEmpty();
@@ -205,11 +205,11 @@ class AnswerStoreTest {
   @KnownBug("Z455")
   void aReplacedAnswerDoesNotStandInForOneThatCannotBeRead() {
     List<Entry> old = stored(samples.entries(100, 100));
-    List<ObjectStore.Listed> readable = store.list(Shelf.ROOT);
+    List<ObjectStore.Listed> readable = store.list(CacheNamespace.ROOT);
     try (Worker other = start("other", LARGE_DISK)) {
       other.put(old.stream().map(AnswerStoreTest::replacing).toList());
     }
-    store.list(Shelf.ROOT).stream()
+    store.list(CacheNamespace.ROOT).stream()
         .filter(file -> !readable.contains(file))
         .forEach(file -> store.unreadableKey = file.key());
 
@@ -223,7 +223,7 @@ class AnswerStoreTest {
     store.refusesWrites = true;
     try (Worker owner = start("a", LARGE_DISK);
         Worker other = start("b", LARGE_DISK)) {
-      other.dealAllTo(owner.self().peer());
+      other.assignAllTo(owner.self().peer());
       List<Entry> entries = other.put(samples.entries(10, 100));
       eventually(() -> owner.find(entries).equals(entries));
     }
@@ -257,13 +257,13 @@ class AnswerStoreTest {
   }
 
   @Test
-  void workersThatAreCutFromEachOtherAskThroughTheKeeper() {
+  void workersThatAreCutFromEachOtherAskThroughTheLeader() {
     store.refusesWrites = true;
     try (Worker owner = start("a", LARGE_DISK);
         Worker other = start("b", LARGE_DISK);
-        Worker keeper = start("c", LARGE_DISK)) {
+        Worker leader = start("c", LARGE_DISK)) {
       owner.meet(other);
-      owner.cutFrom(other, keeper);
+      owner.cutFrom(other, leader);
 
       assertThat(other.find(owner.find(owner.put(samples.entries(50, 100))))).hasSize(50);
       assertThat(owner.find(other.find(other.put(samples.entries(50, 100))))).hasSize(50);
@@ -315,16 +315,16 @@ class AnswerStoreTest {
   }
 
   private long storedBytes() {
-    return store.list(Shelf.ROOT).stream().mapToLong(ObjectStore.Listed::size).sum();
+    return store.list(CacheNamespace.ROOT).stream().mapToLong(ObjectStore.Listed::size).sum();
   }
 
   @Test
   void memoryForgetsAnAnswerThatTheStoreHasANewerOneOf() {
     try (Worker returning = start("b", LARGE_DISK)) {
       List<Entry> old = returning.find(returning.put(samples.entries(50, 100)));
-      returning.dealAllTo(new Peer("other", 0, "127.0.0.1", returning.self().peer().port()));
+      returning.assignAllTo(new Peer("other", 0, "127.0.0.1", returning.self().peer().port()));
       List<Entry> fresh = stored(old.stream().map(AnswerStoreTest::replacing).toList());
-      returning.dealAllTo(returning.self().peer());
+      returning.assignAllTo(returning.self().peer());
 
       assertThat(returning.find(fresh)).isEqualTo(fresh);
     }
@@ -335,29 +335,29 @@ class AnswerStoreTest {
   }
 
   @Test
-  void aRetiredShelfLeavesNothingThoughAStatementGoesOn() {
+  void aRetiredNamespaceLeavesNothingThoughAStatementGoesOn() {
     try (Worker worker = start("a", LARGE_DISK)) {
       List<Entry> before = worker.put(samples.entries(10, 100));
-      eventually(() -> !store.list(Shelf.ROOT).isEmpty());
-      AnswerStore.retire(store, SHELF, worker::erase);
+      eventually(() -> !store.list(CacheNamespace.ROOT).isEmpty());
+      AnswerStore.retire(store, NAMESPACE, worker::erase);
       assertThat(worker.find(before)).isEmpty();
 
       List<Entry> after = worker.put(samples.entries(10, 100));
       assertThat(worker.find(after)).isEqualTo(after);
       eventually(() -> valueFiles("a").isEmpty());
     }
-    assertThat(store.list(Shelf.ROOT)).isEmpty();
+    assertThat(store.list(CacheNamespace.ROOT)).isEmpty();
   }
 
   @Test
-  void aWorkerThatWasDownErasesARetiredShelfAndItsSpool() {
+  void aWorkerThatWasDownErasesARetiredNamespaceAndItsSpool() {
     List<Entry> entries = stored(samples.entries(10, 100));
     store.refusesWrites = true;
     stored(samples.entries(10, 100));
     store.refusesWrites = false;
-    AnswerStore.retire(store, SHELF, () -> {});
+    AnswerStore.retire(store, NAMESPACE, () -> {});
     try (Worker restarted = start("a", LARGE_DISK)) {
-      eventually(() -> valueFiles("a").isEmpty() && store.list(Shelf.ROOT).isEmpty());
+      eventually(() -> valueFiles("a").isEmpty() && store.list(CacheNamespace.ROOT).isEmpty());
       assertThat(restarted.find(entries)).isEmpty();
     }
   }
@@ -372,14 +372,14 @@ class AnswerStoreTest {
         buyer.putAndReplicate(entries);
         await().until(() -> holder.replicaBytes() == Entry.size(entries));
       }
-      AnswerStore.retire(store, SHELF, () -> {});
+      AnswerStore.retire(store, NAMESPACE, () -> {});
       store.refusesAnswers = false;
       eventually(() -> holder.replicaBytes() == 0);
 
       await()
           .during(Duration.ofSeconds(2))
           .atMost(Duration.ofMinutes(1))
-          .until(() -> valueFiles("b").isEmpty() && store.list(Shelf.ROOT).isEmpty());
+          .until(() -> valueFiles("b").isEmpty() && store.list(CacheNamespace.ROOT).isEmpty());
     }
   }
 

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.ByteBuffer;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentTest {
-  private static final long SHELF = 7;
+  private static final long NAMESPACE = 7;
 
   private final Samples samples = new Samples();
   private final WatchedStore store = new WatchedStore();
@@ -73,14 +73,15 @@ class SegmentTest {
   @Test
   void aSmallSegmentTakesOneReadToIndexAndOneToRestore() {
     List<Entry> entries = upload(samples.entries(500, 20));
-    var listing = new SegmentListing(store, SHELF);
+    var listing = new SegmentListing(store, NAMESPACE);
     long series = listing.refresh().getFirst().name().series();
 
     load(second, Segment.allShards());
-    new SeriesReader(store, second, SHELF, listing).read(series, Set.of(entries.getFirst().key()));
+    new SeriesReader(store, second, NAMESPACE, listing)
+        .read(series, Set.of(entries.getFirst().key()));
 
     assertThat(store.reads).hasValue(2);
-    assertThat(second.get(SHELF, entries.stream().map(Entry::key).toList(), NOW))
+    assertThat(second.get(NAMESPACE, entries.stream().map(Entry::key).toList(), NOW))
         .hasOnlyElementsOfType(LocalAnswers.Found.Here.class);
   }
 
@@ -88,12 +89,13 @@ class SegmentTest {
   void readingThroughStopsAtTheSegmentThatHasTheAnswer() {
     Entry early = upload(samples.entries(2000, 1)).getFirst();
     IntStream.range(0, 10).forEach(_ -> upload(samples.entries(2000, 1)));
-    var listing = new SegmentListing(store, SHELF);
+    var listing = new SegmentListing(store, NAMESPACE);
     long series = listing.refresh().getFirst().name().series();
     load(second, Segment.allShards());
     store.reads.set(0);
 
-    assertThat(new SeriesReader(store, second, SHELF, listing).read(series, Set.of(early.key())))
+    assertThat(
+            new SeriesReader(store, second, NAMESPACE, listing).read(series, Set.of(early.key())))
         .containsOnlyKeys(early.key());
     assertThat(store.reads).hasValue(1);
   }
@@ -123,9 +125,9 @@ class SegmentTest {
     shards.set(0, 1025);
     var name = new Segment.Name(NOW, NOW + DAY, 999_999_999_999_999_999L, shards);
     try (ObjectStore files = new DirectoryStore(directory)) {
-      files.put(Shelf.prefix(SHELF) + name, new byte[1]);
+      files.put(CacheNamespace.prefix(NAMESPACE) + name, new byte[1]);
 
-      assertThat(SegmentListing.list(files, Shelf.ROOT))
+      assertThat(SegmentListing.list(files, CacheNamespace.ROOT))
           .singleElement()
           .returns(name, SegmentListing.Listed::name);
     }
@@ -140,15 +142,16 @@ class SegmentTest {
   @Test
   void anAnswerIsFoundAfterItsSegmentWasMergedAway() {
     Entry early = upload(samples.entries(1, 100)).getFirst();
-    var listing = new SegmentListing(store, SHELF);
+    var listing = new SegmentListing(store, NAMESPACE);
     long series = listing.refresh().getFirst().name().series();
     List<Entry> entries = new ArrayList<>();
     for (int i = 0; i < 250; i++) {
       entries.addAll(upload(samples.entries(2, 100)));
     }
 
-    assertThat(store.list(Shelf.ROOT)).hasSizeLessThanOrEqualTo(20);
-    assertThat(new SeriesReader(store, second, SHELF, listing).read(series, Set.of(early.key())))
+    assertThat(store.list(CacheNamespace.ROOT)).hasSizeLessThanOrEqualTo(20);
+    assertThat(
+            new SeriesReader(store, second, NAMESPACE, listing).read(series, Set.of(early.key())))
         .containsOnlyKeys(early.key());
     load(second, Segment.allShards());
     assertThat(known(second, entries)).isEqualTo(entries);
@@ -165,10 +168,10 @@ class SegmentTest {
 
     assertThat(known(first, sooner)).isEmpty();
     assertThat(known(first, later)).isEqualTo(later);
-    assertThat(store.list(Shelf.ROOT)).hasSize(1);
+    assertThat(store.list(CacheNamespace.ROOT)).hasSize(1);
     writer.upload();
     first.expire(NOW + 2 * DAY);
-    assertThat(first.shelves()).isEmpty();
+    assertThat(first.namespaces()).isEmpty();
   }
 
   @ParameterizedTest
@@ -190,7 +193,7 @@ class SegmentTest {
   @Test
   void verifyingNamesAFileWithAnyBitFlipped() {
     upload(samples.entries(50, 37));
-    ObjectStore.Listed file = store.list(Shelf.ROOT).getFirst();
+    ObjectStore.Listed file = store.list(CacheNamespace.ROOT).getFirst();
     byte[] sound = store.get(file.key()).orElseThrow();
     AnswerFiles.verify(store, file);
     for (int at = 0; at < sound.length; at += 37) {
@@ -231,14 +234,14 @@ class SegmentTest {
   void aStoreThatGivesNoFileIsNotTakenForAnUnreadableFile() {
     upload(samples.entries(10, 100));
     load(second, Segment.allShards());
-    var earlier = store.list(Shelf.ROOT);
+    var earlier = store.list(CacheNamespace.ROOT);
     upload(samples.entries(10, 100));
-    store.list(Shelf.ROOT).stream()
+    store.list(CacheNamespace.ROOT).stream()
         .filter(file -> !earlier.contains(file))
         .forEach(file -> store.unreadableKey = file.key());
     store.refusesReads = true;
     store.reads.set(0);
-    var loader = new SegmentLoader(store, second, SHELF, new SegmentListing(store, SHELF));
+    var loader = new SegmentLoader(store, second, NAMESPACE, new SegmentListing(store, NAMESPACE));
     var told = new CompletableFuture<Void>();
 
     var load = loader.load(Segment.allShards(), () -> told.complete(null));
@@ -252,10 +255,10 @@ class SegmentTest {
   }
 
   private static byte[] versionOne(List<Entry> entries) {
-    int head = (Deal.SHARDS + 2) * Integer.BYTES;
+    int head = (ShardAssignment.SHARDS + 2) * Integer.BYTES;
     ByteBuffer out = ByteBuffer.allocate(head + (int) Entry.size(entries));
     out.putInt(0x4C464101).position(head);
-    for (int shard = 0; shard <= Deal.SHARDS; shard++) {
+    for (int shard = 0; shard <= ShardAssignment.SHARDS; shard++) {
       out.putInt((shard + 1) * Integer.BYTES, out.position());
       for (Entry entry : entries) {
         if (entry.key().shard() == shard) {
@@ -267,17 +270,19 @@ class SegmentTest {
   }
 
   private void load(LocalAnswers local, BitSet shards) {
-    new SegmentLoader(store, local, SHELF, new SegmentListing(store, SHELF)).load(shards).join();
+    new SegmentLoader(store, local, NAMESPACE, new SegmentListing(store, NAMESPACE))
+        .load(shards)
+        .join();
   }
 
   private List<Entry> upload(List<Entry> entries) {
-    writer.add(SHELF, entries);
+    writer.add(NAMESPACE, entries);
     assertThat(writer.upload()).isTrue();
     return entries;
   }
 
   private static List<Entry> known(LocalAnswers local, List<Entry> entries) {
-    var found = local.get(SHELF, entries.stream().map(Entry::key).toList(), NOW).iterator();
+    var found = local.get(NAMESPACE, entries.stream().map(Entry::key).toList(), NOW).iterator();
     return entries.stream().filter(_ -> !(found.next() instanceof Found.Nowhere)).toList();
   }
 

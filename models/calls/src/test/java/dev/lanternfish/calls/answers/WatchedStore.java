@@ -14,7 +14,7 @@ final class WatchedStore extends InMemoryStore {
 
   @Override
   public void put(String key, byte[] content) {
-    if (refusesWrites || (refusesAnswers && key.startsWith(Shelf.ROOT))) {
+    if (refusesWrites || (refusesAnswers && key.startsWith(CacheNamespace.ROOT))) {
       throw StoreException.unclear("the store is down", null);
     }
     super.put(key, content);

@@ -1,15 +1,15 @@
 package dev.lanternfish.calls.answers;
 
-import static dev.lanternfish.calls.answers.Samples.SHELF;
+import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 
 import com.google.common.reflect.Reflection;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Loop;
-import dev.lanternfish.cluster.Deal;
-import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.net.Rpc;
@@ -45,8 +45,8 @@ final class Worker implements Membership, AutoCloseable {
       RpcServer.start(transport, new RpcServer.Config("w", "127.0.0.1", null, 0, "for tests"));
   private final List<Member> others = new CopyOnWriteArrayList<>();
   private final List<Object> unreachable = new CopyOnWriteArrayList<>();
-  private volatile Member keeper;
-  private volatile Deal deal = new Deal(List.of(rpc.self()));
+  private volatile Member leader;
+  private volatile ShardAssignment assignment = new ShardAssignment(List.of(rpc.self()));
 
   Worker(Path directory, ObjectStore store, long diskBytes) {
     var limits = new AnswerStore.Limits(4 << 20, 16 << 20, diskBytes);
@@ -62,15 +62,15 @@ final class Worker implements Membership, AutoCloseable {
         new AnswerStore(directory, limits, store, loop, new Flusher(Loop.on(loop)), cuttable, this);
   }
 
-  /** They can then reach each other only through their keeper. */
-  void cutFrom(Worker other, Worker keeper) {
-    Detours.forwardOn(keeper.rpc);
+  /** They can then reach each other only through their leader. */
+  void cutFrom(Worker other, Worker leader) {
+    Detours.forwardOn(leader.rpc);
     unreachable.add(other.self().peer());
     other.unreachable.add(self().peer());
     for (Worker each : List.of(this, other)) {
-      each.keeper =
-          new Member(keeper.self().peer(), Member.Role.COORDINATOR, Member.State.ACTIVE, 0, 0);
-      each.others.add(each.keeper);
+      each.leader =
+          new Member(leader.self().peer(), Member.Role.COORDINATOR, Member.State.ACTIVE, 0, 0);
+      each.others.add(each.leader);
     }
   }
 
@@ -80,13 +80,13 @@ final class Worker implements Membership, AutoCloseable {
     other.others.add(self());
   }
 
-  void dealAllTo(Peer owner) {
-    deal = new Deal(List.of(owner));
-    loop.submit(answers::dealsChanged).syncUninterruptibly();
+  void assignAllTo(Peer owner) {
+    assignment = new ShardAssignment(List.of(owner));
+    loop.submit(answers::assignmentsChanged).syncUninterruptibly();
   }
 
   List<Entry> put(List<Entry> entries) {
-    loop.submit(() -> entries.forEach(entry -> answers.put(SHELF, entry.key(), entry.stored())))
+    loop.submit(() -> entries.forEach(entry -> answers.put(NAMESPACE, entry.key(), entry.stored())))
         .syncUninterruptibly();
     return entries;
   }
@@ -101,7 +101,7 @@ final class Worker implements Membership, AutoCloseable {
         entries.stream()
             .map(each -> new Asked(each.key(), large, new CompletableFuture<>()))
             .toList();
-    loop.execute(() -> asked.forEach(lookup -> answers.lookUp(SHELF, lookup)));
+    loop.execute(() -> asked.forEach(lookup -> answers.lookUp(NAMESPACE, lookup)));
     return CompletableFuture.allOf(
             asked.stream().map(Asked::answer).toArray(CompletableFuture[]::new))
         .orTimeout(2, TimeUnit.MINUTES)
@@ -120,7 +120,7 @@ final class Worker implements Membership, AutoCloseable {
 
   void putAndReplicate(List<Entry> entries) {
     put(entries);
-    CompletableFuture.completedFuture(SHELF)
+    CompletableFuture.completedFuture(NAMESPACE)
         .thenComposeAsync(_ -> answers.replicate(), loop)
         .join();
   }
@@ -130,7 +130,7 @@ final class Worker implements Membership, AutoCloseable {
   }
 
   void erase() {
-    CompletableFuture.completedFuture(SHELF).thenComposeAsync(answers::erase, loop).join();
+    CompletableFuture.completedFuture(NAMESPACE).thenComposeAsync(answers::erase, loop).join();
   }
 
   @Override
@@ -144,22 +144,22 @@ final class Worker implements Membership, AutoCloseable {
   }
 
   @Override
-  public Optional<Deal> deal(String gateway) {
-    return Optional.of(deal);
+  public Optional<ShardAssignment> assignment(String gateway) {
+    return Optional.of(assignment);
   }
 
   @Override
-  public Optional<String> keeper() {
-    return Optional.ofNullable(keeper).map(Member::name);
+  public Optional<String> leader() {
+    return Optional.ofNullable(leader).map(Member::name);
   }
 
   @Override
   public Optional<Member> member(String name) {
-    return Optional.ofNullable(keeper);
+    return Optional.ofNullable(leader);
   }
 
   @Override
-  public CompletableFuture<Map<String, Load>> loads() {
+  public CompletableFuture<Map<String, NodeLoad>> loads() {
     return CompletableFuture.completedFuture(Map.of());
   }
 

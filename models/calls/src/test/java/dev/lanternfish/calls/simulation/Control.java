@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.simulation;
 
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.fakecluster.FakeCluster;
 import dev.lanternfish.net.Peer;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ final class Control extends FakeCluster {
 
   private final Timeline time;
   private final Set<List<Object>> unreachable = new HashSet<>();
-  private final Map<String, Deal> deals = new HashMap<>();
+  private final Map<String, ShardAssignment> assignments = new HashMap<>();
 
   Control(Timeline time) {
     this.time = time;
@@ -42,15 +42,16 @@ final class Control extends FakeCluster {
 
   @Override
   public void changed() {
-    deals.clear();
+    assignments.clear();
     List<Peer> workers = activeWorkers().stream().map(Member::peer).toList();
     for (String gateway : quotas.keySet()) {
       List<Peer> able =
           workers.stream().filter(peer -> !unreachable.contains(List.of(gateway, peer))).toList();
       if (!workers.isEmpty() && !dropped.contains(gateway)) {
-        deals.put(
+        assignments.put(
             gateway,
-            new Deal((able.isEmpty() ? workers : able).stream().limit(mostOwners).toList()));
+            new ShardAssignment(
+                (able.isEmpty() ? workers : able).stream().limit(mostOwners).toList()));
       }
     }
     shardsMoved |= time.now() > 0;
@@ -58,8 +59,8 @@ final class Control extends FakeCluster {
   }
 
   @Override
-  protected Optional<Deal> deal(String gateway) {
-    return Optional.ofNullable(deals.get(gateway));
+  protected Optional<ShardAssignment> assignment(String gateway) {
+    return Optional.ofNullable(assignments.get(gateway));
   }
 
   @Override
@@ -68,8 +69,8 @@ final class Control extends FakeCluster {
         .get(gateway)
         .share(
             () ->
-                deal(gateway).map(deal -> deal.shardCount(owner.peer())).orElse(0)
-                    / (double) Deal.SHARDS,
+                assignment(gateway).map(assignment -> assignment.shardCount(owner.peer())).orElse(0)
+                    / (double) ShardAssignment.SHARDS,
             reachable -> time.after(NEWS_DELAY, () -> setReachable(owner, gateway, reachable)));
   }
 

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.calls.answers.AnswerStore;
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.Model;
@@ -119,12 +119,12 @@ class GatewaysTest extends Simulated {
   @Test
   void theFirstGatewaysOwnersLoadWhatTheFallbackBought() {
     world.query(rows("earlier", 100)).with(run -> run.fallback = true).finish();
-    assertThat(world.reloadedShelves).isEmpty();
+    assertThat(world.reloadedNamespaces).isEmpty();
 
     gateway.failShare = 1;
     Run query = world.query(TEXTS).with(run -> run.fallback = true).finish().assertRight();
 
-    assertThat(world.reloadedShelves).containsExactly(Shelf.of(query.site(0).model()));
+    assertThat(world.reloadedNamespaces).containsExactly(CacheNamespace.of(query.site(0).model()));
   }
 
   @Test

@@ -3,7 +3,7 @@ package dev.lanternfish.calls.simulation;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.ShardAssignment;
 import org.junit.jupiter.api.Test;
 
 /** Calls that are under way when an owner loses its shards, and so its permits. */
@@ -56,7 +56,7 @@ class MovedShardsTest extends Simulated {
   /** The unsent calls are what a task keeps few of, so these would soon stop all its others. */
   @Test
   void aJobsCallsThatWaitForALoadAreNotCountedAsUnsent() {
-    world.loadingShards = Deal.SHARDS / 8;
+    world.loadingShards = ShardAssignment.SHARDS / 8;
     Run job = world.job(rows("row", 800)).start();
     world.time.run(10);
 
@@ -68,7 +68,7 @@ class MovedShardsTest extends Simulated {
 
   @Test
   void norAreTheyAtAnOwnerThatHasNothingToSend() {
-    world.loadingShards = Deal.SHARDS;
+    world.loadingShards = ShardAssignment.SHARDS;
     Run job = world.job(rows("row", 100)).start();
     world.time.run(0.5);
 

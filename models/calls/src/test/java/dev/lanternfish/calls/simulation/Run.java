@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.calls.spending.Ledgers;
 import dev.lanternfish.cluster.StatementLeases;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
@@ -13,6 +12,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slices;
 import java.time.Duration;
 import java.time.Instant;

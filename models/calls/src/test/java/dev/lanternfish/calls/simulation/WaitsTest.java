@@ -108,7 +108,7 @@ class WaitsTest extends Simulated {
     assertThat(world.query(List.of("b")).finish().assertRight().seconds).isLessThan(65);
   }
 
-  /** The keeper still hears the owner, so it stays a member and keeps its shards. */
+  /** The leader still hears the owner, so it stays a member and keeps its shards. */
   @Test
   void aQueryEndsThoughItCannotReachTheOnlyOwner() {
     start(1, new Quota(100, 0, 0, 0));

@@ -2,10 +2,10 @@ package dev.lanternfish.calls.simulation;
 
 import dev.lanternfish.calls.CallPath;
 import dev.lanternfish.calls.answers.AnswerStore;
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.flight.AnswerStorage;
 import dev.lanternfish.calls.flight.Owner;
-import dev.lanternfish.calls.flight.Storage;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.calls.wire.CallKey;
@@ -14,10 +14,10 @@ import dev.lanternfish.calls.wire.Frames;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.Spool;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import java.net.URI;
@@ -59,7 +59,7 @@ final class World implements AutoCloseable {
   /** The look-ups of this many shards are held, as behind a long load. */
   int loadingShards;
 
-  final Set<Shelf> reloadedShelves = new HashSet<>();
+  final Set<CacheNamespace> reloadedNamespaces = new HashSet<>();
 
   long lookUpNanos;
   final Map<CallKey, Stored> store = new HashMap<>();
@@ -126,7 +126,7 @@ final class World implements AutoCloseable {
     spool.close();
   }
 
-  final class Node implements Storage {
+  final class Node implements AnswerStorage {
     final Member member;
     final CallPath path;
     private final Loop loop;
@@ -157,16 +157,16 @@ final class World implements AutoCloseable {
       control
           .seenBy(member)
           .membership()
-          .onChange(_ -> loop.schedule(path::dealsChanged, time.random.nextLong(20_000_000)));
+          .onChange(_ -> loop.schedule(path::assignmentsChanged, time.random.nextLong(20_000_000)));
       control.join(member);
     }
 
     /** Look-ups come back in any order, as those that must read the store do. */
     @Override
-    public void lookUp(Shelf shelf, AnswerStore.Lookup lookup) {
+    public void lookUp(CacheNamespace namespace, AnswerStore.Lookup lookup) {
       if (lookup.key().shard() < loadingShards) {
         lookup.held();
-        loop.schedule(() -> lookUp(shelf, lookup), Timeline.nanos(1));
+        loop.schedule(() -> lookUp(namespace, lookup), Timeline.nanos(1));
         return;
       }
       Stored found = store.get(lookup.key());
@@ -193,7 +193,7 @@ final class World implements AutoCloseable {
     }
 
     @Override
-    public void put(Shelf shelf, CallKey key, Stored stored) {
+    public void put(CacheNamespace namespace, CallKey key, Stored stored) {
       puts++;
       if (bug == Bug.LATE_PUTS) {
         loop.schedule(() -> store.put(key, stored), Timeline.nanos(1));
@@ -216,8 +216,8 @@ final class World implements AutoCloseable {
     }
 
     @Override
-    public void expectOthers(Shelf shelf) {
-      reloadedShelves.add(shelf);
+    public void expectOthers(CacheNamespace namespace) {
+      reloadedNamespaces.add(namespace);
     }
 
     @Override

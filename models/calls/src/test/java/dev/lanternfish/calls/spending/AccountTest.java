@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -65,10 +65,10 @@ class AccountTest {
   @Test
   void aStuckAccountReportsAsSoonAsABillFreesSomeBudget() {
     var request = new Amount(1, 100, 0.01);
-    var site = new Tally(null);
+    var site = new SiteTally(null);
     account.granted(account.report(), new Reports.Grant(request, List.of(), false, 1, false, null));
     assertThat(account.isCostLimited()).isTrue();
-    account.send(site, Tally.Purpose.FIRST, request);
+    account.send(site, SiteTally.Purpose.FIRST, request);
     assertThat(account.covers(request)).isFalse();
     account.need(request);
     int before = urgentReports;

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Outcome;
-import dev.lanternfish.gateway.provider.Usage;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,7 +73,7 @@ final class Bodies {
    * Budgets must hold whatever the gateway reports, so an estimate replaces a count that is absent
    * or impossible. Some models' reasoning shows only in the total.
    */
-  static Usage usage(JsonNode usage, long estimatedInput, long estimatedOutput) {
+  static TokenUsage usage(JsonNode usage, long estimatedInput, long estimatedOutput) {
     long input = Math.max(count(usage.path("prompt_tokens")), count(usage.path("input_tokens")));
     long output =
         Math.max(count(usage.path("completion_tokens")), count(usage.path("output_tokens")));
@@ -84,7 +84,7 @@ final class Bodies {
     }
     output = Math.max(output, total - input);
     long cached = count(usage.path("prompt_tokens_details").path("cached_tokens"));
-    return new Usage(
+    return new TokenUsage(
         input, Math.min(cached, input), output > 0 ? output : estimatedOutput, reported);
   }
 

@@ -11,7 +11,7 @@ import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.gateway.provider.Usage;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -276,7 +276,7 @@ final class ChatPrompt implements Prompt {
       } else {
         return refusal.outcome();
       }
-      return new Outcome.Reworded(Usage.NONE);
+      return new Outcome.Reworded(TokenUsage.NONE);
     }
   }
 }

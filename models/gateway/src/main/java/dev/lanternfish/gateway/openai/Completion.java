@@ -2,7 +2,7 @@ package dev.lanternfish.gateway.openai;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.model.Thoughts;
-import dev.lanternfish.gateway.provider.Usage;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param content without the model's thoughts
  * @param reasoned whether there were any, shown or hidden
  */
-record Completion(String content, Ending ending, boolean reasoned, Usage usage, String servedBy) {
+record Completion(
+    String content, Ending ending, boolean reasoned, TokenUsage usage, String servedBy) {
   enum Ending {
     WHOLE,
     /** Said to be whole, but exactly as long as its cap. */

@@ -6,7 +6,7 @@ import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
-import dev.lanternfish.gateway.provider.Usage;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.List;
 
 /** Writes embeddings requests. */
@@ -70,7 +70,7 @@ record EmbeddingPrompt(Model model, Question question, Dialect dialect) implemen
     Refusal refusal = new Refusal(model, reply, Bodies.parse(reply.body()));
     if (base64 && refusal.isAboutEncoding()) {
       dialect.refusesBase64 = true;
-      return new Outcome.Reworded(Usage.NONE);
+      return new Outcome.Reworded(TokenUsage.NONE);
     }
     return refusal.outcome();
   }

@@ -10,7 +10,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.gateway.provider.Usage;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -181,7 +181,7 @@ final class Refusal {
     return reply.noRetry()
         ? new Outcome.Unexplained(error("failed and asked for no retry", ""), detail())
         : new Outcome.Transient(
-            summary, reply.retryAfter(), status == 503 || status == 529, Usage.NONE, detail());
+            summary, reply.retryAfter(), status == 503 || status == 529, TokenUsage.NONE, detail());
   }
 
   private Outcome tooLong() {

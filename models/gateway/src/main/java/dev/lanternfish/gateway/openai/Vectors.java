@@ -12,7 +12,7 @@ import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.gateway.provider.Usage;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -122,7 +122,7 @@ final class Vectors {
   }
 
   /** Position proves nothing: gateways have sent items out of order and with repeated indexes. */
-  private static Outcome match(List<Item> items, int rows, Usage usage, String servedBy) {
+  private static Outcome match(List<Item> items, int rows, TokenUsage usage, String servedBy) {
     Result[] results = new Result[rows];
     int size = items.getFirst().floats().length;
     boolean whole = items.size() == rows && size > 0 && size % Float.BYTES == 0;

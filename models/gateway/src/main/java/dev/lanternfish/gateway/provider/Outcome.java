@@ -6,8 +6,8 @@ import java.util.List;
 
 /** What a reply says. Who is to blame for a failure is for the caller to prove. */
 public sealed interface Outcome {
-  default Usage usage() {
-    return Usage.NONE;
+  default TokenUsage usage() {
+    return TokenUsage.NONE;
   }
 
   /**
@@ -22,10 +22,10 @@ public sealed interface Outcome {
    * @param results one for each input, in the inputs' order
    * @param servedBy the model that the reply names, or empty
    */
-  record Answered(List<Result> results, Usage usage, String servedBy) implements Outcome {}
+  record Answered(List<Result> results, TokenUsage usage, String servedBy) implements Outcome {}
 
   /** A packed reply that cannot be trusted: each row must be asked about alone. */
-  record BadPack(Usage usage) implements Outcome {}
+  record BadPack(TokenUsage usage) implements Outcome {}
 
   /**
    * The gateway says that an input is too long or is filtered.
@@ -51,7 +51,7 @@ public sealed interface Outcome {
    * The provider has learned something of the model's dialect: encode the request again. This costs
    * the inputs no attempt, and happens to a request only a few times.
    */
-  record Reworded(Usage usage) implements Outcome {}
+  record Reworded(TokenUsage usage) implements Outcome {}
 
   /** A rate limit, which delays the inputs and costs them no attempt. */
   record Throttled(Duration retryAfter, String detail) implements Outcome {}
@@ -65,13 +65,13 @@ public sealed interface Outcome {
    * @param overloaded whether it may be a limiter's way to say "slower"
    */
   record Transient(
-      String cause, Duration retryAfter, boolean overloaded, Usage usage, String detail)
+      String cause, Duration retryAfter, boolean overloaded, TokenUsage usage, String detail)
       implements Outcome {
     public Transient(String cause) {
-      this(cause, Usage.NONE);
+      this(cause, TokenUsage.NONE);
     }
 
-    public Transient(String cause, Usage usage) {
+    public Transient(String cause, TokenUsage usage) {
       this(cause, Duration.ZERO, false, usage, "");
     }
   }

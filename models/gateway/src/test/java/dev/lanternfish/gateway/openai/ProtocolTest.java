@@ -7,7 +7,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
-import dev.lanternfish.gateway.provider.Usage;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +103,7 @@ class ProtocolTest extends ProviderFixture {
     Outcome outcome = read(summarize, ONE, 200, body.formatted(message, finish));
 
     assertThat(values(summarize, outcome)).containsExactly(reason);
-    assertThat(outcome.usage()).isEqualTo(new Usage(7, 0, 2, true));
+    assertThat(outcome.usage()).isEqualTo(new TokenUsage(7, 0, 2, true));
   }
 
   @ParameterizedTest

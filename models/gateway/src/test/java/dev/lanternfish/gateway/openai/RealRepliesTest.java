@@ -8,7 +8,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
-import dev.lanternfish.gateway.provider.Usage;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -123,7 +123,7 @@ class RealRepliesTest extends ProviderFixture {
           """)
   void noFormOfUsageIsFree(String usage, long input, long cached, long output, boolean reported) {
     assertThat(chat(summarize, "'Late.'", "'stop'", usage).usage())
-        .isEqualTo(new Usage(input, cached, output, reported));
+        .isEqualTo(new TokenUsage(input, cached, output, reported));
   }
 
   @ParameterizedTest
@@ -156,7 +156,7 @@ class RealRepliesTest extends ProviderFixture {
     assertThat(sentiment.fullCap(1, 1)).isEqualTo(20);
 
     assertThat(chat(sentiment, "''", "'length'", "{'prompt_tokens':9,'completion_tokens':20}"))
-        .isEqualTo(new Outcome.Reworded(new Usage(9, 0, 20, true)));
+        .isEqualTo(new Outcome.Reworded(new TokenUsage(9, 0, 20, true)));
 
     assertThat(sentiment.fullCap(1, 1)).isEqualTo(4116);
     assertThat(values(sentiment, chat(sentiment, "''", "'length'", "null")))

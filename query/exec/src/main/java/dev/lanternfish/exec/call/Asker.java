@@ -59,7 +59,7 @@ final class Asker {
 
   /** Sends rows to a stop, and returns by how many bytes they grew. */
   long ask(Route.Stop stop, Page wide, List<WaitingRow> rows, boolean spoolLongRows) {
-    List<Question> questions = stop.questions();
+    List<CompiledQuestion> questions = stop.questions();
     List<List<@Nullable List<Object>>> arguments =
         questions.stream().map(question -> question.argumentsOf(wide)).toList();
     long fixedBytes = OVERHEAD_BYTES + route.answerBytes();
@@ -149,7 +149,11 @@ final class Asker {
   }
 
   private void send(
-      WaitingRow row, int index, Question question, List<Object> arguments, long textBytes) {
+      WaitingRow row,
+      int index,
+      CompiledQuestion question,
+      List<Object> arguments,
+      long textBytes) {
     boolean kept = keepCalls;
     backlogs.add(
         new Backlog.Call(
@@ -175,7 +179,7 @@ final class Asker {
   }
 
   /** Answers that are shared or stored are free. */
-  private double cost(Question question, long tokens) {
+  private double cost(CompiledQuestion question, long tokens) {
     double paidShare =
         Math.min(1, (caller.paidAnswers(question.site()) + 1.0) / (question.answered() + 1));
     return paidShare * (question.site().model().cost(tokens, 0) + tokens * UNPRICED_TOKEN_COST);

@@ -36,7 +36,7 @@ final class Backlog {
   record Call(
       CallSite site,
       List<Object> arguments,
-      long sample,
+      long draw,
       long bytes,
       Consumer<CompletableFuture<Answer>> sent) {}
 
@@ -112,7 +112,7 @@ final class Backlog {
   private void ask(Call call) {
     asked++;
     unsent++;
-    CompletableFuture<Answer> answer = caller.ask(call.site, call.arguments, call.sample);
+    CompletableFuture<Answer> answer = caller.ask(call.site, call.arguments, call.draw);
     answer.thenRun(answered::increment);
     call.sent.accept(answer);
   }

@@ -20,7 +20,7 @@ public record CallEnvironment(
     Supplier<ModelCaller> callers,
     int tasks,
     long slack,
-    Function<ModelCall, Demand> demand,
+    Function<ModelCall, ClientDemand> demand,
     Map<ModelCall, FirstInput> firstInputs,
     ProxyCache proxies,
     CallCounters counters) {}

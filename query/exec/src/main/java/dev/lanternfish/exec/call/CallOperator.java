@@ -65,7 +65,7 @@ final class CallOperator implements Operator {
   private final ModelSettings settings;
   private final ModelCaller caller;
   private final CallCounters counters;
-  private final Demand demand;
+  private final ClientDemand demand;
   private final GateFailures.@Nullable Listener gate;
   private final Reservation memory;
   private final long maxBytes;
@@ -101,7 +101,7 @@ final class CallOperator implements Operator {
   CallOperator(
       OperatorContext context,
       ModelCall node,
-      Demand demand,
+      ClientDemand demand,
       GateFailures.@Nullable Listener gate,
       CallEnvironment environment) {
     this.gate = gate;
@@ -309,7 +309,7 @@ final class CallOperator implements Operator {
               "%s failed for a row: %s%s (SET model_error_policy = 'null' gives NULL for such rows)"
                   .formatted(
                       site.function().sqlName(),
-                      Question.describe(failure),
+                      CompiledQuestion.describe(failure),
                       route.describe(row, i)));
       if (!node.keepOrder() && gate == null) {
         throw row.failure;

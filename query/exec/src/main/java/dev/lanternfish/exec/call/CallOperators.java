@@ -1,7 +1,7 @@
 package dev.lanternfish.exec.call;
 
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.Limit;
@@ -35,7 +35,7 @@ public final class CallOperators implements OperatorPlanner {
     if (!(node instanceof ModelCall call)) {
       return Optional.empty();
     }
-    Demand demand = environment.demand().apply(call);
+    ClientDemand demand = environment.demand().apply(call);
     Pipeline input = planner.plan(call.input());
     if (demand.rows() == Limit.ALL && isLimited(call.input())) {
       input.then(Barrier.MINIMUM_BYTES, context -> new Barrier(context.memory()));
@@ -54,7 +54,8 @@ public final class CallOperators implements OperatorPlanner {
       pipeline.then(
           CallOperator.MINIMUM_BYTES,
           context ->
-              new CallOperator(context, phase, paced ? new Demand(0) : demand, gate, environment));
+              new CallOperator(
+                  context, phase, paced ? new ClientDemand(0) : demand, gate, environment));
     }
     return Optional.of(pipeline);
   }

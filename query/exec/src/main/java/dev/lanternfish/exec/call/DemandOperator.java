@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes every row on, and paces the calls before it by the rows that the client still lacks. */
 public final class DemandOperator implements Operator {
-  private final Demand demand;
+  private final ClientDemand demand;
   private CompletableFuture<?> nextRaise;
   private @Nullable Page output;
   private long passedRows;
   private boolean inputEnded;
   private boolean satisfied;
 
-  public DemandOperator(Demand demand) {
+  public DemandOperator(ClientDemand demand) {
     this.demand = demand;
     this.nextRaise = demand.nextRaise();
   }

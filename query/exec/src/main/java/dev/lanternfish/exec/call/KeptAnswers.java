@@ -74,9 +74,9 @@ public final class KeptAnswers {
     }
 
     @Override
-    public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample) {
+    public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long draw) {
       if (!site.model().reuseAnswers()) {
-        return caller.ask(site, arguments, sample);
+        return caller.ask(site, arguments, draw);
       }
       Hasher hasher = Hashing.sha256().newHasher().putInt(site.id());
       hash(arguments, hasher);
@@ -85,7 +85,7 @@ public final class KeptAnswers {
       if (find(key) instanceof Kept kept && kept.caller() != id) {
         return CompletableFuture.completedFuture(kept.answer());
       }
-      CompletableFuture<Answer> asked = caller.ask(site, arguments, sample);
+      CompletableFuture<Answer> asked = caller.ask(site, arguments, draw);
       asked.thenAccept(
           answer -> {
             if (answer instanceof Answer.Value value) {

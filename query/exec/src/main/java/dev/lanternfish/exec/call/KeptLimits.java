@@ -1,9 +1,9 @@
 package dev.lanternfish.exec.call;
 
 import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.PlanNode;
@@ -33,11 +33,11 @@ public record KeptLimits(Map<Limit, KeptRows> kept, OperatorPlanner plain)
                 chosen ->
                     chosen.then(
                         Barrier.MINIMUM_BYTES,
-                        context -> new Keeper(rows, limit.count(), context.memory())))
+                        context -> new Leader(rows, limit.count(), context.memory())))
         : Optional.empty();
   }
 
-  private static final class Keeper implements Operator {
+  private static final class Leader implements Operator {
     private final KeptRows kept;
     private final Reservation memory;
     private final ArrayDeque<Page> output = new ArrayDeque<>();
@@ -46,7 +46,7 @@ public record KeptLimits(Map<Limit, KeptRows> kept, OperatorPlanner plain)
     private boolean holding = true;
     private boolean inputEnded;
 
-    Keeper(KeptRows kept, long count, Reservation memory) {
+    Leader(KeptRows kept, long count, Reservation memory) {
       this.kept = kept;
       this.memory = memory;
       lackingRows = count;

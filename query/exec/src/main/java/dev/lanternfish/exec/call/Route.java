@@ -1,6 +1,6 @@
 package dev.lanternfish.exec.call;
 
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.Ask;
@@ -31,7 +31,7 @@ final class Route {
    */
   record Stop(
       int step,
-      List<Question> questions,
+      List<CompiledQuestion> questions,
       @Nullable Selector keep,
       BitSet done,
       List<Integer> carried,
@@ -44,7 +44,7 @@ final class Route {
   private final List<SqlType> wideTypes;
   private final int inputColumns;
   private final StepOrder order;
-  private final List<List<Question>> questions = new ArrayList<>();
+  private final List<List<CompiledQuestion>> questions = new ArrayList<>();
   private final List<@Nullable Selector> keeps = new ArrayList<>();
   private final List<Integer> firstColumns = new ArrayList<>();
   private final List<Block> nulls;
@@ -60,9 +60,9 @@ final class Route {
     int column = inputColumns;
     for (ModelCall.Step step : node.steps()) {
       firstColumns.add(column);
-      List<Question> compiled = new ArrayList<>();
+      List<CompiledQuestion> compiled = new ArrayList<>();
       for (Ask ask : step.asks()) {
-        compiled.add(new Question(ask, column, wideTypes.size(), statement, proxies));
+        compiled.add(new CompiledQuestion(ask, column, wideTypes.size(), statement, proxies));
         column += 2;
       }
       questions.add(compiled);
@@ -79,7 +79,7 @@ final class Route {
     return CompletableFuture.allOf(
         questions.stream()
             .flatMap(List::stream)
-            .map(Question::ready)
+            .map(CompiledQuestion::ready)
             .toArray(CompletableFuture[]::new));
   }
 

@@ -14,8 +14,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * Numbers a scan's rows by where they lie in their files, in an extra last column that only a call
- * operator reads. A replay gives each row the same number, and so finds the sample that it paid
- * for.
+ * operator reads. A replay gives each row the same number, and so finds the random answer that it
+ * paid for.
  */
 public final class RowKeys {
   private final int fragment;

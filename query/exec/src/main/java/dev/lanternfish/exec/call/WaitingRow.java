@@ -21,7 +21,7 @@ final class WaitingRow {
     DROPPED
   }
 
-  /** Tells it from equal rows, which above temperature 0 each get their own sample. */
+  /** Tells it from equal rows, which above temperature 0 each get their own random answer. */
   final long key;
 
   Fate fate = Fate.UNDECIDED;

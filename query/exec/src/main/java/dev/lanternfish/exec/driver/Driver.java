@@ -1,6 +1,6 @@
 package dev.lanternfish.exec.driver;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.Operator;
@@ -8,7 +8,6 @@ import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.page.RowSizes;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +92,7 @@ final class Driver {
     return done;
   }
 
-  /** Any thread may ask. Work under way stops at its next {@link Effort} checkpoint. */
+  /** Any thread may ask. Work under way stops at its next {@link CancellationCheck} checkpoint. */
   void stop() {
     stopped.complete(STOPPED);
   }
@@ -122,7 +121,7 @@ final class Driver {
 
   /** What waits for the driver's end runs after this, and so is not stopped with it. */
   private Turn work(long deadlineNanos, Runnable wake) {
-    try (var _ = Effort.begin(stopped)) {
+    try (var _ = CancellationCheck.begin(stopped)) {
       memory.checkOverdraft();
       while (!stopped.isDone() && !links.getLast().operator.isFinished()) {
         if (!movePages() && !pace() && mustWait(wake)) {
@@ -209,7 +208,7 @@ final class Driver {
     for (int i = 0; i < end; i++) {
       Link link = links.removeFirst();
       try (OperatorContext _ = link.context;
-          var _ = Effort.begin(new CompletableFuture<>())) {
+          var _ = CancellationCheck.begin(new CompletableFuture<>())) {
         link.operator.close();
       } catch (RuntimeException e) {
         LOG.warn("query {}: an operator failed to close", statement, e);

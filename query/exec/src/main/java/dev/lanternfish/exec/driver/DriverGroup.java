@@ -2,7 +2,6 @@ package dev.lanternfish.exec.driver;
 
 import dev.lanternfish.exec.Futures;
 import dev.lanternfish.exec.TaskContext;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

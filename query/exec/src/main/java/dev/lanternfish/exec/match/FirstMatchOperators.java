@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.call.GateFailures;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.exec.stream.StreamingOperator;
 import dev.lanternfish.plan.FirstMatch;

@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.driver.DriverGroup;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
 import dev.lanternfish.exec.exchange.HashSink;

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.pipeline;
 
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.plan.PlanNode;
 import java.util.Optional;
 

@@ -2,6 +2,7 @@ package dev.lanternfish.exec.pipeline;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.TaskContext;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.exchange.HeldPages;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.SortKey;

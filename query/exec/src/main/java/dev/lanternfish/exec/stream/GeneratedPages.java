@@ -1,13 +1,13 @@
 package dev.lanternfish.exec.stream;
 
 import com.google.common.collect.AbstractIterator;
-import dev.lanternfish.core.Effort;
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.PageProcessor;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.plan.Generate;
@@ -124,7 +124,7 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
         if (row + 1 == input.getPositionCount()) {
           return false;
         }
-        Effort.spend(Effort.OBJECT_BYTES);
+        CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
         row++;
         ordinal = 0;
         sets = open();

@@ -1,7 +1,7 @@
 package dev.lanternfish.exec.stream;
 
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.RowIds;

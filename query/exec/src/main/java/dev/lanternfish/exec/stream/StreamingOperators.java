@@ -1,12 +1,12 @@
 package dev.lanternfish.exec.stream;
 
 import com.google.common.collect.Lists;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.expr.ConstantFolder;
 import dev.lanternfish.expr.PageProcessor;

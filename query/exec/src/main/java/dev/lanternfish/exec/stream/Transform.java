@@ -1,7 +1,7 @@
 package dev.lanternfish.exec.stream;
 
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.PageProcessor;
 import dev.lanternfish.plan.Filter;

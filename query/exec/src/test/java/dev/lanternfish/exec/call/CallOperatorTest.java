@@ -23,7 +23,7 @@ import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.TestTask;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -62,7 +62,7 @@ class CallOperatorTest {
   private final FakeCaller caller = new FakeCaller(CallOperatorTest::answer);
   private ModelSettings settings = ModelSettings.DEFAULT;
   private LongFunction<String> body = Long::toString;
-  private Demand demand = Demand.all();
+  private ClientDemand demand = ClientDemand.all();
   private TestTask task;
 
   private static Model modelAt(String gateway) {
@@ -258,7 +258,7 @@ class CallOperatorTest {
 
   @Test
   void theClientsDemandPacesTheCalls() throws Exception {
-    demand = new Demand(5);
+    demand = new ClientDemand(5);
     startSummaries(1000, false);
     assertThat(task.read(5)).hasSize(5);
     assertThat(settled(caller::calls)).isEqualTo(5);

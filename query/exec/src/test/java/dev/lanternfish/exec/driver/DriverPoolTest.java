@@ -4,14 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.SourceOperator;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.exec.memory.MemoryPool;
-import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.stream.PagesSource;
 import io.trino.spi.Page;
 import java.nio.file.Path;
@@ -121,7 +120,7 @@ class DriverPoolTest {
     Pipeline empty = new Pipeline(1).then(_ -> new PagesSource(Collections.emptyIterator()));
     Driver driver = new Driver(empty, 0, task("job"), new AtomicLongArray(0));
     CompletableFuture<Void> report =
-        driver.done().thenRun(driver::stop).thenRun(() -> Effort.spend(1));
+        driver.done().thenRun(driver::stop).thenRun(() -> CancellationCheck.spend(1));
 
     driver.run(System.nanoTime() + SECONDS.toNanos(60), () -> {});
 

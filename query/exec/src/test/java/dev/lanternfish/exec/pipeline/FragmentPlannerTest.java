@@ -12,7 +12,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.exec.stream.StreamingOperator;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.GroupingSets;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Project;

@@ -1,8 +1,8 @@
 package dev.lanternfish.expr.aggregate;
 
 import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.expr.format.JsonValues;
 import dev.lanternfish.expr.value.JsonText;
-import dev.lanternfish.expr.value.JsonValues;
 import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.expr.vector.Vector;
 import java.util.List;

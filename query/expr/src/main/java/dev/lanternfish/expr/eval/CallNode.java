@@ -1,7 +1,7 @@
 package dev.lanternfish.expr.eval;
 
-import dev.lanternfish.core.Effort;
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.library.Comparison;
@@ -58,7 +58,7 @@ record CallNode(
   }
 
   private Vector call(List<Vector> values, int size) {
-    Effort.spend(size);
+    CancellationCheck.spend(size);
     try {
       return kernel.apply(new Kernel.Batch(values, size, type, context));
     } catch (ArithmeticException | DateTimeException e) {

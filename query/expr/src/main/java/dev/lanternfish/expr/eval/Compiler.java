@@ -1,18 +1,18 @@
 package dev.lanternfish.expr.eval;
 
 import com.google.common.base.Suppliers;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.CastContext;
-import dev.lanternfish.expr.Casts;
-import dev.lanternfish.expr.Functions;
-import dev.lanternfish.expr.Signature;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Resolved;
+import dev.lanternfish.expr.function.Signature;
 import dev.lanternfish.expr.library.ArrayFunctions;
 import dev.lanternfish.expr.library.Builtins;
 import dev.lanternfish.expr.library.CastKernels;
+import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.expr.type.CastContext;
+import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;

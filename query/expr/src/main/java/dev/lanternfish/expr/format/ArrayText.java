@@ -1,7 +1,7 @@
 package dev.lanternfish.expr.format;
 
 import com.google.common.base.CharMatcher;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.value.Texts;
@@ -54,7 +54,7 @@ final class ArrayText {
     for (boolean more = !SPACE.matchesAllOf(reader.body);
         more;
         more = reader.position++ < reader.body.length()) {
-      Effort.spend(Effort.OBJECT_BYTES);
+      CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
       String element = reader.nextElement();
       elements.add(element == null ? null : parseElement.apply(element));
     }

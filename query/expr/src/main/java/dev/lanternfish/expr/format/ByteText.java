@@ -3,7 +3,7 @@ package dev.lanternfish.expr.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.value.Errors;
 import java.util.Arrays;
@@ -28,7 +28,7 @@ public final class ByteText {
     for (int i = 0; i < bytes.length; i++) {
       byte next = bytes[i];
       if (next == '\\') {
-        Effort.spend(1);
+        CancellationCheck.spend(1);
         String escape = new String(bytes, i + 1, Math.min(3, bytes.length - i - 1), UTF_8);
         if (escape.startsWith("\\")) {
           i++;
@@ -47,7 +47,7 @@ public final class ByteText {
   public static String formatEscaped(byte[] bytes) {
     StringBuilder out = new StringBuilder();
     for (byte next : bytes) {
-      Effort.spend(Integer.BYTES);
+      CancellationCheck.spend(Integer.BYTES);
       out.append(
           next == '\\'
               ? "\\\\"

@@ -1,6 +1,6 @@
 package dev.lanternfish.expr.function;
 
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;

@@ -5,8 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Declaration;
-import dev.lanternfish.expr.FunctionKind;
 import java.util.List;
 
 /** A set of declared functions. It is filled once, and then only read. */

@@ -1,7 +1,6 @@
 package dev.lanternfish.expr.function;
 
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.expr.Signature;
 import org.jspecify.annotations.Nullable;
 
 /** A chosen overload. A window function has no implementation here. */

@@ -1,6 +1,6 @@
 package dev.lanternfish.expr.function;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.expr.vector.ObjectVector;
 import dev.lanternfish.expr.vector.Vector;
@@ -17,12 +17,12 @@ public interface RowFunction {
     @Nullable Object[] results = new Object[batch.size()];
     for (int position = 0; position < results.length; position++) {
       Object result = apply(new Row(batch, position));
-      Effort.spend(
+      CancellationCheck.spend(
           result instanceof String text
               ? Texts.checkLength(text.length())
               : result instanceof List<?> elements
                   ? (long) Long.BYTES * elements.size()
-                  : Effort.OBJECT_BYTES);
+                  : CancellationCheck.OBJECT_BYTES);
       results[position] = result instanceof Integer small ? (Object) small.longValue() : result;
     }
     return new ObjectVector(batch.type(), results);

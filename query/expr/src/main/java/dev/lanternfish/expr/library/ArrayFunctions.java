@@ -1,6 +1,6 @@
 package dev.lanternfish.expr.library;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
@@ -152,7 +152,7 @@ public final class ArrayFunctions {
         .filter(Objects::nonNull)
         .forEach(
             member -> {
-              Effort.spend(Effort.OBJECT_BYTES);
+              CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
               members.add(member);
             });
     return members;
@@ -161,7 +161,7 @@ public final class ArrayFunctions {
   private static Predicate<Object> memberOf(Row row, int index) {
     Set<Object> members = members(row, index);
     return element -> {
-      Effort.spend(1);
+      CancellationCheck.spend(1);
       return element != null && members.contains(element);
     };
   }
@@ -170,7 +170,7 @@ public final class ArrayFunctions {
     Comparator<Object> order = Comparator.nullsLast(Ordering.ofValues(row.type(1)));
     Object sought = row.nullable(1);
     return element -> {
-      Effort.spend(Effort.OBJECT_BYTES);
+      CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
       return order.compare(element, sought) == 0;
     };
   }
@@ -254,7 +254,7 @@ public final class ArrayFunctions {
                 : text.codePoints()
                     .mapToObj(
                         c -> {
-                          Effort.spend(Effort.OBJECT_BYTES);
+                          CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
                           return Character.toString(c);
                         });
     return fields.map(field -> field.equals(forNull) ? null : field);

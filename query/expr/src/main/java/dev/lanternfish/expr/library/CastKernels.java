@@ -1,21 +1,21 @@
 package dev.lanternfish.expr.library;
 
-import dev.lanternfish.core.Effort;
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Casts;
-import dev.lanternfish.expr.Category;
-import dev.lanternfish.expr.TimeWords;
 import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.type.Casts;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Floats;
 import dev.lanternfish.expr.value.Integers;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.Modifiers;
 import dev.lanternfish.expr.value.Texts;
+import dev.lanternfish.expr.value.TimeWords;
 import dev.lanternfish.expr.value.Times;
 import dev.lanternfish.expr.vector.DecimalVector;
 import dev.lanternfish.expr.vector.LongVector;
@@ -85,7 +85,7 @@ public final class CastKernels {
       SqlType to,
       boolean explicit,
       StatementContext context) {
-    Effort.spend(Effort.OBJECT_BYTES);
+    CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
     if (value == null) {
       return null;
     }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
@@ -66,7 +66,7 @@ final class Like {
       for (int position = start;
           position < text.length();
           position += SliceUtf8.lengthOfCodePointSafe(text, position)) {
-        Effort.spend(1);
+        CancellationCheck.spend(1);
         int end = matchAt(text, position);
         if (end >= 0) {
           return end;
@@ -91,7 +91,7 @@ final class Like {
     Slice bytes = fold(Slices.utf8Slice(pattern));
     List<Integer> symbols = new ArrayList<>();
     for (int i = 0; i < bytes.length(); i++) {
-      Effort.spend(Effort.OBJECT_BYTES);
+      CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
       int symbol = bytes.getUnsignedByte(i);
       if (symbol == '%') {
         segments.add(Segment.of(symbols));
@@ -162,7 +162,7 @@ final class Like {
   }
 
   private boolean matches(Slice original) {
-    Effort.spend(original.length());
+    CancellationCheck.spend(original.length());
     Slice text = fold(original);
     int position = segments.getFirst().matchAt(text, 0);
     if (segments.size() == 1) {

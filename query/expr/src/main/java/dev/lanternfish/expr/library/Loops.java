@@ -1,6 +1,6 @@
 package dev.lanternfish.expr.library;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.vector.ByteRanges;
 import dev.lanternfish.expr.vector.Vector;
@@ -51,7 +51,7 @@ final class Loops {
       Arrays.setAll(
           result,
           row -> {
-            Effort.spend(1);
+            CancellationCheck.spend(1);
             return function.applyAsLong(bytes.slice(row));
           });
       return batch.result(result);
@@ -66,7 +66,7 @@ final class Loops {
     ByteRanges bytes = batch.argument(0).bytes();
     VariableWidthBlockBuilder out = new VariableWidthBlockBuilder(null, batch.size(), batch.size());
     for (int row = 0; row < batch.size(); row++) {
-      Effort.spend(3L * bytes.length(row));
+      CancellationCheck.spend(3L * bytes.length(row));
       out.writeEntry(function.apply(bytes.slice(row), row));
     }
     return Vector.of(batch.type(), out.buildValueBlock());

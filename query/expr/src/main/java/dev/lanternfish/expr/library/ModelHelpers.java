@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import com.knuddels.jtokkit.Encodings;
 import com.knuddels.jtokkit.api.Encoding;
 import com.knuddels.jtokkit.api.EncodingType;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.expr.function.Library;
 import java.util.function.Supplier;
 
@@ -39,7 +39,7 @@ final class ModelHelpers {
         end--;
       }
       end = end == start ? most : end;
-      Effort.spend(end - start);
+      CancellationCheck.spend(end - start);
       tokens += TOKENS.get().countTokensOrdinary(text.substring(start, end));
     }
     return tokens;

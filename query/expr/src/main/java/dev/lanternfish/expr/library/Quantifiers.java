@@ -1,6 +1,6 @@
 package dev.lanternfish.expr.library;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import java.util.List;
@@ -36,7 +36,7 @@ final class Quantifiers {
     }
     boolean sawNull = false;
     for (Object element : elements) {
-      Effort.spend(1);
+      CancellationCheck.spend(1);
       if (value == null || element == null) {
         sawNull = true;
       } else if (test.test(value, element) == deciding) {

@@ -3,7 +3,7 @@ package dev.lanternfish.expr.library;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
@@ -92,7 +92,7 @@ public final class Quoting {
   private static List<String> parseName(String text, boolean strict) {
     List<String> parts = new ArrayList<>();
     for (Matcher part = NAME_PART.matcher(text); part.find(); ) {
-      Effort.spend(Effort.OBJECT_BYTES);
+      CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
       parts.add(
           part.group(1) == null
               ? Ascii.toLowerCase(part.group(2))
@@ -119,7 +119,7 @@ public final class Quoting {
     for (int i = 0; i < row.count(); i++) {
       String text =
           row.nullable(i) == null ? null : TextFormat.format(row.type(i), row.value(i), row.zone());
-      Effort.spend(Values.weigh(text));
+      CancellationCheck.spend(Values.weigh(text));
       out.add(
           text == null
               ? ""

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
@@ -204,7 +204,7 @@ final class RegexFunctions {
     if (!matches.hasNext()) {
       return text;
     }
-    Effort.spend(text.length());
+    CancellationCheck.spend(text.length());
     SliceOutput out = new DynamicSliceOutput(text.length() + row.text(2).length());
     // Plain text and references alternate.
     List<String> replacement =
@@ -231,7 +231,7 @@ final class RegexFunctions {
 
   private static void append(SliceOutput out, Slice piece) {
     int length = Texts.checkLength((long) out.size() + piece.length());
-    Effort.spend(length > out.getRetainedSize() ? 3L * length : piece.length());
+    CancellationCheck.spend(length > out.getRetainedSize() ? 3L * length : piece.length());
     out.writeBytes(piece);
   }
 
@@ -276,7 +276,7 @@ final class RegexFunctions {
     StringBuilder out = new StringBuilder("^(?:");
     boolean inBracket = false;
     for (int i = 0; i < pattern.length(); i++) {
-      Effort.spend(Long.BYTES);
+      CancellationCheck.spend(Long.BYTES);
       char c = pattern.charAt(i);
       if (c == '\\' && i + 1 < pattern.length()) {
         out.append(c).append(pattern.charAt(++i));

@@ -1,7 +1,7 @@
 package dev.lanternfish.expr.library;
 
 import com.google.common.base.Ascii;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.format.TextFormat;
@@ -152,7 +152,7 @@ final class StringFunctions {
   }
 
   private static String concat(String left, String right) {
-    Effort.spend(Texts.checkLength((long) left.length() + right.length()));
+    CancellationCheck.spend(Texts.checkLength((long) left.length() + right.length()));
     return left + right;
   }
 
@@ -235,7 +235,7 @@ final class StringFunctions {
   }
 
   private static String repeat(String text, long times) {
-    Effort.spend(Texts.checkLength(text.length() * Math.max(0, times)));
+    CancellationCheck.spend(Texts.checkLength(text.length() * Math.max(0, times)));
     return text.repeat((int) Math.max(0, times));
   }
 

@@ -67,7 +67,7 @@ final class Backtracker {
   private boolean improve(Matcher matcher, MeteredText text) {
     int start = matcher.start();
     int end = matcher.end();
-    if (syntax.whole().preference() == Piece.Preference.SHORTEST) {
+    if (syntax.whole().preference() == PatternPiece.Preference.SHORTEST) {
       for (int step = Integer.highestOneBit(end - start); step > 0; step /= 2) {
         while (end - step >= start && matcher.region(start, end - step).lookingAt()) {
           end = matcher.end();

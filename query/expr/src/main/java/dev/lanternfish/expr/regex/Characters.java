@@ -1,7 +1,7 @@
 package dev.lanternfish.expr.regex;
 
 import com.google.common.base.Ascii;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -67,7 +67,7 @@ final class Characters {
    * from some letters that are newer than its tables, such as U+1C80.
    */
   private String otherCases(int first, int last) {
-    Effort.spend(Effort.OBJECT_BYTES);
+    CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
     return !options.ignoresCase()
         ? ""
         : IntStream.rangeClosed(first, Math.min(last, LAST_WITH_CASE))

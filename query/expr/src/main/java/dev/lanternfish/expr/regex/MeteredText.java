@@ -1,6 +1,6 @@
 package dev.lanternfish.expr.regex;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 
 /** A text that counts the reads of its characters, which is the one way into a search under way. */
 public final class MeteredText implements CharSequence {
@@ -25,7 +25,7 @@ public final class MeteredText implements CharSequence {
     if (--steps < 0) {
       throw Backtracker.tooMuch();
     }
-    Effort.spend(1);
+    CancellationCheck.spend(1);
     furthest = Math.max(furthest, index);
     return text.charAt(index);
   }

@@ -8,7 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.value.Texts;
 import io.airlift.slice.Slice;
@@ -161,7 +161,7 @@ public final class Regex {
                 search.apply(from),
                 Optional::isPresent,
                 last -> {
-                  Effort.spend(Effort.OBJECT_BYTES);
+                  CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
                   Match match = last.orElseThrow();
                   int step =
                       match.end() > match.start()
@@ -207,7 +207,7 @@ public final class Regex {
     if (automaton != null && !automaton.isFoundIn(bytes)) {
       return _ -> Optional.empty();
     }
-    Effort.spend(2L * bytes.length());
+    CancellationCheck.spend(2L * bytes.length());
     String text = bytes.toStringUtf8();
     Place place = new Place(text, bytes);
     IntFunction<Optional<Match>> inChars = search(text);
@@ -232,7 +232,7 @@ public final class Regex {
   }
 
   private @Nullable Automaton automatonFor(Slice text) {
-    Effort.spend(text.length());
+    CancellationCheck.spend(text.length());
     uses = Math.min(uses + 1, USES_BEFORE_AUTOMATON);
     if (linear == null
         || uses < USES_BEFORE_AUTOMATON
@@ -265,6 +265,6 @@ public final class Regex {
   }
 
   private boolean prefersShortest() {
-    return syntax.whole().preference() == Piece.Preference.SHORTEST;
+    return syntax.whole().preference() == PatternPiece.Preference.SHORTEST;
   }
 }

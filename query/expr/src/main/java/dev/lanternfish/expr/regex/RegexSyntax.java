@@ -2,7 +2,7 @@ package dev.lanternfish.expr.regex;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.expr.regex.Piece.Preference;
+import dev.lanternfish.expr.regex.PatternPiece.Preference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +29,7 @@ final class RegexSyntax {
   private final Options options;
   private final boolean mirrored;
   private final Characters characters;
-  private final Piece whole;
+  private final PatternPiece whole;
 
   private int groups;
   private int unevenChoices;
@@ -52,12 +52,12 @@ final class RegexSyntax {
     this.characters = new Characters(in, options);
     this.whole =
         options.literal()
-            ? Piece.sequence(
+            ? PatternPiece.sequence(
                 options
                     .body()
                     .codePoints()
                     .mapToObj(characters::single)
-                    .map(Piece::character)
+                    .map(PatternPiece::character)
                     .toList())
             : alternatives(0);
     if (!options.literal() && !in.atEnd()) {
@@ -74,7 +74,7 @@ final class RegexSyntax {
     return invalid("regular expression is too complex");
   }
 
-  Piece whole() {
+  PatternPiece whole() {
     return whole;
   }
 
@@ -112,24 +112,24 @@ final class RegexSyntax {
     return splitsUnpredictably;
   }
 
-  private Piece alternatives(int depth) {
+  private PatternPiece alternatives(int depth) {
     if (depth > MAX_DEPTH) {
       throw tooComplex();
     }
     int groupsBefore = groups;
     int lazyBefore = lazyQuantifiers;
-    List<Piece> choices = new ArrayList<>();
+    List<PatternPiece> choices = new ArrayList<>();
     do {
-      List<Piece> sequence = new ArrayList<>();
+      List<PatternPiece> sequence = new ArrayList<>();
       while (!in.atEnd() && !in.at("|") && !in.at(")")) {
         sequence.add(term(depth));
       }
-      choices.add(Piece.sequence(sequence));
+      choices.add(PatternPiece.sequence(sequence));
     } while (in.accept("|"));
     if (choices.size() == 1) {
       return choices.getFirst();
     }
-    branches |= !choices.stream().allMatch(Piece::oneCharacter);
+    branches |= !choices.stream().allMatch(PatternPiece::oneCharacter);
     // Both engines try choices in order, where PostgreSQL takes the longest.
     if (groups == groupsBefore) {
       choices.sort(Comparator.comparingLong(choice -> mirrored ? choice.size() : -choice.size()));
@@ -140,10 +140,10 @@ final class RegexSyntax {
       unevenChoices++;
     }
     splitsUnpredictably |= depth > 0 && lazyQuantifiers > lazyBefore;
-    return Piece.choice(choices);
+    return PatternPiece.choice(choices);
   }
 
-  private Piece term(int depth) {
+  private PatternPiece term(int depth) {
     if (in.accept(MISPLACED) != null) {
       throw invalid("quantifier operand invalid");
     }
@@ -163,15 +163,16 @@ final class RegexSyntax {
       needsBacktracking = true;
       branches = true;
       String flags = options.ignoresCase() ? "iu" : "";
-      return quantified(Piece.backreference("(?" + flags + ":" + reference.group() + ")"), true);
+      return quantified(
+          PatternPiece.backreference("(?" + flags + ":" + reference.group() + ")"), true);
     }
     Matcher opening = in.accept(OPENING);
     return opening == null
-        ? quantified(Piece.character(characters.read()), false)
+        ? quantified(PatternPiece.character(characters.read()), false)
         : group(opening.group(), depth);
   }
 
-  private Piece group(String opening, int depth) {
+  private PatternPiece group(String opening, int depth) {
     boolean looks = opening.endsWith("=") || opening.endsWith("!");
     boolean captures = opening.equals("(") && lookarounds == 0;
     groups += captures ? 1 : 0;
@@ -179,7 +180,7 @@ final class RegexSyntax {
     int lazyBefore = lazyQuantifiers;
     int greedyBefore = greedyQuantifiers;
     int choicesBefore = unevenChoices;
-    Piece inner = alternatives(depth + 1);
+    PatternPiece inner = alternatives(depth + 1);
 
     lookarounds -= looks ? 1 : 0;
     if (!in.accept(")")) {
@@ -192,11 +193,11 @@ final class RegexSyntax {
                 && (repeated || in.at("?") || greedyQuantifiers > greedyBefore))
             || (unevenChoices > choicesBefore && repeated);
     return looks
-        ? Piece.constraint("", inner.grouped(opening).backtracking())
+        ? PatternPiece.constraint("", inner.grouped(opening).backtracking())
         : quantified(inner.grouped(captures ? "(" : "(?:"), true);
   }
 
-  private Piece quantified(Piece atom, boolean compound) {
+  private PatternPiece quantified(PatternPiece atom, boolean compound) {
     Matcher quantifier = in.accept(QUANTIFIER);
     if (quantifier == null) {
       return atom;
@@ -228,13 +229,13 @@ final class RegexSyntax {
         least == 0 || quantifier.group(1).matches("[*?]"));
   }
 
-  private Piece constraint(String written) {
+  private PatternPiece constraint(String written) {
     boolean lines = options.anchorsAtLines();
     return switch (written) {
-      case "^" -> lines ? Piece.constraint("(?m:^)", "(?<![^\\n])") : constraint("\\A");
-      case "$" -> lines ? Piece.constraint("(?m:$)", "(?![^\\n])") : constraint("\\Z");
-      case "\\A" -> Piece.constraint("\\A", "\\A");
-      case "\\Z" -> Piece.constraint("\\z", "\\z");
+      case "^" -> lines ? PatternPiece.constraint("(?m:^)", "(?<![^\\n])") : constraint("\\A");
+      case "$" -> lines ? PatternPiece.constraint("(?m:$)", "(?![^\\n])") : constraint("\\Z");
+      case "\\A" -> PatternPiece.constraint("\\A", "\\A");
+      case "\\Z" -> PatternPiece.constraint("\\z", "\\z");
       case "\\y" -> wordEdge("\\b", "(?:(?<!W)(?=W)|(?<=W)(?!W))");
       case "\\Y" -> wordEdge("\\B", "(?:(?<!W)(?!W)|(?<=W)(?=W))");
       default -> {
@@ -244,8 +245,8 @@ final class RegexSyntax {
     };
   }
 
-  private Piece wordEdge(String linear, String backtracking) {
+  private PatternPiece wordEdge(String linear, String backtracking) {
     hasWordEdges = true;
-    return Piece.constraint(linear, backtracking.replace("W", CharacterClasses.WORD));
+    return PatternPiece.constraint(linear, backtracking.replace("W", CharacterClasses.WORD));
   }
 }

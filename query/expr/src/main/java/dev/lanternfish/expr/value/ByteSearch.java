@@ -1,6 +1,6 @@
 package dev.lanternfish.expr.value;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import io.airlift.slice.Slice;
 
 /** Finds bytes within bytes, eight positions at a step. */
@@ -34,7 +34,7 @@ public final class ByteSearch {
         if (text.equals(candidate, length, sought, 0, length)) {
           return candidate;
         }
-        Effort.spend(1);
+        CancellationCheck.spend(1);
       }
     }
     for (; position < end; position++) {

@@ -4,7 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Category;
+import dev.lanternfish.expr.type.Category;
 
 /** Errors that many functions raise. None quotes a value, since that may be a ticket's text. */
 public final class Errors {

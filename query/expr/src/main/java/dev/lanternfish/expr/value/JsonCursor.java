@@ -2,7 +2,7 @@ package dev.lanternfish.expr.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.type.SqlType;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -28,7 +28,7 @@ public final class JsonCursor {
 
   /** A scalar has no parts. */
   public JsonCursor(Slice text) {
-    Effort.spend(text.length());
+    CancellationCheck.spend(text.length());
     json = text.byteArray();
     limit = text.byteArrayOffset() + text.length();
     int opening = skipSpace(text.byteArrayOffset());

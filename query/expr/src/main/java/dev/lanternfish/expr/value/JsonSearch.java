@@ -3,7 +3,7 @@ package dev.lanternfish.expr.value;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.expr.value.JsonText.Shape;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -56,7 +56,7 @@ public final class JsonSearch {
     List<Slice> elements = new ArrayList<>();
     if (shape(json) == Shape.ARRAY) {
       for (JsonCursor part = new JsonCursor(json); part.next(); ) {
-        Effort.spend(Effort.OBJECT_BYTES);
+        CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
         elements.add(part.value());
       }
     }
@@ -95,7 +95,7 @@ public final class JsonSearch {
       Slice key = Slices.utf8Slice(step);
       for (JsonCursor part = new JsonCursor(json); (found.isEmpty() || !unique) && part.next(); ) {
         if (part.hasKey(key)) {
-          Effort.spend(Effort.OBJECT_BYTES);
+          CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
           found.add(part.value());
         }
       }
@@ -149,7 +149,7 @@ public final class JsonSearch {
   private static boolean hasPart(Slice outer, Slice key, Slice value) {
     for (JsonCursor part = new JsonCursor(outer); part.next(); ) {
       if (part.hasKey(key)) {
-        Effort.spend(value.length());
+        CancellationCheck.spend(value.length());
         boolean found = containsAlike(part.value(), value);
         if (found || key.length() > 0) {
           return found;

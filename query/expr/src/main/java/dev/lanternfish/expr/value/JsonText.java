@@ -10,7 +10,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -102,7 +102,7 @@ public final class JsonText {
   public static List<Part> parts(String json) {
     List<Part> parts = new ArrayList<>();
     for (JsonCursor part = new JsonCursor(Values.encode(json)); part.next(); ) {
-      Effort.spend(2 * Effort.OBJECT_BYTES);
+      CancellationCheck.spend(2 * CancellationCheck.OBJECT_BYTES);
       parts.add(new Part(part.key().toStringUtf8(), part.value().toStringUtf8()));
     }
     return parts;
@@ -128,7 +128,7 @@ public final class JsonText {
   }
 
   public static String quote(String text) {
-    Effort.spend(4L * text.length());
+    CancellationCheck.spend(4L * text.length());
     if (!NEEDS_ESCAPE.matchesAnyOf(text)) {
       return '"' + text + '"';
     }
@@ -139,7 +139,7 @@ public final class JsonText {
       if (escape >= 0) {
         out.append('\\').append("\"\\bfnrt".charAt(escape));
       } else if (c < ' ') {
-        Effort.spend(Effort.OBJECT_BYTES);
+        CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
         out.append("\\u").append(HexFormat.of().toHexDigits(c));
       } else {
         out.append(c);
@@ -178,7 +178,7 @@ public final class JsonText {
   }
 
   private static int compareParts(String a, String b) {
-    Effort.spend(1);
+    CancellationCheck.spend(1);
     if (a.equals(b)) {
       return 0;
     }
@@ -203,7 +203,7 @@ public final class JsonText {
   private record Printer(
       JsonParser parser, UnaryOperator<String> strings, UnaryOperator<BigDecimal> numbers) {
     String print(int depth) throws IOException {
-      Effort.spend(2 * Effort.OBJECT_BYTES);
+      CancellationCheck.spend(2 * CancellationCheck.OBJECT_BYTES);
       if (depth >= MAX_DEPTH && parser.currentToken().isStructStart()) {
         throw new StreamConstraintsException("nested too deeply");
       }
@@ -227,7 +227,7 @@ public final class JsonText {
       for (Map.Entry<String, String> member : members.entrySet()) {
         length += member.getKey().length() + member.getValue().length() + "\"\": , ".length();
       }
-      Effort.spend(3 * length);
+      CancellationCheck.spend(3 * length);
       StringBuilder out = new StringBuilder(Texts.checkLength(length)).append('{');
       members.forEach(
           (key, value) ->
@@ -262,7 +262,7 @@ public final class JsonText {
   }
 
   private static <T> T read(String json, Reader<T> reader) {
-    Effort.spend(2L * json.length());
+    CancellationCheck.spend(2L * json.length());
     try (JsonParser parser = FACTORY.createParser(json.toCharArray())) {
       if (parser.nextToken() != null) {
         T result = reader.read(parser);

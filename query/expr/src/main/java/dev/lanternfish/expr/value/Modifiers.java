@@ -3,7 +3,7 @@ package dev.lanternfish.expr.value;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Category;
+import dev.lanternfish.expr.type.Category;
 import java.math.BigDecimal;
 
 /** Applies the numbers in a type's parentheses to a value. */

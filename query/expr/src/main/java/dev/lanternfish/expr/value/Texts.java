@@ -4,7 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -84,7 +84,7 @@ public final class Texts {
   /** Adds a piece to a text that is being built. */
   public static StringBuilder append(StringBuilder out, CharSequence piece) {
     int length = checkLength((long) out.length() + piece.length());
-    Effort.spend(length > out.capacity() ? 3L * length : piece.length());
+    CancellationCheck.spend(length > out.capacity() ? 3L * length : piece.length());
     return out.append(piece);
   }
 
@@ -112,7 +112,7 @@ public final class Texts {
     String start = sought.substring(0, SHORT);
     int found = text.indexOf(start, from);
     while (found >= 0 && !text.startsWith(sought, found)) {
-      Effort.spend(1);
+      CancellationCheck.spend(1);
       found = text.indexOf(start, found + 1);
     }
     return found;
@@ -132,7 +132,7 @@ public final class Texts {
             if (start > text.length()) {
               return endOfData();
             }
-            Effort.spend(Effort.OBJECT_BYTES);
+            CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
             int found = indexOf(text, delimiter, start);
             String field = text.substring(start, found < 0 ? text.length() : found);
             start += field.length() + delimiter.length();
@@ -146,7 +146,7 @@ public final class Texts {
     return text.codePoints()
         .map(
             c -> {
-              Effort.spend(Integer.BYTES);
+              CancellationCheck.spend(Integer.BYTES);
               return c;
             });
   }

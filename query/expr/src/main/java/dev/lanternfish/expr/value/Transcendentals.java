@@ -1,7 +1,7 @@
 package dev.lanternfish.expr.value;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -112,7 +112,7 @@ public final class Transcendentals {
     }
     int exponent = value.precision() - value.scale() - 1;
     BigDecimal rest = BigDecimalMath.log(value.round(wider).scaleByPowerOfTen(-exponent), wider);
-    Effort.spend(1);
+    CancellationCheck.spend(1);
     return exponent == 0
         ? rest
         : rest.add(

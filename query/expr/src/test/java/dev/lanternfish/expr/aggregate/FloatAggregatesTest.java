@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.vector.Vector;
 import java.math.BigDecimal;
 import java.math.MathContext;

@@ -7,7 +7,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.expr.type.TypeNames;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;

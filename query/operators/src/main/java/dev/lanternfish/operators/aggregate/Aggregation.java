@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.OperatorContext;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.operators.hash.Partitions;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.Spilling;

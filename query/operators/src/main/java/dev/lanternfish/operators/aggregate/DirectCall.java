@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.OperatorContext;
-import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.aggregate.Accumulator;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.stage.Pages;

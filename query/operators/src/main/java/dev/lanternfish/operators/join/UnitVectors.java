@@ -1,6 +1,6 @@
 package dev.lanternfish.operators.join;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.Distance;
 import dev.lanternfish.expr.vector.Blocks;
@@ -47,7 +47,7 @@ final class UnitVectors {
       if (elements == null || elements.size() != dimensions || elements.nulls() != null) {
         continue;
       }
-      Effort.spend((long) padded * Float.BYTES);
+      CancellationCheck.spend((long) padded * Float.BYTES);
       long[] bits = elements.longs();
       double length = Math.sqrt(Distance.dot(bits, bits, dimensions));
       if (length > SHORTEST && length < LONGEST) {

@@ -60,7 +60,7 @@ public sealed interface Term
    * A model call. Equal calls are made once, so a term may be repeated freely.
    *
    * @param occurrence 0 at temperature 0. Above it, a number for each call in the statement's text,
-   *     since each is a sample of its own.
+   *     since each is a random answer of its own.
    * @param agreement null unless a learned proxy may answer
    * @param written numbers the statement's distinct calls from 1, and stays with each copy that the
    *     planner makes. It takes no part in equality.
@@ -73,7 +73,10 @@ public sealed interface Term
       @Nullable Agreement agreement,
       int written)
       implements Term {
-    /** The occurrence of a call in {@code ai_error}, which is the first sample that is like it. */
+    /**
+     * The occurrence of a call in {@code ai_error}, which is the first random answer that is like
+     * it.
+     */
     public static final int FIRST_ALIKE = -1;
 
     /** A call that has no number yet. */

@@ -137,7 +137,7 @@ public record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicate
     return defining(value -> used.contains(value.variable()) && !Terms.canInline(value.value()));
   }
 
-  /** Ready for a node that repeats rows. The copies of a row must share one sample. */
+  /** Ready for a node that repeats rows. The copies of a row must share one random answer. */
   public Deferred readyToRepeat() {
     Deferred defined = defining(value -> !Terms.canInline(value.value()));
     return predicates.stream().anyMatch(Terms::isVolatile) ? defined.filtered() : defined;

@@ -1,6 +1,6 @@
 package dev.lanternfish.planner.algebra;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
@@ -16,7 +16,7 @@ record NodeMapper(
     UnaryOperator<Rel> inputs, UnaryOperator<Term> terms, UnaryOperator<Variable> definitions) {
   Rel map(Rel rel) {
     // Every walk over a plan comes through here, so a statement that has ended stops planning.
-    Effort.spend(Effort.OBJECT_BYTES);
+    CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
     return switch (rel) {
       case Rel.Scan scan ->
           new Rel.Scan(scan.source(), all(scan.variables(), definitions), scan.positions());

@@ -2,9 +2,9 @@ package dev.lanternfish.planner.algebra;
 
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import dev.lanternfish.expr.FunctionKind;
-import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.aggregate.AggregateFunction;
+import dev.lanternfish.expr.function.FunctionKind;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Rel;

@@ -3,10 +3,10 @@ package dev.lanternfish.planner.algebra;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -69,7 +69,7 @@ public final class Terms {
 
   /** Rewrites every part, innermost first. */
   public static Term rewrite(Term term, UnaryOperator<Term> rule) {
-    Effort.spend(Effort.OBJECT_BYTES);
+    CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
     return rule.apply(term.mapArguments(argument -> rewrite(argument, rule)));
   }
 
@@ -146,7 +146,7 @@ public final class Terms {
    * Whether two evaluations may differ, as those of {@code random()} and of a sampled answer do.
    */
   public static boolean isVolatile(Term term) {
-    return callsVolatileFunction(term) || takesSample(term);
+    return callsVolatileFunction(term) || takesRandomAnswer(term);
   }
 
   /** As {@link #isVolatile}, but it looks into subqueries. */
@@ -159,7 +159,7 @@ public final class Terms {
                     && (draws(subquery.value()) || Rels.draws(subquery.query())));
   }
 
-  public static boolean takesSample(Term term) {
+  public static boolean takesRandomAnswer(Term term) {
     return anyPart(
         term, part -> part instanceof Term.ModelAnswer call && !call.model().reuseAnswers());
   }

@@ -40,7 +40,7 @@ public final class MarkCopiedCalls {
       copies.put(written, call);
       Rel.CallValue first = copies.get(written).iterator().next();
       firstAnswers.put(call.answer(), first.answer());
-      // Each sample is a call of its own, however it is written.
+      // Each random answer is a call of its own, however it is written.
       if (first.site().id() != call.site().id() && call.site().model().reuseAnswers()) {
         originals.put(first.site().id(), first.site().id());
         originals.put(call.site().id(), first.site().id());

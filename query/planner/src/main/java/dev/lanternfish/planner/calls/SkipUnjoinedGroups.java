@@ -35,7 +35,7 @@ import java.util.function.UnaryOperator;
  *                                        teams
  * </pre>
  *
- * <p>Partitions of a window are groups too, and so is each row that takes a sample above
+ * <p>Partitions of a window are groups too, and so is each row that takes a random answer above
  * temperature 0. Where the keys say nothing about the groups, the calls still wait for any partner
  * to exist.
  */
@@ -159,9 +159,10 @@ public final class SkipUnjoinedGroups {
         return sides;
       }
     }
-    // Partners that change with each round of a recursion would have the samples taken again.
+    // Partners that change with each round of a recursion would have the random answers taken
+    // again.
     if (Rels.hasCalls(partners)
-        || (Rels.anyTerm(sides.grouped, Terms::takesSample)
+        || (Rels.anyTerm(sides.grouped, Terms::takesRandomAnswer)
             && !Rels.free(sides.grouped).containsAll(Rels.free(partners)))) {
       return sides;
     }

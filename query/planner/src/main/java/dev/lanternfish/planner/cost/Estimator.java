@@ -41,7 +41,7 @@ public final class Estimator {
   private record Fetched(List<Integer> positions, TableStatistics statistics) {}
 
   private final StatisticsSource source;
-  private final @Nullable Sampler sampler;
+  private final @Nullable SampledStatistics sampler;
   private final Map<Scan, Fetched> statistics = new HashMap<>();
   private final IdentityHashMap<Rel, Estimate> estimates = new IdentityHashMap<>();
 
@@ -52,13 +52,13 @@ public final class Estimator {
   }
 
   /** One that tries each scan's filter on a sample. */
-  public Estimator(Sampler sampler) {
+  public Estimator(SampledStatistics sampler) {
     this.source = sampler.source();
     this.sampler = sampler;
   }
 
-  /** As {@link Sampler#tally}, if this estimator takes samples. */
-  public Optional<Sampler.Tally> tally(Rel rel, Term condition, List<Term> values) {
+  /** As {@link SampledStatistics#tally}, if this estimator takes samples. */
+  public Optional<SampledStatistics.Tally> tally(Rel rel, Term condition, List<Term> values) {
     return sampler == null ? Optional.empty() : sampler.tally(rel, condition, values);
   }
 

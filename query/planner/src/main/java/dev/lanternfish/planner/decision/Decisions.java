@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * The changes of a write, each named by what it is made from and not by its new values. So the
- * names can be computed without the calls, samples and times that go into those values.
+ * names can be computed without the calls, random answers and times that go into those values.
  */
 public final class Decisions {
   private final List<Term> outputs;

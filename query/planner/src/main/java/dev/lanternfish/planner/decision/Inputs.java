@@ -2,7 +2,7 @@ package dev.lanternfish.planner.decision;
 
 import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Category;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;

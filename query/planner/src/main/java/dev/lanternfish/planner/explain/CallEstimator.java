@@ -7,7 +7,7 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
-import dev.lanternfish.planner.cost.Sampler;
+import dev.lanternfish.planner.cost.SampledStatistics;
 import dev.lanternfish.planner.cost.Selectivity;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,8 @@ public final class CallEstimator {
   /** What a call sends if it is reached by this share of the rows. */
   private SiteEstimate estimate(Rel.CallValue call, Rel rel, double share) {
     boolean shared = call.site().model().reuseAnswers();
-    Sampler.Tally tally = estimator.tally(rel, call.guard(), call.arguments()).orElse(null);
+    SampledStatistics.Tally tally =
+        estimator.tally(rel, call.guard(), call.arguments()).orElse(null);
     if (tally != null) {
       SiteEstimate all =
           SiteEstimate.of(

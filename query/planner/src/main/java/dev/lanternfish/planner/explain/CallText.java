@@ -5,7 +5,7 @@ import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Lineage;
+import dev.lanternfish.planner.algebra.ColumnLineage;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,17 +15,17 @@ public final class CallText {
   private static final int MAX_LENGTH = 16_000;
   private static final int MAX_DEFINITIONS = 100;
 
-  private final Lineage lineage;
+  private final ColumnLineage lineage;
   private final List<String> names = new ArrayList<>();
   private final ExprText text;
   private int definitions;
 
-  private CallText(Lineage lineage, ZoneId zone) {
+  private CallText(ColumnLineage lineage, ZoneId zone) {
     this.lineage = lineage;
     text = new ExprText(names, zone, MAX_LENGTH);
   }
 
-  public static String of(Term.ModelAnswer call, Lineage lineage, ZoneId zone) {
+  public static String of(Term.ModelAnswer call, ColumnLineage lineage, ZoneId zone) {
     return new CallText(lineage, zone).print(call);
   }
 

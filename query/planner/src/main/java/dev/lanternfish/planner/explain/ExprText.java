@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.expr.Category;
 import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.SortKey;
 import java.time.ZoneId;
 import java.util.List;

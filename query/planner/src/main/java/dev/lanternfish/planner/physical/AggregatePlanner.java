@@ -1,7 +1,7 @@
 package dev.lanternfish.planner.physical;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.AggregateCall;
 import dev.lanternfish.plan.GroupingSets;

@@ -53,7 +53,7 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
    */
   Flow forLimitedPieces(Rel.Calls calls, Flow input) {
     Optional<Scan> scan = streamedScan(input.node()).filter(_ -> input.isDistributed());
-    if (scan.isEmpty() || (takesSamples(calls) && !keepsPlaces(input.node()))) {
+    if (scan.isEmpty() || (takesRandomAnswers(calls) && !keepsPlaces(input.node()))) {
       return staged(input);
     }
     double rows = estimator.of(calls.input()).rows();
@@ -76,8 +76,9 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
     if (scan.isEmpty()) {
       return job;
     }
-    // A sample is found again by its row's place in a file, which an exchange gives only in a job.
-    if (takesSamples(calls) && (!job || !keepsPlaces(input.node()))) {
+    // A random answer is found again by its row's place in a file, which an exchange gives only in
+    // a job.
+    if (takesRandomAnswers(calls) && (!job || !keepsPlaces(input.node()))) {
       return job;
     }
     double bytes = rows.bytes(input.columns());
@@ -98,7 +99,7 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
         : node.inputs().stream().findFirst().flatMap(CallInputs::streamedScan);
   }
 
-  private static boolean takesSamples(Rel.Calls calls) {
+  private static boolean takesRandomAnswers(Rel.Calls calls) {
     return calls.steps().stream()
         .flatMap(step -> step.calls().stream())
         .anyMatch(call -> !call.site().model().reuseAnswers());

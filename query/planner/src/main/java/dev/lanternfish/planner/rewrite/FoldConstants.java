@@ -1,7 +1,7 @@
 package dev.lanternfish.planner.rewrite;
 
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.expr.ConstantFolder;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;

@@ -1,7 +1,7 @@
 package dev.lanternfish.planner.rewrite;
 
-import dev.lanternfish.expr.FunctionKind;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.function.FunctionKind;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;

@@ -106,7 +106,7 @@ public final class OrderJoins {
     }
     Rels.inputs(rel).forEach(input -> flatten(input, parts, conditions, above));
     for (Term conjunct : Logic.conjuncts(Rels.terms(rel).getFirst())) {
-      if (Terms.isAnchored(conjunct) && !isJoinOnSample(conjunct)) {
+      if (Terms.isAnchored(conjunct) && !isJoinOnRandomAnswer(conjunct)) {
         above.add(conjunct);
       } else {
         conditions.add(new Condition(conjunct, Terms.variables(conjunct), isCostly(conjunct)));
@@ -114,8 +114,8 @@ public final class OrderJoins {
     }
   }
 
-  /** Left above the joins, it would take a sample for each pair of rows. */
-  private static boolean isJoinOnSample(Term conjunct) {
+  /** Left above the joins, it would take a random answer for each pair of rows. */
+  private static boolean isJoinOnRandomAnswer(Term conjunct) {
     return Terms.hasCalls(conjunct) && Equality.of(conjunct).isPresent();
   }
 

@@ -37,15 +37,18 @@ public final class PushDownFilters {
   }
 
   private static Rel push(Rel rel, List<Term> conjuncts) {
-    List<Term> held = heldAboveSamples(rel, conjuncts);
+    List<Term> held = heldAboveRandomAnswers(rel, conjuncts);
     Rel pushed = pushInto(rel, where(conjuncts, conjunct -> !held.contains(conjunct)));
     return isEmpty(pushed) ? noRows(rel) : Rels.filter(pushed, held);
   }
 
-  /** A condition on an outer row would have the samples above it drawn again for each such row. */
-  private static List<Term> heldAboveSamples(Rel rel, List<Term> conjuncts) {
+  /**
+   * A condition on an outer row would have the random answers above it drawn again for each such
+   * row.
+   */
+  private static List<Term> heldAboveRandomAnswers(Rel rel, List<Term> conjuncts) {
     if (conjuncts.isEmpty()
-        || Rels.terms(rel).stream().noneMatch(Terms::takesSample)
+        || Rels.terms(rel).stream().noneMatch(Terms::takesRandomAnswer)
         || !Rels.free(rel).isEmpty()) {
       return List.of();
     }
@@ -111,7 +114,7 @@ public final class PushDownFilters {
       }
       case Rel.Limit _, Rel.FirstPassing _ ->
           through((Rel.Unary) rel, conjuncts, List.of(), _ -> false);
-      case Rel.Expand expand when Rels.anyTerm(expand.input(), Terms::takesSample) ->
+      case Rel.Expand expand when Rels.anyTerm(expand.input(), Terms::takesRandomAnswer) ->
           through(forKeptSets(expand, conjuncts), conjuncts, List.of(), _ -> true);
       case Rel.Barrier barrier -> through(barrier, conjuncts, List.of(), Terms::cannotFail);
       case Rel.Unary unary -> through(unary, conjuncts, List.of(), _ -> true);
@@ -145,7 +148,8 @@ public final class PushDownFilters {
   }
 
   /**
-   * Samples are taken before the rows are repeated, so a row that no set keeps is dropped first.
+   * Random answers are taken before the rows are repeated, so a row that no set keeps is dropped
+   * first.
    */
   private static Rel.Unary forKeptSets(Rel.Expand expand, List<Term> conjuncts) {
     Term condition =

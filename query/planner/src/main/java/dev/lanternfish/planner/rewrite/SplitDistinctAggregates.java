@@ -3,7 +3,7 @@ package dev.lanternfish.planner.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;

@@ -124,14 +124,16 @@ public record Decorrelate(Estimator estimator) {
             });
   }
 
-  /** A sample in a condition belongs to the row or pair that it tests, wherever that is done. */
+  /**
+   * A random answer in a condition belongs to the row or pair that it tests, wherever that is done.
+   */
   private static boolean drawsForEachOuterRow(Rel subquery) {
     return Rels.anyTerm(subquery, Terms::callsVolatileFunction)
         || Rels.nodes(subquery).stream()
             .anyMatch(
                 node ->
                     node instanceof Rel.Compute
-                        && Rels.terms(node).stream().anyMatch(Terms::takesSample)
+                        && Rels.terms(node).stream().anyMatch(Terms::takesRandomAnswer)
                         && !Rels.free(node).isEmpty());
   }
 

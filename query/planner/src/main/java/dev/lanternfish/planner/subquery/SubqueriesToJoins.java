@@ -417,7 +417,7 @@ public final class SubqueriesToJoins {
    */
   private Query own(Term.Subquery subquery, Map<Variable, Variable> outer, List<Term> needed) {
     // A subquery of the value belongs to this one's rows if it or its guard uses them, or if it
-    // takes a sample for each, and else to the outer rows.
+    // takes a random answer for each, and else to the outer rows.
     SubqueriesToJoins inner = new SubqueriesToJoins(subquery.query());
     Term value =
         new Lazy(

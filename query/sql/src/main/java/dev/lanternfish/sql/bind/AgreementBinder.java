@@ -5,7 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Call;
 import java.util.Set;

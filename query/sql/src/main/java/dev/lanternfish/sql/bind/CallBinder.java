@@ -3,18 +3,18 @@ package dev.lanternfish.sql.bind;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.CastContext;
-import dev.lanternfish.expr.FunctionKind;
-import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.function.FunctionKind;
+import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.parse.StatementParser;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Aggregation;
 import dev.lanternfish.sql.syntax.Expression.Call;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Locale;
@@ -90,7 +90,7 @@ final class CallBinder {
     this.typing = scope.typing();
   }
 
-  static boolean isBuiltIn(QualifiedName function, int arguments, CatalogView catalog) {
+  static boolean isBuiltIn(QualifiedName function, int arguments, BinderCatalog catalog) {
     String name = function.name();
     return (function.schema() == null || SCHEMAS.contains(function.schema()))
         && (Functions.kindOf(name).isPresent()

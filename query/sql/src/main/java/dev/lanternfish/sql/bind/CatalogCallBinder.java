@@ -1,8 +1,8 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.CastContext;
-import dev.lanternfish.expr.Casts;
+import dev.lanternfish.expr.type.CastContext;
+import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.parse.StatementParser;

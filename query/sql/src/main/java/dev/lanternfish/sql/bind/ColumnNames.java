@@ -1,6 +1,6 @@
 package dev.lanternfish.sql.bind;
 
-import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.expr.type.TypeNames;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;

@@ -9,8 +9,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Numbers a statement's samples, and its calls of functions such as {@code random()}. Equal terms
- * are computed once, and terms over different variables become equal when aliases are removed.
+ * Numbers a statement's random answers, and its calls of functions such as {@code random()}. Equal
+ * terms are computed once, and terms over different variables become equal when aliases are
+ * removed.
  */
 final class Draws {
   private static final String NUMBERED = "numbered_draw";
@@ -25,7 +26,7 @@ final class Draws {
     return count;
   }
 
-  /** Forgets the samples since there were so many draws, whose terms have been discarded. */
+  /** Forgets the random answers since there were so many draws, whose terms have been discarded. */
   void forgetAfter(int earlier) {
     firsts.values().removeIf(number -> number > earlier);
   }
@@ -34,13 +35,13 @@ final class Draws {
     return ++count == 1 ? call : numbered(call, count);
   }
 
-  Term newSample(Term.ModelAnswer call) {
+  Term newRandomAnswer(Term.ModelAnswer call) {
     firsts.putIfAbsent(call, ++count);
     return call.withOccurrence(count);
   }
 
   /** The planner finds one that comes later, or that reads the same columns through aliases. */
-  Term firstSample(Term.ModelAnswer call) {
+  Term firstRandomAnswer(Term.ModelAnswer call) {
     count++;
     return call.withOccurrence(firsts.getOrDefault(call, Term.ModelAnswer.FIRST_ALIKE));
   }
@@ -61,9 +62,9 @@ final class Draws {
         : Iterables.indexOf(keys, key -> areAlike(key, term));
   }
 
-  static boolean takesSample(Term term) {
+  static boolean takesRandomAnswer(Term term) {
     return (term instanceof Term.ModelAnswer call && !call.model().reuseAnswers())
-        || term.arguments().stream().anyMatch(Draws::takesSample);
+        || term.arguments().stream().anyMatch(Draws::takesRandomAnswer);
   }
 
   private static boolean areAlike(Term key, Term term) {

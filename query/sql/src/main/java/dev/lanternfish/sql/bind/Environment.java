@@ -1,7 +1,7 @@
 package dev.lanternfish.sql.bind;
 
-import dev.lanternfish.core.StatementContext;
-import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.sql.BinderCatalog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -12,14 +12,14 @@ import java.util.function.Supplier;
  * @param stored whether this is the text of a view, a default or a function
  */
 record Environment(
-    CatalogView catalog,
+    BinderCatalog catalog,
     Typing typing,
     Findings findings,
     Parameters parameters,
     Map<String, Supplier<Output>> commonTables,
     boolean stored) {
 
-  static Environment start(CatalogView catalog, StatementContext context, Parameters parameters) {
+  static Environment start(BinderCatalog catalog, StatementContext context, Parameters parameters) {
     Findings findings = new Findings();
     Typing typing = new Typing(context, parameters, findings);
     return new Environment(catalog, typing, findings, parameters, Map.of(), false);
@@ -36,7 +36,7 @@ record Environment(
   }
 
   /** Stored text sees nothing of the statement that uses it. */
-  Environment forStoredText(CatalogView itsCatalog, Parameters itsParameters) {
+  Environment forStoredText(BinderCatalog itsCatalog, Parameters itsParameters) {
     return new Environment(itsCatalog, typing, findings, itsParameters, Map.of(), true);
   }
 }

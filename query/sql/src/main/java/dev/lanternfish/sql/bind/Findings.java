@@ -5,7 +5,7 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.StatementLimits;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -13,9 +13,9 @@ import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Call;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,17 +41,20 @@ final class ModelCallBinder {
   private final Scope scope;
   private final Typing typing;
 
-  /** Inside {@code ai_error} a call stands for the first one written like it, not a new sample. */
-  private final boolean sharesSample;
+  /**
+   * Inside {@code ai_error} a call stands for the first one written like it, not a new random
+   * answer.
+   */
+  private final boolean sharesRandomAnswer;
 
   ModelCallBinder(Scope scope) {
     this(scope, false);
   }
 
-  private ModelCallBinder(Scope scope, boolean sharesSample) {
+  private ModelCallBinder(Scope scope, boolean sharesRandomAnswer) {
     this.scope = scope;
     this.typing = scope.typing();
-    this.sharesSample = sharesSample;
+    this.sharesRandomAnswer = sharesRandomAnswer;
   }
 
   static boolean isModelFunction(String name) {
@@ -151,7 +154,7 @@ final class ModelCallBinder {
       return scope.findings().numbered(call);
     }
     Draws draws = scope.findings().draws();
-    return sharesSample ? draws.firstSample(call) : draws.newSample(call);
+    return sharesRandomAnswer ? draws.firstRandomAnswer(call) : draws.newRandomAnswer(call);
   }
 
   private Term error(Call call) {

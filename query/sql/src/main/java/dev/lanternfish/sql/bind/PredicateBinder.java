@@ -6,9 +6,9 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.CastContext;
-import dev.lanternfish.expr.Casts;
-import dev.lanternfish.expr.Signature;
+import dev.lanternfish.expr.function.Signature;
+import dev.lanternfish.expr.type.CastContext;
+import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.syntax.Expression;
@@ -161,7 +161,7 @@ final class PredicateBinder {
   Term quantified(Expression.QuantifiedQuery test) {
     Output output = QueryBinder.typed(test.query(), scope);
     if (output.values().stream()
-        .anyMatch(value -> Typing.draws(value) || Draws.takesSample(value))) {
+        .anyMatch(value -> Typing.draws(value) || Draws.takesRandomAnswer(value))) {
       // In the comparison, nothing would show that a draw belongs to the subquery's rows.
       output = output.computed();
     }

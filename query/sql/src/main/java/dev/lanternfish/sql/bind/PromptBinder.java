@@ -4,7 +4,7 @@ import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.PromptArgument;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Call;

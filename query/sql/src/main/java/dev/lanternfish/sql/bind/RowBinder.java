@@ -3,7 +3,7 @@ package dev.lanternfish.sql.bind;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.Expression;

@@ -6,7 +6,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,7 @@ record Scope(
    * @param names of its parameters
    */
   Scope insideFunction(
-      CatalogView catalog, String function, List<String> names, List<Term> arguments) {
+      BinderCatalog catalog, String function, List<String> names, List<Term> arguments) {
     UnaryOperator<Term> forSubquery = UnaryOperator.identity();
     if (clause.followsGrouping()) {
       forSubquery = term -> level.grouping().fromSubquery(term, source);

@@ -3,17 +3,16 @@ package dev.lanternfish.sql.bind;
 import com.google.common.collect.ListMultimap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.sql.Binder;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.BoundStatement;
-import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.Description;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.UserCall;
@@ -21,8 +20,8 @@ import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.FunctionDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,7 +32,7 @@ public final class StatementBinder {
   private StatementBinder() {}
 
   public static Description describe(
-      CatalogView catalog,
+      BinderCatalog catalog,
       StatementContext context,
       DataStatement statement,
       List<SqlType> declared) {
@@ -49,7 +48,7 @@ public final class StatementBinder {
   }
 
   public static BoundStatement bind(
-      CatalogView catalog,
+      BinderCatalog catalog,
       StatementContext context,
       DataStatement statement,
       List<Expr.Constant> values) {
@@ -57,13 +56,13 @@ public final class StatementBinder {
   }
 
   public static BoundStatement.Append bindLoad(
-      CatalogView catalog, StatementContext context, Relation.Table table, ScanSource source) {
+      BinderCatalog catalog, StatementContext context, Relation.Table table, ScanSource source) {
     Output input = TableBinder.scan(source);
     return InsertBinder.append(new Target(plain(catalog, context), table), input.names(), input);
   }
 
   public static ColumnDefinition settleDefault(
-      CatalogView catalog, StatementContext context, ColumnDefinition column) {
+      BinderCatalog catalog, StatementContext context, ColumnDefinition column) {
     String sql = column.defaultSql();
     return sql == null
         ? column
@@ -77,7 +76,7 @@ public final class StatementBinder {
                 environment -> Target.defaultValue(environment, column, sql)));
   }
 
-  public static String settleView(CatalogView catalog, StatementContext context, String sql) {
+  public static String settleView(BinderCatalog catalog, StatementContext context, String sql) {
     return settle(
         sql,
         plain(catalog, context),
@@ -85,7 +84,7 @@ public final class StatementBinder {
   }
 
   public static Binder.SettledFunction settleFunction(
-      CatalogView catalog, StatementContext context, SchemaStatement.CreateFunction create) {
+      BinderCatalog catalog, StatementContext context, SchemaStatement.CreateFunction create) {
     QualifiedName name = create.name();
     FunctionDefinition function = create.definition();
     if (CallBinder.isBuiltIn(
@@ -117,13 +116,13 @@ public final class StatementBinder {
   }
 
   public static ListMultimap<QualifiedName, UserCall> callsInView(
-      CatalogView catalog, StatementContext context, String sql) {
+      BinderCatalog catalog, StatementContext context, String sql) {
     Environment environment = plain(catalog, context);
     return calls(sql, environment, query -> QueryBinder.typed(query, Scope.root(environment)));
   }
 
   public static ListMultimap<QualifiedName, UserCall> callsInFunction(
-      CatalogView catalog, StatementContext context, String name, FunctionDefinition function) {
+      BinderCatalog catalog, StatementContext context, String name, FunctionDefinition function) {
     Environment environment = insideFunction(catalog, context, name, function);
     Scope scope = Scope.root(environment).in(Clause.FUNCTION_BODY);
     return calls(function.sql(), environment, query -> scope.bind(UserCallBinder.body(query)));
@@ -137,7 +136,7 @@ public final class StatementBinder {
   }
 
   private static Environment insideFunction(
-      CatalogView catalog, StatementContext context, String name, FunctionDefinition function) {
+      BinderCatalog catalog, StatementContext context, String name, FunctionDefinition function) {
     List<Term> placeholders =
         function.parameters().stream()
             .<Term>map(parameter -> new Variable(parameter.name(), parameter.type()))
@@ -155,7 +154,7 @@ public final class StatementBinder {
     return literals.settle(sql);
   }
 
-  private static Environment plain(CatalogView catalog, StatementContext context) {
+  private static Environment plain(BinderCatalog catalog, StatementContext context) {
     return Environment.start(catalog, context, Parameters.NONE);
   }
 

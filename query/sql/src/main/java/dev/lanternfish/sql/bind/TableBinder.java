@@ -10,13 +10,13 @@ import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -38,7 +38,7 @@ final class TableBinder {
         table.name().schema() == null ? environment.commonTables().get(table.name().name()) : null;
     if (common != null) {
       if (table.asOf() != null) {
-        throw CatalogView.hasNoHistory(table.name());
+        throw BinderCatalog.hasNoHistory(table.name());
       }
       return Source.of(common.get().computed(), table.name(), table.alias());
     }

@@ -2,8 +2,8 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.expr.CastContext;
-import dev.lanternfish.expr.Casts;
+import dev.lanternfish.expr.type.CastContext;
+import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;

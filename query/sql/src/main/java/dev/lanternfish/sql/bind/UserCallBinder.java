@@ -3,12 +3,12 @@ package dev.lanternfish.sql.bind;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.CastContext;
-import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.function.Resolution;
+import dev.lanternfish.expr.type.CastContext;
+import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.UserFunction;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
@@ -59,7 +59,7 @@ final class UserCallBinder {
 
   /** Empty unless users made a function of that name. None can stand in for a built-in. */
   static Optional<UserCallBinder> of(Call call, Scope scope) {
-    CatalogView catalog = scope.environment().catalog();
+    BinderCatalog catalog = scope.environment().catalog();
     if (CallBinder.isBuiltIn(call.function(), call.arguments().size(), catalog)) {
       return Optional.empty();
     }
@@ -138,14 +138,15 @@ final class UserCallBinder {
     for (int i = 0; i < arguments.size(); i++) {
       Term argument = arguments.get(i);
       int uses = argumentsOf(inside).used().count(i + 1);
-      // The body's subquery would take a sample anew for each of its rows, and copies of a subquery
+      // The body's subquery would take a random answer anew for each of its rows, and copies of a
+      // subquery
       // would multiply in nested calls. Its grouping sets would take two equal arguments for one
       // key.
       boolean repeated =
           hasSets
               && arguments.indexOf(argument) < i
               && Terms.inputs(argument).findAny().isPresent();
-      if ((uses > 0 && hasOwnSubquery && (repeated || Draws.takesSample(argument)))
+      if ((uses > 0 && hasOwnSubquery && (repeated || Draws.takesRandomAnswer(argument)))
           || (uses > 1 && Terms.inputs(argument).anyMatch(Term.Subquery.class::isInstance))) {
         computed.add(Assignment.of("argument", argument));
         arguments.set(i, computed.getLast().variable());
@@ -266,7 +267,7 @@ final class UserCallBinder {
 
   /** The candidates that may compete with the first one that fits. */
   private Stream<UserFunction> rivals(List<Term> positional, Map<String, Term> named) {
-    CatalogView catalog = scope.environment().catalog();
+    BinderCatalog catalog = scope.environment().catalog();
     return candidates.stream()
         .filter(function -> match(function, positional, named).isPresent())
         .limit(1)

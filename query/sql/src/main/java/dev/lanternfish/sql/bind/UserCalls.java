@@ -6,7 +6,7 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.sql.UserCall;
 import dev.lanternfish.sql.parse.CallPlaces;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;

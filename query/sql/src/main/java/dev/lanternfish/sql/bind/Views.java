@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * The views that one statement reads. All uses of a view see the same rows, as those of a WITH
- * query do, unless it draws random values or samples, which each use draws anew.
+ * query do, unless it draws random values or random answers, which each use draws anew.
  */
 final class Views {
   private record Bound(CommonTable rows, boolean hides, List<VolatileReads.Read> reads) {}

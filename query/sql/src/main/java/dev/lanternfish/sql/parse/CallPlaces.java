@@ -1,7 +1,7 @@
 package dev.lanternfish.sql.parse;
 
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,13 +2,13 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Change.MergeAction;
 import dev.lanternfish.sql.syntax.Change.MergeClause;
 import dev.lanternfish.sql.syntax.Change.SetClause;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import dev.lanternfish.sql.syntax.With;

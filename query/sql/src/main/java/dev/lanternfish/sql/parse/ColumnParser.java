@@ -5,8 +5,8 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.sql.parse.ExpressionParser.Precedence;
 import dev.lanternfish.sql.statement.Alteration;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.TableElement;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -2,9 +2,9 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.sql.statement.DataStatement;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.sql.statement.DataStatement;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.sql.Mention;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.FromItem;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.With;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -3,7 +3,7 @@ package dev.lanternfish.sql.parse;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.parse.Token.Type;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;

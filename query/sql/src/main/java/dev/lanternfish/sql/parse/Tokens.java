@@ -6,7 +6,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SyntaxException;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.parse.Token.Type;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

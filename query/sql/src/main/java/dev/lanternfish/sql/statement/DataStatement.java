@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.statement;
 
 import dev.lanternfish.sql.syntax.Change;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package dev.lanternfish.sql.statement;
 
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;

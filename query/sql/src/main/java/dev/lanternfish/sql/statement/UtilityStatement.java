@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.statement;
 
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

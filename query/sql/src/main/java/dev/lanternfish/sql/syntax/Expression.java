@@ -1,6 +1,5 @@
 package dev.lanternfish.sql.syntax;
 
-import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -2,7 +2,6 @@ package dev.lanternfish.sql.syntax;
 
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.JoinKind;
-import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

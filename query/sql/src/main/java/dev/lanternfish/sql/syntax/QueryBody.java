@@ -1,7 +1,6 @@
 package dev.lanternfish.sql.syntax;
 
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.lanternfish.sql.syntax;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.expr.type.TypeNames;
 import java.util.List;
 
 /**

@@ -1,6 +1,5 @@
 package dev.lanternfish.cli.local;
 
-import dev.lanternfish.cli.Main;
 import dev.lanternfish.server.NodeMemory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,7 +59,7 @@ public final class Jvm {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(options);
-    command.add(Main.class.getName());
+    command.add("dev.lanternfish.cli.Main");
     command.addAll(arguments);
     ProcessBuilder process = new ProcessBuilder(command);
     process.environment().put("CLASSPATH", System.getProperty("java.class.path"));

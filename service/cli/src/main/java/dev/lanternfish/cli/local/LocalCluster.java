@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Maps;
+import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.server.Secrets;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
@@ -160,7 +160,7 @@ public final class LocalCluster {
   }
 
   /**
-   * Stops the workers while there is still a keeper to hand their answers over, then the
+   * Stops the workers while there is still a leader to hand their answers over, then the
    * coordinators.
    */
   public void down() throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package dev.lanternfish.cli.local;
 
-import dev.lanternfish.cli.Main;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
@@ -17,6 +16,9 @@ import java.util.Optional;
 
 /** One node of a {@link LocalCluster}, whether or not its process runs. */
 public record LocalNode(Path clusterDir, ClusterShape shape, Role role, int index) {
+  /** Begins the one line that says why a command failed. */
+  public static final String ERROR_PREFIX = "lanternfish: ";
+
   private static final Duration POLL = Duration.ofMillis(20);
 
   public String name() {
@@ -100,9 +102,9 @@ public record LocalNode(Path clusterDir, ClusterShape shape, Role role, int inde
   String lastError() throws IOException {
     return Files.readAllLines(log()).reversed().stream()
         .limit(3)
-        .filter(line -> line.startsWith(Main.ERROR_PREFIX))
+        .filter(line -> line.startsWith(ERROR_PREFIX))
         .findFirst()
-        .map(line -> line.substring(Main.ERROR_PREFIX.length()))
+        .map(line -> line.substring(ERROR_PREFIX.length()))
         .orElse("see " + log());
   }
 

@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.access;
 
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.Need;
-import dev.lanternfish.engine.catalog.RoleEntry;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.AccessStatement.Securable;
@@ -11,13 +11,13 @@ import dev.lanternfish.sql.statement.Alteration;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
 import dev.lanternfish.sql.statement.ModelStatement;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SessionStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.sql.statement.TransactionStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,20 +27,20 @@ import org.jspecify.annotations.Nullable;
  * Says what each kind of statement needs. No switch here has a default, so a new kind does not
  * compile until it is listed. Three things add to this list as they are looked up: a name needs
  * USAGE on its schema, a new relation needs CREATE on it, and the binder asks for each table,
- * function, model and file that a query uses. All go through {@link Scope#require}.
+ * function, model and file that a query uses. All go through {@link StatementScope#require}.
  */
 public final class Authorizer {
-  private final Scope scope;
+  private final StatementScope scope;
 
-  private Authorizer(Scope scope) {
+  private Authorizer(StatementScope scope) {
     this.scope = scope;
   }
 
-  public static void authorize(Scope scope, Statement statement) {
+  public static void authorize(StatementScope scope, Statement statement) {
     new Authorizer(scope).needs(statement).toList().forEach(scope::require);
   }
 
-  private Stream<Need> needs(Statement statement) {
+  private Stream<RequiredPrivilege> needs(Statement statement) {
     return switch (statement) {
       case DataStatement _, SessionStatement _, TransactionStatement _ -> Stream.of();
       case SchemaStatement ddl -> schemaNeeds(ddl);
@@ -58,7 +58,7 @@ public final class Authorizer {
     };
   }
 
-  private Stream<Need> schemaNeeds(SchemaStatement statement) {
+  private Stream<RequiredPrivilege> schemaNeeds(SchemaStatement statement) {
     return switch (statement) {
       case SchemaStatement.CreateTable create ->
           create.columns().stream()
@@ -72,7 +72,9 @@ public final class Authorizer {
           create.orReplace() ? replaced(create.name(), create.temporary()) : Stream.of();
       case SchemaStatement.CreateFunction create ->
           Stream.concat(
-              Stream.of(new Need.OnOverloads(scope.names().forCreation(create.name(), false))),
+              Stream.of(
+                  new RequiredPrivilege.OnOverloads(
+                      scope.names().forCreation(create.name(), false))),
               create.orReplace() ? replaced(create.signature(), false) : Stream.of());
       case SchemaStatement.DropRelations drop -> drop.names().stream().flatMap(this::ownerOf);
       case SchemaStatement.AlterRelation alter ->
@@ -88,7 +90,7 @@ public final class Authorizer {
               ? Stream.of()
               : administrator("create a schema that is not named after them");
       case SchemaStatement.DropSchemas drop ->
-          drop.names().stream().map(name -> new Need.OnSchema(name, null));
+          drop.names().stream().map(name -> new RequiredPrivilege.OnSchema(name, null));
     };
   }
 
@@ -97,17 +99,19 @@ public final class Authorizer {
   }
 
   /** Another's view or function of that name is at stake only if it lies where the new one goes. */
-  private Stream<Need> replaced(QualifiedName written, boolean temporary) {
+  private Stream<RequiredPrivilege> replaced(QualifiedName written, boolean temporary) {
     QualifiedName name = scope.names().forCreation(written, temporary);
     boolean shared =
         scope.names().find(name).filter(view -> !view.access().grants().isEmpty()).isPresent();
     return shared ? sharing(ownerOf(name)) : ownerOf(name);
   }
 
-  private Stream<Need> alterationNeeds(QualifiedName relation, Alteration alteration) {
+  private Stream<RequiredPrivilege> alterationNeeds(QualifiedName relation, Alteration alteration) {
     if (alteration instanceof Alteration.Rename(String newName)) {
       return scope.names().find(relation).filter(found -> found.routine().isPresent()).stream()
-          .map(function -> new Need.OnOverloads(new QualifiedName(function.schema(), newName)));
+          .map(
+              function ->
+                  new RequiredPrivilege.OnOverloads(new QualifiedName(function.schema(), newName)));
     }
     // A view runs with its owner's privileges, so it cannot be handed to just anyone.
     return alteration instanceof Alteration.SetOwner(String owner)
@@ -115,7 +119,7 @@ public final class Authorizer {
         : Stream.of();
   }
 
-  private Stream<Need> accessNeeds(AccessStatement statement) {
+  private Stream<RequiredPrivilege> accessNeeds(AccessStatement statement) {
     return switch (statement) {
       case AccessStatement.CreateRole _ -> administrator("create roles");
       case AccessStatement.DropRoles _ -> administrator("drop roles");
@@ -135,7 +139,8 @@ public final class Authorizer {
       case AccessStatement.Grant grant -> sharing(ownerOf(grant.on()));
       case AccessStatement.Revoke revoke -> ownerOf(revoke.on());
       case AccessStatement.AlterDefaultPrivileges alter -> {
-        Stream<Need> creators = memberOf(alter.creators(), "change another role's defaults");
+        Stream<RequiredPrivilege> creators =
+            memberOf(alter.creators(), "change another role's defaults");
         yield alter.grant() ? sharing(creators) : creators;
       }
       case AccessStatement.ReassignOwned _ -> administrator("reassign what a role owns");
@@ -144,43 +149,43 @@ public final class Authorizer {
     };
   }
 
-  private Stream<Need> ownerOf(Securable objects) {
+  private Stream<RequiredPrivilege> ownerOf(Securable objects) {
     return switch (objects) {
       case Securable.Tables tables -> tables.names().stream().flatMap(this::ownerOf);
       case Securable.AllTablesInSchemas all ->
           scope.names().tablesIn(all.schemas()).stream()
-              .map(relation -> new Need.OnRelation(relation, null));
+              .map(relation -> new RequiredPrivilege.OnRelation(relation, null));
       case Securable.Functions functions -> functions.signatures().stream().flatMap(this::ownerOf);
       case Securable.AllFunctionsInSchemas all ->
           scope.names().functionsIn(all.schemas()).stream()
-              .map(function -> new Need.OnRelation(function, null));
+              .map(function -> new RequiredPrivilege.OnRelation(function, null));
       case Securable.Models models ->
-          models.names().stream().map(name -> new Need.OnModel(name, null));
+          models.names().stream().map(name -> new RequiredPrivilege.OnModel(name, null));
       case Securable.Schemas schemas ->
-          schemas.names().stream().map(name -> new Need.OnSchema(name, null));
+          schemas.names().stream().map(name -> new RequiredPrivilege.OnSchema(name, null));
     };
   }
 
-  private Stream<Need> ownerOf(QualifiedName relation) {
+  private Stream<RequiredPrivilege> ownerOf(QualifiedName relation) {
     return on(relation, null);
   }
 
   /** A relation that does not exist needs nothing: the statement fails or skips it. */
-  private Stream<Need> on(QualifiedName relation, @Nullable Privilege privilege) {
+  private Stream<RequiredPrivilege> on(QualifiedName relation, @Nullable Privilege privilege) {
     return scope.names().find(relation).stream()
-        .map(found -> new Need.OnRelation(found, privilege));
+        .map(found -> new RequiredPrivilege.OnRelation(found, privilege));
   }
 
-  private static Stream<Need> sharing(Stream<Need> others) {
-    return Stream.concat(others, Stream.of(new Need.Sharing()));
+  private static Stream<RequiredPrivilege> sharing(Stream<RequiredPrivilege> others) {
+    return Stream.concat(others, Stream.of(new RequiredPrivilege.Sharing()));
   }
 
-  private static Stream<Need> memberOf(List<String> roles, String action) {
-    return roles.stream().map(role -> new Need.Membership(role, action));
+  private static Stream<RequiredPrivilege> memberOf(List<String> roles, String action) {
+    return roles.stream().map(role -> new RequiredPrivilege.Membership(role, action));
   }
 
-  private static Stream<Need> administrator(String action) {
-    return Stream.of(new Need.Administrator(action));
+  private static Stream<RequiredPrivilege> administrator(String action) {
+    return Stream.of(new RequiredPrivilege.Administrator(action));
   }
 
   /** One who has none logs in through the directory, and a password would end its say. */

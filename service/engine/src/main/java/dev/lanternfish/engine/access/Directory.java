@@ -10,10 +10,10 @@ import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
 import com.unboundid.util.ssl.PEMFileTrustManager;
 import com.unboundid.util.ssl.SSLUtil;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ClusterSetting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.ClusterSetting;
-import dev.lanternfish.engine.catalog.Draft;
 import java.io.File;
 import java.security.GeneralSecurityException;
 import java.util.Locale;
@@ -36,7 +36,7 @@ record Directory(String url, String userDn, String groupBase, String caFile) {
    */
   private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._@-]{0,62}");
 
-  static Optional<Directory> of(Draft catalog) {
+  static Optional<Directory> of(CatalogView catalog) {
     return Optional.of(
             new Directory(
                 ClusterSetting.LDAP_URL.get(catalog),

@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.access;
 
 import com.google.common.collect.Sets;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RoleEntry;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -18,7 +18,7 @@ public record DirectoryRoles(long userId, Set<String> roles) {
       Keyspace.of("directory-roles", DirectoryRoles.class);
 
   /** An administrator has granted these, so they no longer depend on the user's groups. */
-  public static void granted(Draft catalog, String user, Set<String> granted) {
+  public static void granted(CatalogView catalog, String user, Set<String> granted) {
     catalog
         .get(KEYSPACE, user)
         .ifPresent(
@@ -31,7 +31,7 @@ public record DirectoryRoles(long userId, Set<String> roles) {
   }
 
   /** A user who has no role yet is given one if any of their groups is a role. */
-  static void update(Draft catalog, String user, Set<String> groups) {
+  static void update(CatalogView catalog, String user, Set<String> groups) {
     Set<String> roles =
         groups.stream()
             .filter(

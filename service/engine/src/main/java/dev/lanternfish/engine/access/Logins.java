@@ -1,17 +1,17 @@
 package dev.lanternfish.engine.access;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.pgwire.Authenticator;
 import dev.lanternfish.pgwire.ScramVerifier;
 import dev.lanternfish.store.catalog.Catalog;
@@ -45,7 +45,7 @@ public final class Logins implements Authenticator {
       // Or the client would wait for the store, only to be told to go elsewhere.
       coordinators.checkNotCutOff();
     }
-    var catalog = new Draft(store.snapshot());
+    var catalog = new CatalogView(store.snapshot());
     Optional<RoleEntry> role = catalog.get(Keyspace.ROLES, user);
     if (role.map(RoleEntry::password).isEmpty() && Directory.of(catalog).isPresent()) {
       return Optional.empty();
@@ -121,14 +121,15 @@ public final class Logins implements Authenticator {
   }
 
   private AuditRecord record(AuditRecord.Event event, String user, String address) {
-    return new AuditRecord(event, user, RoleEntry.idOf(new Draft(store.cached()), user))
+    return new AuditRecord(event, user, RoleEntry.idOf(new CatalogView(store.cached()), user))
         .with(Field.CLIENT, address);
   }
 
   private boolean askDirectory(String user, String password) {
     Optional<Set<String>> groups;
     try {
-      groups = Directory.of(new Draft(store.cached())).flatMap(ldap -> ldap.logIn(user, password));
+      groups =
+          Directory.of(new CatalogView(store.cached())).flatMap(ldap -> ldap.logIn(user, password));
     } catch (SqlException e) {
       LOG.warn("The LDAP server could not check a password: {}", String.valueOf(e.getCause()));
       throw e;
@@ -137,7 +138,7 @@ public final class Logins implements Authenticator {
       return false;
     }
     Edit update = catalog -> DirectoryRoles.update(catalog, user, groups.get());
-    return new Draft(store.commit(update::changeOf))
+    return new CatalogView(store.commit(update::changeOf))
         .get(Keyspace.ROLES, user)
         .filter(RoleEntry::login)
         .isPresent();

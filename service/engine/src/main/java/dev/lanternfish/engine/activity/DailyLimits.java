@@ -7,15 +7,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.DailySpending;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.engine.Coordinators;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.util.HashMap;
@@ -107,30 +107,30 @@ public final class DailyLimits implements DailySpending {
   }
 
   /** Reserves money before the statement's first call asks for it. */
-  public void admit(Activity activity) {
-    abandoned.putIfAbsent(activity.id(), Amount.ZERO);
+  public void admit(TrackedStatement tracked) {
+    abandoned.putIfAbsent(tracked.id(), Amount.ZERO);
     synchronized (this) {
-      claims.putIfAbsent(activity.id(), new Claim(activity.user()));
+      claims.putIfAbsent(tracked.id(), new Claim(tracked.user()));
     }
-    unadmitted.add(activity.id());
-    limitsOf(activity.user()).forEach(this::adjust);
-    unadmitted.remove(activity.id());
+    unadmitted.add(tracked.id());
+    limitsOf(tracked.user()).forEach(this::adjust);
+    unadmitted.remove(tracked.id());
   }
 
   /** Saves an ended statement's spending, before its client can start another elsewhere. */
-  public void settle(Activity activity) {
-    abandoned.remove(activity.id());
+  public void settle(TrackedStatement tracked) {
+    abandoned.remove(tracked.id());
     synchronized (this) {
-      claims.remove(activity.id());
+      claims.remove(tracked.id());
     }
     // Its client has waited for the store once already, so the rest is left to renew.
-    if (unadmitted.remove(activity.id())) {
+    if (unadmitted.remove(tracked.id())) {
       return;
     }
     try {
-      limitsOf(activity.user()).forEach(this::adjust);
+      limitsOf(tracked.user()).forEach(this::adjust);
     } catch (SqlException e) {
-      LOG.warn("The usage of statement {} will be saved later: {}", activity.id(), e.getMessage());
+      LOG.warn("The usage of statement {} will be saved later: {}", tracked.id(), e.getMessage());
     }
   }
 
@@ -155,7 +155,7 @@ public final class DailyLimits implements DailySpending {
   @Override
   public synchronized @Nullable Hold hold(StatementContext statement, Request request) {
     Claim claim = requireNonNullElse(claims.remove(statement.id()), new Claim(statement.user()));
-    Draft cached = new Draft(catalog.cached());
+    CatalogView cached = new CatalogView(catalog.cached());
     double room = Double.MAX_VALUE;
     double left = Double.MAX_VALUE;
     String tightest = null;
@@ -249,7 +249,7 @@ public final class DailyLimits implements DailySpending {
 
   /** Whether the reservation is far enough from {@link #plan} to be worth a commit. */
   private synchronized boolean isOff(RoleSpending.Key key) {
-    Draft cached = new Draft(catalog.cached());
+    CatalogView cached = new CatalogView(catalog.cached());
     RoleSpending entry = ledger.current(cached, key);
     Demand demand = demandOn(key);
     double target = target(cached, entry, demand);
@@ -262,7 +262,7 @@ public final class DailyLimits implements DailySpending {
         || (reserved < demand.needed() && target >= demand.needed());
   }
 
-  private synchronized RoleSpending plan(Draft draft, RoleSpending.Key key) {
+  private synchronized RoleSpending plan(CatalogView draft, RoleSpending.Key key) {
     RoleSpending entry = ledger.current(draft, key);
     double target = target(draft, entry, demandOn(key));
     double ceiling = entry.spentBy(ledger.self()) + target;
@@ -271,7 +271,7 @@ public final class DailyLimits implements DailySpending {
     return entry.withReserved(ledger.self(), target);
   }
 
-  private double target(Draft draft, RoleSpending entry, Demand demand) {
+  private double target(CatalogView draft, RoleSpending entry, Demand demand) {
     double limit = limit(draft, entry.of());
     double free = limit - entry.total() - entry.reservedBy(process -> process != ledger.self());
 
@@ -304,7 +304,7 @@ public final class DailyLimits implements DailySpending {
   }
 
   /** Zero once the limit or the role is gone, since nothing then needs a reservation. */
-  private static double limit(Draft draft, RoleSpending.Key key) {
+  private static double limit(CatalogView draft, RoleSpending.Key key) {
     return draft.get(Keyspace.ROLES, key.role()).map(RoleEntry::dailyModelCost).orElse(0.0);
   }
 
@@ -322,7 +322,7 @@ public final class DailyLimits implements DailySpending {
       rolesReadFrom = snapshot;
       rolesByUser.clear();
     }
-    Draft draft = new Draft(snapshot);
+    CatalogView draft = new CatalogView(snapshot);
     return rolesByUser.computeIfAbsent(
         user,
         _ ->

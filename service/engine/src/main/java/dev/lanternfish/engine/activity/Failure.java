@@ -6,6 +6,6 @@ import dev.lanternfish.core.SqlState;
 /** An error in a form that can be stored and sent. */
 public record Failure(SqlState state, String message) {
   public static Failure of(SqlException error) {
-    return new Failure(error.state(), Activity.cut(String.valueOf(error.getMessage())));
+    return new Failure(error.state(), TrackedStatement.cut(String.valueOf(error.getMessage())));
   }
 }

@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.activity;
 
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.engine.audit.AuditRecord;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.activity;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
 import java.time.LocalDate;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,7 +26,7 @@ record RoleSpending(Key of, Map<Long, Double> spent, Map<Long, Double> ceilings)
   }
 
   /** On the day of an upgrade from format 1, a user has only a {@link UsageEntry} so far. */
-  static RoleSpending read(Draft catalog, Key key) {
+  static RoleSpending read(CatalogView catalog, Key key) {
     return catalog
         .get(KEYSPACE, key.path())
         .orElseGet(
@@ -44,7 +44,7 @@ record RoleSpending(Key of, Map<Long, Double> spent, Map<Long, Double> ceilings)
             });
   }
 
-  void write(Draft catalog) {
+  void write(CatalogView catalog) {
     catalog.put(KEYSPACE, of.path(), this);
   }
 

@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.activity;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.metrics.Gauges;
 import io.micrometer.core.instrument.Tags;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ public final class SpendingMeters {
   private final Gauges cost = new Gauges("model.cost.today");
   private final Gauges limitUsed = new Gauges("daily.limit.used.ratio");
 
-  public void count(Draft catalog) {
+  public void count(CatalogView catalog) {
     String today = UsageLedger.today().toString();
     quotas.set(quotas(catalog));
     Map<Tags, Double> byModel = new HashMap<>();
@@ -34,7 +34,7 @@ public final class SpendingMeters {
             .orElse(0));
   }
 
-  private static Map<Tags, Long> quotas(Draft catalog) {
+  private static Map<Tags, Long> quotas(CatalogView catalog) {
     Map<Tags, Long> limits = new HashMap<>();
     for (Gateway gateway : catalog.list(Keyspace.GATEWAYS)) {
       Quota quota = gateway.quota();
@@ -48,7 +48,7 @@ public final class SpendingMeters {
     return limits;
   }
 
-  private static double shareOfLimit(Draft catalog, RoleSpending spending) {
+  private static double shareOfLimit(CatalogView catalog, RoleSpending spending) {
     return catalog
         .get(Keyspace.ROLES, spending.of().role())
         .filter(role -> role.id() == spending.of().id())

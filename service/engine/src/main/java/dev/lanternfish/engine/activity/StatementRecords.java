@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.activity;
 
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
-import dev.lanternfish.engine.catalog.Need;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 final class StatementRecords {
   private StatementRecords() {}
 
-  static AuditRecord of(QueryInfo query, Set<Need> needs, Origin origin, long userId) {
+  static AuditRecord of(QueryInfo query, Set<RequiredPrivilege> needs, Origin origin, long userId) {
     Failure failure = query.failure();
     boolean refused = failure != null && failure.state() == SqlState.INSUFFICIENT_PRIVILEGE;
     // From the call sites, since a job's totals include its earlier runs, which have their records.
@@ -53,11 +53,11 @@ final class StatementRecords {
         .with(Field.BUFFERED_BYTES, query.bufferedBytes());
   }
 
-  private static Stream<String> relations(Need need) {
-    if (need instanceof Need.InView inView) {
+  private static Stream<String> relations(RequiredPrivilege need) {
+    if (need instanceof RequiredPrivilege.InView inView) {
       return relations(inView.need());
     }
-    return need instanceof Need.OnRelation on
+    return need instanceof RequiredPrivilege.OnRelation on
         ? Stream.of(on.relation().qualifiedName().toString())
         : Stream.of();
   }

@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.activity;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
 import java.time.LocalDate;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +20,7 @@ public record UsageEntry(
     LocalDate day, String user, long salt, Map<Long, Map<String, CallStats>> byProcess) {
   static final Keyspace<UsageEntry> KEYSPACE = Keyspace.of("usage", UsageEntry.class);
 
-  static UsageEntry read(Draft catalog, LocalDate day, String user, long salt) {
+  static UsageEntry read(CatalogView catalog, LocalDate day, String user, long salt) {
     var empty = new UsageEntry(day, user, salt, Map.of());
     return catalog.get(KEYSPACE, empty.key()).orElse(empty);
   }

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.activity;
 
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.engine.Coordinators;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.LocalDate;
@@ -86,7 +86,7 @@ public final class UsageLedger {
   /** The usage of the whole cluster, up to now. */
   public List<UsageEntry> list() {
     coordinators.askAll(SAVE, true);
-    return new Draft(catalog.snapshot()).list(UsageEntry.KEYSPACE);
+    return new CatalogView(catalog.snapshot()).list(UsageEntry.KEYSPACE);
   }
 
   /** Forgets the days that are older than {@link #RETENTION_DAYS}, and roles' days once over. */
@@ -125,12 +125,12 @@ public final class UsageLedger {
   }
 
   /** The role's entry, with this process's part brought up to date. */
-  synchronized RoleSpending current(Draft draft, RoleSpending.Key key) {
+  synchronized RoleSpending current(CatalogView draft, RoleSpending.Key key) {
     RoleSpending stored = RoleSpending.read(draft, key);
     return byRole.get(key) instanceof Double own ? stored.withSpent(self(), own) : stored;
   }
 
-  private synchronized UsageEntry current(Draft draft, UserDay key) {
+  private synchronized UsageEntry current(CatalogView draft, UserDay key) {
     UsageEntry stored = UsageEntry.read(draft, key.day(), key.user(), key.salt());
     Map<String, CallStats> own = byUser.get(key);
     return own == null ? stored : stored.withTotals(self(), own);

@@ -2,34 +2,34 @@ package dev.lanternfish.engine.audit;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ClusterSetting;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import dev.lanternfish.engine.audit.KeptRecords.Kept;
-import dev.lanternfish.engine.catalog.ClusterSetting;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.settings.Quantities;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
-import dev.lanternfish.tables.PageSink;
-import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.Transaction;
+import dev.lanternfish.tables.schema.TableColumn;
+import dev.lanternfish.tables.spi.PageSink;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -89,7 +89,7 @@ public final class AuditLog {
   private final AtomicLong lastId = new AtomicLong();
   private final AtomicBoolean lightening = new AtomicBoolean();
   private final Object writing = new Object();
-  private volatile Function<Draft, Set<String>> liveRuns = _ -> Set.of();
+  private volatile Function<CatalogView, Set<String>> liveRuns = _ -> Set.of();
 
   public AuditLog(Tables tables, Catalog catalog, Storage storage, Coordinators coordinators) {
     this.tables = tables;
@@ -164,7 +164,7 @@ public final class AuditLog {
         }
       }
     }
-    if (!record.isSettled() && !retention(new Draft(catalog.cached())).isZero()) {
+    if (!record.isSettled() && !retention(new CatalogView(catalog.cached())).isZero()) {
       kept.add(record);
     }
   }
@@ -174,7 +174,7 @@ public final class AuditLog {
   }
 
   /** Tells which runs of jobs may still commit, and so must not be recorded as lost. */
-  public void spareRuns(Function<Draft, Set<String>> live) {
+  public void spareRuns(Function<CatalogView, Set<String>> live) {
     liveRuns = live;
   }
 
@@ -182,7 +182,7 @@ public final class AuditLog {
    * Notes in the catalog how far a job's run has come, as its record in case this process is lost.
    */
   public void keepIfLost(
-      Draft latest, PendingRecord pending, String run, UnaryOperator<AuditRecord> asLost) {
+      CatalogView latest, PendingRecord pending, String run, UnaryOperator<AuditRecord> asLost) {
     if (!retention(latest).isZero()) {
       pending
           .content()
@@ -205,7 +205,7 @@ public final class AuditLog {
   }
 
   /** The table with every coordinator's records so far, unless there have been none. */
-  public Optional<ScanSource.Table> read(Work reader) {
+  public Optional<ScanSource.Table> read(SqlTransaction reader) {
     List<Long> flushed = coordinators.askAll(FLUSH, true);
     tryTo(() -> adopt(writer -> !flushed.contains(writer)));
     return reader.latest(TABLE).map(Table::source);
@@ -216,7 +216,7 @@ public final class AuditLog {
     try (Transaction transaction = tables.begin()) {
       Edit forget = latest -> RecordBook.forget(latest, gone(), now.minus(WRITER_MEMORY));
       transaction.update(forget::changeOf);
-      Duration retention = retention(new Draft(transaction.catalog()));
+      Duration retention = retention(new CatalogView(transaction.catalog()));
       if (retention.isZero()) {
         if (transaction.contains(TABLE)) {
           transaction.drop(TABLE);
@@ -291,7 +291,7 @@ public final class AuditLog {
   private void adopt(LongPredicate writers) {
     List<Long> files = kept.writers(writers);
     List<Kept> left = files.stream().flatMap(writer -> kept.read(writer).stream()).toList();
-    var newest = new Draft(catalog.snapshot());
+    var newest = new CatalogView(catalog.snapshot());
     if (RecordBook.hasCopies(newest, writers, liveRuns.apply(newest))
         || !RecordBook.unsaved(newest, left).isEmpty()) {
       append(seen -> RecordBook.ofOthers(seen, writers, liveRuns.apply(seen), left));
@@ -308,7 +308,7 @@ public final class AuditLog {
     }
   }
 
-  private void append(Function<Draft, RecordBook.Append> choice) {
+  private void append(Function<CatalogView, RecordBook.Append> choice) {
     try {
       appendOnce(choice);
     } catch (ConflictException _) {
@@ -317,9 +317,9 @@ public final class AuditLog {
     }
   }
 
-  private void appendOnce(Function<Draft, RecordBook.Append> choice) {
+  private void appendOnce(Function<CatalogView, RecordBook.Append> choice) {
     try (Transaction transaction = tables.begin()) {
-      var seen = new Draft(transaction.catalog());
+      var seen = new CatalogView(transaction.catalog());
       RecordBook.Append append = choice.apply(seen);
       if (!retention(seen).isZero()) {
         write(transaction, append.records());
@@ -347,7 +347,7 @@ public final class AuditLog {
     }
   }
 
-  private static Duration retention(Draft catalog) {
+  private static Duration retention(CatalogView catalog) {
     return Quantities.duration(ClusterSetting.AUDIT_RETENTION.get(catalog), ChronoUnit.DAYS);
   }
 }

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.audit;
 
 import com.google.common.collect.Sets;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import dev.lanternfish.engine.audit.KeptRecords.Kept;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.ConflictException;
 import java.time.Instant;
@@ -77,7 +77,7 @@ final class RecordBook {
   }
 
   /** Puts or renews a copy that others may save once the run and this process are both gone. */
-  void keepDraft(Draft catalog, PendingRecord pending, AuditRecord record, String run) {
+  void keepDraft(CatalogView catalog, PendingRecord pending, AuditRecord record, String run) {
     if (!writer(catalog, self).hasSaved(pending)) {
       pending.noteDraft();
       var copy = new Copy(self, pending.id(), record.values(), run);
@@ -86,7 +86,7 @@ final class RecordBook {
   }
 
   /** The start of this process's queue, less what an earlier try or another coordinator saved. */
-  Append ofQueue(Draft seen, List<PendingRecord> batch) {
+  Append ofQueue(CatalogView seen, List<PendingRecord> batch) {
     Writer before = writer(seen, self);
     Set<Long> ids = batch.stream().map(PendingRecord::id).collect(Collectors.toSet());
     return new Append(
@@ -106,18 +106,19 @@ final class RecordBook {
         });
   }
 
-  static boolean hasCopies(Draft catalog, LongPredicate writers, Set<String> liveRuns) {
+  static boolean hasCopies(CatalogView catalog, LongPredicate writers, Set<String> liveRuns) {
     return !copies(catalog, writers, liveRuns).isEmpty();
   }
 
-  static List<Kept> unsaved(Draft catalog, List<Kept> kept) {
+  static List<Kept> unsaved(CatalogView catalog, List<Kept> kept) {
     return kept.stream()
         .filter(each -> !writer(catalog, each.writer()).hasSaved(each.id(), each.position()))
         .toList();
   }
 
   /** The copies of other processes. It does no harm if one of those is still alive. */
-  static Append ofOthers(Draft seen, LongPredicate writers, Set<String> liveRuns, List<Kept> kept) {
+  static Append ofOthers(
+      CatalogView seen, LongPredicate writers, Set<String> liveRuns, List<Kept> kept) {
     List<Copy> inCatalog = copies(seen, writers, liveRuns);
     // A kept record comes first, since it was made when its statement had ended.
     Map<String, Copy> byKey = new LinkedHashMap<>();
@@ -145,7 +146,7 @@ final class RecordBook {
   }
 
   /** Forgets some processes, unless they have saved records since a time. */
-  static void forget(Draft catalog, LongPredicate writers, Instant since) {
+  static void forget(CatalogView catalog, LongPredicate writers, Instant since) {
     catalog.removeAll(
         WRITERS,
         catalog.list(WRITERS).stream()
@@ -154,24 +155,25 @@ final class RecordBook {
             .toList());
   }
 
-  private static List<Copy> copies(Draft catalog, LongPredicate writers, Set<String> liveRuns) {
+  private static List<Copy> copies(
+      CatalogView catalog, LongPredicate writers, Set<String> liveRuns) {
     return catalog.list(COPIES).stream()
         .filter(copy -> writers.test(copy.writer()))
         .filter(copy -> copy.run() == null || !liveRuns.contains(copy.run()))
         .toList();
   }
 
-  private static void requireUnchanged(Draft catalog, Writer before) {
+  private static void requireUnchanged(CatalogView catalog, Writer before) {
     if (!writer(catalog, before.id()).equals(before)) {
       throw new ConflictException("another coordinator saved some of the same records");
     }
   }
 
-  private static Writer writer(Draft catalog, long id) {
+  private static Writer writer(CatalogView catalog, long id) {
     return catalog.get(WRITERS, name(id)).orElse(new Writer(id, 0, Set.of(), Instant.EPOCH));
   }
 
-  private static void put(Draft catalog, long writer, long saved, Set<Long> adopted) {
+  private static void put(CatalogView catalog, long writer, long saved, Set<Long> adopted) {
     catalog.put(WRITERS, name(writer), new Writer(writer, saved, adopted, Instant.now()));
   }
 

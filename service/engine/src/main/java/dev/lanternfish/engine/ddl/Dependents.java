@@ -1,13 +1,13 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Dependency;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ModelEntry;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Dependency;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.ModelEntry;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -16,23 +16,23 @@ import java.util.regex.Pattern;
  * Finds the views and functions that a change to a relation would break, and keeps the others in
  * step.
  */
-final class Dependents {
+public final class Dependents {
   private Dependents() {}
 
-  static boolean isCircular(Draft catalog, RelationEntry relation) {
+  static boolean isCircular(CatalogView catalog, RelationEntry relation) {
     return catalog.dependents(relation).stream()
         .anyMatch(dependent -> dependent.oid() == relation.oid());
   }
 
   /** The views whose own queries use the column at a position. */
-  static List<RelationEntry> ofColumn(Draft catalog, RelationEntry table, int position) {
+  static List<RelationEntry> ofColumn(CatalogView catalog, RelationEntry table, int position) {
     return catalog.list(Keyspace.RELATIONS).stream()
         .filter(view -> view.dependsOn(table.qualifiedName(), position))
         .toList();
   }
 
   /** The views whose own queries hold {@code model => 'name'}. */
-  static List<RelationEntry> ofModel(Draft catalog, String model) {
+  public static List<RelationEntry> ofModel(CatalogView catalog, String model) {
     Pattern argument = argumentNaming(model);
     return catalog.list(Keyspace.RELATIONS).stream()
         .filter(
@@ -42,7 +42,7 @@ final class Dependents {
         .toList();
   }
 
-  static List<String> modelsNamedIn(Draft catalog, RelationEntry.View view) {
+  static List<String> modelsNamedIn(CatalogView catalog, RelationEntry.View view) {
     return catalog.list(Keyspace.MODELS).stream()
         .map(ModelEntry::name)
         .filter(model -> argumentNaming(model).matcher(view.sql()).find())
@@ -54,7 +54,7 @@ final class Dependents {
         "(?i:\\bmodel)\"?\\s*(=>|:=)\\s*'" + Pattern.quote(model.replace("'", "''")) + "'(?!')");
   }
 
-  static void requireNone(List<RelationEntry> views, SqlState state, String action) {
+  public static void requireNone(List<RelationEntry> views, SqlState state, String action) {
     if (!views.isEmpty()) {
       throw new SqlException(
           state,
@@ -64,7 +64,8 @@ final class Dependents {
   }
 
   /** Tells the views that name a relation of a change to it. */
-  static void update(Draft catalog, RelationEntry relation, UnaryOperator<Dependency> change) {
+  static void update(
+      CatalogView catalog, RelationEntry relation, UnaryOperator<Dependency> change) {
     QualifiedName name = relation.qualifiedName();
     for (RelationEntry other : catalog.list(Keyspace.RELATIONS)) {
       if (other.dependsOn(name) && other.query().orElse(null) instanceof RelationEntry.View view) {

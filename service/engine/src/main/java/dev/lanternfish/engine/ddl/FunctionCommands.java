@@ -1,26 +1,26 @@
 package dev.lanternfish.engine.ddl;
 
 import com.google.common.collect.Streams;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.query.Queries;
-import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
-import dev.lanternfish.sql.Binder;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.sql.bind.Binder;
 import dev.lanternfish.sql.statement.FunctionDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Optional;
 
 /** Creates and replaces functions. */
 final class FunctionCommands {
-  private final Scope scope;
+  private final StatementScope scope;
 
-  FunctionCommands(Scope scope) {
+  FunctionCommands(StatementScope scope) {
     this.scope = scope;
   }
 

@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.ddl;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.tables.ConflictException;
 import java.util.List;
 import java.util.function.Function;
@@ -13,14 +13,14 @@ import java.util.stream.Collectors;
  * A command decides on its snapshot, and may commit much later. What it decided by is read again on
  * each newer catalog, and a difference is a conflict.
  */
-final class Premises {
+public final class Premises {
   private Premises() {}
 
   /**
    * @param what completes "another transaction changed"
    */
   @CanIgnoreReturnValue
-  static <T> T rely(Work work, String what, Function<Draft, T> reading) {
+  public static <T> T rely(SqlTransaction work, String what, Function<CatalogView, T> reading) {
     T seen = reading.apply(work.catalog());
     work.require(
         newer -> {
@@ -32,8 +32,8 @@ final class Premises {
   }
 
   /** Chooses relations, and relies on only which ones they are. */
-  static List<RelationEntry> choose(
-      Work work, String what, Function<Draft, List<RelationEntry>> choice) {
+  public static List<RelationEntry> choose(
+      SqlTransaction work, String what, Function<CatalogView, List<RelationEntry>> choice) {
     rely(
         work,
         what,

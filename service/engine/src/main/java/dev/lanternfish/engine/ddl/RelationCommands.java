@@ -5,26 +5,26 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.DefaultPrivileges;
+import dev.lanternfish.catalog.DroppedRelation;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.engine.catalog.DefaultPrivileges;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.DroppedRelation;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.Need;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.query.Queries;
-import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.TableElement;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,9 +46,9 @@ public final class RelationCommands {
   // Lower numbers belong to built-in objects.
   private static final int FIRST_OID = 1 << 20;
 
-  private final Scope scope;
+  private final StatementScope scope;
 
-  public RelationCommands(Scope scope) {
+  public RelationCommands(StatementScope scope) {
     this.scope = scope;
   }
 
@@ -163,19 +163,19 @@ public final class RelationCommands {
   /** As in PostgreSQL anyone may call a new function, which lends them no privilege. */
   private Access firstAccess(String schema, RelationEntry.Body body) {
     Access own = Access.ownedBy(scope.user());
-    Draft definitions = scope.caller().definitions();
+    CatalogView definitions = scope.caller().definitions();
     if (schema.equals(scope.names().temporarySchema())) {
       return own;
     }
     if (body instanceof RelationEntry.Routine) {
-      return new Need.Sharing().isMet(definitions, scope.principal())
+      return new RequiredPrivilege.Sharing().isMet(definitions, scope.principal())
           ? own.grant(Access.PUBLIC, Access.ON_FUNCTIONS)
           : own;
     }
     return DefaultPrivileges.forNewRelation(definitions, scope.user(), schema);
   }
 
-  static void add(Draft catalog, RelationEntry entry) {
+  static void add(CatalogView catalog, RelationEntry entry) {
     if (!entry.temporary()) {
       catalog.require(Keyspace.SCHEMAS, entry.schema());
     }
@@ -201,7 +201,7 @@ public final class RelationCommands {
     drop(relations, drop.cascade());
   }
 
-  void drop(List<RelationEntry> relations, boolean cascade) {
+  public void drop(List<RelationEntry> relations, boolean cascade) {
     scope.noteChanged(relations);
     announceCascade(drop(scope.transaction(), relations, cascade));
   }
@@ -222,13 +222,13 @@ public final class RelationCommands {
   }
 
   /** Drops all that a schema holds, and the views that read any of it. */
-  public static void dropContents(Work work, String schema) {
+  public static void dropContents(SqlTransaction work, String schema) {
     drop(work, work.catalog().list(Keyspace.RELATIONS, schema), true);
   }
 
   /** Returns the views that a cascade dropped as well. */
   private static List<RelationEntry> drop(
-      Work work, List<RelationEntry> relations, boolean cascade) {
+      SqlTransaction work, List<RelationEntry> relations, boolean cascade) {
     Set<RelationEntry> all = new LinkedHashSet<>(relations);
     if (cascade) {
       all.addAll(

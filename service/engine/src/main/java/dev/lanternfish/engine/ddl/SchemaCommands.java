@@ -1,18 +1,18 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.DefaultPrivileges;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SchemaEntry;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.engine.catalog.DefaultPrivileges;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.SchemaEntry;
-import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.query.Compaction;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.SystemCatalog;
 import dev.lanternfish.engine.query.ViewFiles;
-import dev.lanternfish.engine.settings.Quantities;
-import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
@@ -23,9 +23,9 @@ import java.time.temporal.ChronoUnit;
 
 /** Runs the statements that define schemas, and passes on those about tables and views. */
 public final class SchemaCommands {
-  private final Scope scope;
+  private final StatementScope scope;
 
-  public SchemaCommands(Scope scope) {
+  public SchemaCommands(StatementScope scope) {
     this.scope = scope;
   }
 
@@ -62,7 +62,7 @@ public final class SchemaCommands {
     if (compact.retain() instanceof String retain) {
       Duration period = retention(retain);
       Tables tables = scope.services().tables();
-      Work work = scope.transaction();
+      SqlTransaction work = scope.transaction();
       work.changeTables().relyOnColumns(relation.tableName());
       work.afterCommit(
           _ -> {
@@ -119,7 +119,7 @@ public final class SchemaCommands {
     if (scope.skipsExisting(create.ifNotExists(), Keyspace.SCHEMAS, name)) {
       return;
     }
-    if (name.startsWith("pg_") || BuiltInTables.isSchema(name)) {
+    if (name.startsWith("pg_") || SystemCatalog.isSchema(name)) {
       throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"");
     }
     var schema = new SchemaEntry(name, Access.ownedBy(scope.user()));
@@ -134,7 +134,7 @@ public final class SchemaCommands {
     }
   }
 
-  void dropSchema(String name, boolean cascade) {
+  public void dropSchema(String name, boolean cascade) {
     scope.catalog().require(Keyspace.SCHEMAS, name);
     if (cascade) {
       new RelationCommands(scope).drop(scope.catalog().list(Keyspace.RELATIONS, name), true);

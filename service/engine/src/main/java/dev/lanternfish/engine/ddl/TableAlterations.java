@@ -4,27 +4,27 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import dev.lanternfish.catalog.ColumnRule;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.ColumnRule;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.query.ColumnRules;
 import dev.lanternfish.engine.query.Queries;
-import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
-import dev.lanternfish.expr.CastContext;
-import dev.lanternfish.expr.Casts;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.expr.type.CastContext;
+import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.Alteration;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.TableColumn;
+import dev.lanternfish.tables.schema.TableColumn;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -35,10 +35,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The actions of ALTER TABLE and ALTER VIEW. */
 public final class TableAlterations {
-  private final Scope scope;
+  private final StatementScope scope;
   private final RelationEntry relation;
 
-  TableAlterations(Scope scope, RelationEntry relation) {
+  TableAlterations(StatementScope scope, RelationEntry relation) {
     this.scope = scope;
     this.relation = relation;
   }

@@ -1,30 +1,30 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.query.Queries;
-import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.List;
 import java.util.Map;
 
 /** The parts of table maintenance that read a table's rows. */
 final class TableRewrites {
-  private final Scope scope;
+  private final StatementScope scope;
   private final Queries queries;
 
-  TableRewrites(Scope scope) {
+  TableRewrites(StatementScope scope) {
     this.scope = scope;
     this.queries = new Queries(scope);
   }

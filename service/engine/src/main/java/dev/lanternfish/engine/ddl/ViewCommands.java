@@ -1,19 +1,19 @@
 package dev.lanternfish.engine.ddl;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.query.Queries;
-import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.DataStatement;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,9 +21,9 @@ import java.util.Optional;
 
 /** Creates and replaces views. */
 public final class ViewCommands {
-  private final Scope scope;
+  private final StatementScope scope;
 
-  public ViewCommands(Scope scope) {
+  public ViewCommands(StatementScope scope) {
     this.scope = scope;
   }
 

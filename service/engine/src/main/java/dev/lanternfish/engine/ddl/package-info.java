@@ -1,2 +1,2 @@
-/** Statements that define tables, views, schemas, gateways, models and users. */
+/** Statements that define tables, views, functions and schemas. */
 package dev.lanternfish.engine.ddl;

@@ -5,11 +5,11 @@ import static dev.lanternfish.engine.activity.DailyLimits.LEAST_SHARE;
 
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.DailySpending.Deductions;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.DailyLimits;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -23,7 +23,7 @@ final class JobBudget implements DailyLimits.JobLimit {
   record Ceilings(Map<Long, Amount> byEpoch) {
     static final Keyspace<Ceilings> KEYSPACE = Keyspace.of("job-ceilings", Ceilings.class);
 
-    static Map<Long, Amount> of(Draft catalog, String job) {
+    static Map<Long, Amount> of(CatalogView catalog, String job) {
       return new TreeMap<>(catalog.get(KEYSPACE, job).map(Ceilings::byEpoch).orElse(Map.of()));
     }
   }
@@ -51,7 +51,7 @@ final class JobBudget implements DailyLimits.JobLimit {
 
   private Amount recorded = Amount.ZERO;
 
-  JobBudget(JobEntry job, ModelSettings.Budget given, Draft catalog) {
+  JobBudget(JobEntry job, ModelSettings.Budget given, CatalogView catalog) {
     this.job = job;
     budget = new Amount(given.calls(), given.tokens(), given.cost());
     own = limited(budget.minus(spentByOthers(job, Map.of())));
@@ -74,7 +74,7 @@ final class JobBudget implements DailyLimits.JobLimit {
   }
 
   /** The ceiling to write, if the recorded one is far from it. */
-  synchronized Optional<Amount> renewal(Draft catalog) {
+  synchronized Optional<Amount> renewal(CatalogView catalog) {
     lost = lostIn(catalog);
     pace = spent.minus(spentAtRenewal).times(RENEWALS_AHEAD).max(share(pace, 0.5));
     Amount floor = spent.equals(spentAtRenewal) ? needed : Amount.ZERO;
@@ -90,7 +90,7 @@ final class JobBudget implements DailyLimits.JobLimit {
   }
 
   /** Changes nothing once the run has lost the job. */
-  void write(Draft catalog, Amount renewed) {
+  void write(CatalogView catalog, Amount renewed) {
     if (job.held(catalog).isPresent()) {
       Map<Long, Amount> ceilings = Ceilings.of(catalog, job.name());
       ceilings.put(job.epoch(), renewed);
@@ -99,7 +99,7 @@ final class JobBudget implements DailyLimits.JobLimit {
   }
 
   /** Takes the catalog that such a write has committed. */
-  synchronized void written(Draft catalog) {
+  synchronized void written(CatalogView catalog) {
     if (job.held(catalog).isPresent()) {
       recorded = Ceilings.of(catalog, job.name()).getOrDefault(job.epoch(), Amount.ZERO);
       ceiling = recorded;
@@ -107,7 +107,7 @@ final class JobBudget implements DailyLimits.JobLimit {
   }
 
   /** Follows the run's last figures in their commit. What lost nodes held stays counted. */
-  void release(Draft catalog) {
+  void release(CatalogView catalog) {
     Map<Long, Amount> ceilings = Ceilings.of(catalog, job.name());
     if (!(current(catalog).orElse(null) instanceof JobEntry now)
         || now.state() == JobEntry.State.COMMITTED) {
@@ -122,13 +122,13 @@ final class JobBudget implements DailyLimits.JobLimit {
     catalog.put(Ceilings.KEYSPACE, job.name(), new Ceilings(ceilings));
   }
 
-  private Optional<JobEntry> current(Draft catalog) {
+  private Optional<JobEntry> current(CatalogView catalog) {
     return catalog
         .get(JobEntry.KEYSPACE, job.name())
         .filter(now -> now.queryId().equals(job.queryId()));
   }
 
-  private Amount lostIn(Draft catalog) {
+  private Amount lostIn(CatalogView catalog) {
     Amount others = spentByOthers(current(catalog).orElse(job), Ceilings.of(catalog, job.name()));
     return limited(others.minus(spentByOthers(job, Map.of()))).max(Amount.ZERO);
   }

@@ -1,13 +1,13 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.query.Caller;
-import dev.lanternfish.engine.query.MeaningLog;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.piece.PieceLog;
@@ -30,8 +30,8 @@ record JobCaller(
     Supplier<CatalogSnapshot> catalog,
     String user,
     JobDefinition job,
-    Work work,
-    MeaningLog meanings,
+    SqlTransaction work,
+    ResolvedNameLog meanings,
     BooleanSupplier fresh,
     @Nullable JobFiles files)
     implements Caller {
@@ -81,8 +81,8 @@ record JobCaller(
   }
 
   @Override
-  public Draft definitions() {
-    return new Draft(catalog.get());
+  public CatalogView definitions() {
+    return new CatalogView(catalog.get());
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.calls.spending.Pace;
+import dev.lanternfish.calls.spending.Bottleneck;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -26,7 +26,7 @@ final class JobClock {
       this.wait = wait;
     }
 
-    static Cause of(@Nullable String waitingFor, Pace pace) {
+    static Cause of(@Nullable String waitingFor, Bottleneck pace) {
       if (waitingFor != null) {
         return Arrays.stream(values())
             .filter(cause -> cause.wait != null && waitingFor.startsWith(cause.wait))

@@ -2,20 +2,20 @@ package dev.lanternfish.engine.job;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Failure;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.query.Meanings;
+import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Result;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -44,11 +44,11 @@ public final class JobCommands {
   /** Until then, the same SUBMIT is taken for a retry. Later it is someone's next night. */
   private static final Duration RECEIPT_LIFE = Duration.ofHours(1);
 
-  private final Scope scope;
+  private final StatementScope scope;
   private final Jobs jobs;
   private final Catalog store;
 
-  public JobCommands(Scope scope, Jobs jobs) {
+  public JobCommands(StatementScope scope, Jobs jobs) {
     this.scope = scope;
     this.jobs = jobs;
     this.store = scope.services().catalog();
@@ -83,7 +83,7 @@ public final class JobCommands {
   private Result submit(String name, DataStatement statement) {
     scope.caller().requireCommitted("submitting a job");
     JobDefinition wanted = JobDefinition.of(scope, statement);
-    if (isSubmitted(new Draft(store.snapshot()), name, wanted)) {
+    if (isSubmitted(new CatalogView(store.snapshot()), name, wanted)) {
       scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
       return new Result.Command("SUBMIT JOB");
     }
@@ -108,9 +108,9 @@ public final class JobCommands {
   }
 
   /** Gives a job its snapshot, and checks it there. */
-  private JobDefinition start(JobDefinition wanted, String user, Work trial) {
+  private JobDefinition start(JobDefinition wanted, String user, SqlTransaction trial) {
     JobDefinition definition = wanted.startingOn(trial, InstantSource.system());
-    Meanings meanings = definition.check(scope, user, trial);
+    ResolvedNames meanings = definition.check(scope, user, trial);
     if (meanings.createBareTemporary()
         && !(definition.statement() instanceof DataStatement.CreateTableAs create
             && create.temporary())) {
@@ -123,7 +123,7 @@ public final class JobCommands {
   }
 
   /** Fails if the name belongs to another statement or another user. */
-  private boolean isSubmitted(Draft catalog, String name, JobDefinition wanted) {
+  private boolean isSubmitted(CatalogView catalog, String name, JobDefinition wanted) {
     if (catalog.contains(Schedule.KEYSPACE, name)) {
       throw nameIsTaken(name);
     }
@@ -158,14 +158,14 @@ public final class JobCommands {
 
   private Result waitFor(String name) {
     Principal principal = scope.principal();
-    JobEntry job = owned(new Draft(store.snapshot()), name, principal);
+    JobEntry job = owned(new CatalogView(store.snapshot()), name, principal);
     // It would hold back the collection of every table for as long as the job runs.
     scope.caller().releaseSnapshot();
     while (job.isRunning()) {
       JobEntry awaited = job;
-      scope.activity().reportProgressOf(() -> jobs.progress(awaited));
-      scope.activity().pause(POLL);
-      var catalog = new Draft(store.cached());
+      scope.tracked().reportProgressOf(() -> jobs.progress(awaited));
+      scope.tracked().pause(POLL);
+      var catalog = new CatalogView(store.cached());
       // The next run of its schedule may have begun.
       job =
           catalog
@@ -185,7 +185,7 @@ public final class JobCommands {
   }
 
   private Optional<Notice> noticeOfMove(JobEntry job) {
-    var catalog = new Draft(store.cached());
+    var catalog = new CatalogView(store.cached());
     return catalog
         .get(JobEntry.KEYSPACE, job.name())
         .filter(latest -> latest.queryId().equals(job.queryId()))
@@ -222,7 +222,7 @@ public final class JobCommands {
               JobEntry job = owned(catalog, name, principal);
               refuseIf(job.state() == JobEntry.State.COMMITTED, name, "has already committed");
               if (job.isRunning()) {
-                job.stop(catalog, Activity.cancelledByUser());
+                job.stop(catalog, TrackedStatement.cancelledByUser());
               }
               return Optional.of(job);
             });
@@ -241,11 +241,11 @@ public final class JobCommands {
 
   private Result resume(String name) {
     Principal principal = scope.principal();
-    JobEntry job = owned(new Draft(store.snapshot()), name, principal);
+    JobEntry job = owned(new CatalogView(store.snapshot()), name, principal);
     refuseUnlessStopped(job);
     // Its last run may still be ending, and the budget must count all that it has spent.
     jobs.announce(job);
-    JobDefinition stored = new Draft(store.cached()).require(JobDefinition.KEYSPACE, name);
+    JobDefinition stored = new CatalogView(store.cached()).require(JobDefinition.KEYSPACE, name);
     JobDefinition wanted = stored.withPolicyAndBudgetsOf(scope.caller().settings());
     Services services = scope.services();
     // A scheduled run that could not start has no snapshot to go back to.
@@ -283,7 +283,7 @@ public final class JobCommands {
   }
 
   private Result drop(String name, boolean ifExists) {
-    var before = new Draft(store.snapshot());
+    var before = new CatalogView(store.snapshot());
     boolean missing =
         !before.contains(JobEntry.KEYSPACE, name) && !before.contains(Schedule.KEYSPACE, name);
     if (!scope.skips(ifExists && missing, () -> JobEntry.KEYSPACE.missing(name))) {
@@ -307,24 +307,24 @@ public final class JobCommands {
   }
 
   /** Returns what the edit gave on the catalog that it was committed to. */
-  private <T> T commitAndGet(Function<Draft, T> edit) {
+  private <T> T commitAndGet(Function<CatalogView, T> edit) {
     var result = new AtomicReference<T>();
     commit(catalog -> result.set(edit.apply(catalog)));
     return requireNonNull(result.get());
   }
 
   private void commit(Edit edit) {
-    Edit keepRecord = scope.services().activities().recording(scope.activity());
+    Edit keepRecord = scope.services().tracker().recording(scope.tracked());
     store.commit(
         latest -> {
-          scope.activity().checkNotCancelled();
-          scope.caller().checkSession(new Draft(latest));
+          scope.tracked().checkNotCancelled();
+          scope.caller().checkSession(new CatalogView(latest));
           Change change = edit.changeOf(latest);
           return change.isEmpty() ? change : change.and(keepRecord.changeOf(latest));
         });
   }
 
-  private static JobEntry owned(Draft catalog, String name, Principal principal) {
+  private static JobEntry owned(CatalogView catalog, String name, Principal principal) {
     JobEntry job = catalog.require(JobEntry.KEYSPACE, name);
     requireOverseer(principal, job.user());
     return job;

@@ -2,23 +2,23 @@ package dev.lanternfish.engine.job;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.SchemaEntry;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.SchemaEntry;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.query.MeaningLog;
-import dev.lanternfish.engine.query.Meanings;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.query.Names;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.query.Writes;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
-import dev.lanternfish.engine.system.RecordViews;
+import dev.lanternfish.engine.query.ResolvedNameLog;
+import dev.lanternfish.engine.query.ResolvedNames;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.SystemCatalog;
+import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.TableName;
@@ -50,7 +50,7 @@ public record JobDefinition(
     Instant now,
     long catalogVersion,
     Map<String, ScanSource> files,
-    @Nullable Meanings meanings,
+    @Nullable ResolvedNames meanings,
     @Nullable Moves moves) {
   static final Keyspace<JobDefinition> KEYSPACE =
       Keyspace.of("job-definition", JobDefinition.class);
@@ -68,7 +68,7 @@ public record JobDefinition(
   record Moves(List<Long> versions, TableName table, @Nullable Instant time, long leftOut) {}
 
   /** What a session asks for, which has no snapshot yet. */
-  static JobDefinition of(Scope session, DataStatement statement) {
+  static JobDefinition of(StatementScope session, DataStatement statement) {
     return new JobDefinition(
         statement.sql(),
         session.parameters(),
@@ -77,7 +77,7 @@ public record JobDefinition(
         session.caller().now(),
         NO_SNAPSHOT,
         new TreeMap<>(),
-        Meanings.along(session.names().searchPath()),
+        ResolvedNames.along(session.names().searchPath()),
         null);
   }
 
@@ -94,7 +94,7 @@ public record JobDefinition(
   }
 
   /** A run on the snapshot of a transaction, where its patterns may match other files. */
-  JobDefinition startingOn(Work trial, InstantSource clock) {
+  JobDefinition startingOn(SqlTransaction trial, InstantSource clock) {
     return new JobDefinition(
         sql,
         parameters,
@@ -113,7 +113,7 @@ public record JobDefinition(
   }
 
   /** The same run with a later snapshot of its target. */
-  JobDefinition movedTo(Work trial, TableName raced) {
+  JobDefinition movedTo(SqlTransaction trial, TableName raced) {
     Instant time = read(InstantSource.system());
     List<Long> versions =
         Stream.concat(laterVersions().stream(), Stream.of(trial.catalogVersion())).toList();
@@ -153,7 +153,7 @@ public record JobDefinition(
   }
 
   /** Whether a new SUBMIT has the same text and parameters, and means the same by them. */
-  boolean isRepeatedBy(JobDefinition other, Draft catalog) {
+  boolean isRepeatedBy(JobDefinition other, CatalogView catalog) {
     return sql.equals(other.sql)
         && parameters.equals(other.parameters)
         && settings.timeZone().getRules().equals(other.settings.timeZone().getRules())
@@ -166,13 +166,13 @@ public record JobDefinition(
   }
 
   /** Its own, or if it has none, the search path that its user has in this catalog. */
-  Meanings meaningsIn(Draft catalog, String user) {
+  ResolvedNames meaningsIn(CatalogView catalog, String user) {
     return meanings == null
-        ? Meanings.along(Names.searchPathIn(catalog, settings, user))
+        ? ResolvedNames.along(Names.searchPathIn(catalog, settings, user))
         : meanings;
   }
 
-  JobDefinition with(Meanings found) {
+  JobDefinition with(ResolvedNames found) {
     return new JobDefinition(
         sql, parameters, settings, processId, now, catalogVersion, files, found, moves);
   }
@@ -183,35 +183,36 @@ public record JobDefinition(
    * @param trial a transaction on its snapshot, which is not to be committed
    * @return what its names mean
    */
-  Meanings check(Services services, String user, Work trial) {
-    return check(services, user, trial, new Activity(user, sql), services.catalog()::cached);
+  ResolvedNames check(Services services, String user, SqlTransaction trial) {
+    return check(
+        services, user, trial, new TrackedStatement(user, sql), services.catalog()::cached);
   }
 
   /** The same with the roles, grants and models with which it passed at SUBMIT. */
-  void checkAsSubmitted(Services services, String user, Work trial) {
+  void checkAsSubmitted(Services services, String user, SqlTransaction trial) {
     CatalogSnapshot then = services.catalog().snapshotAt(catalogVersion);
-    var _ = check(services, user, trial, new Activity(user, sql), () -> then);
+    var _ = check(services, user, trial, new TrackedStatement(user, sql), () -> then);
   }
 
   /** The same as part of a statement, whose cancel stops it. */
-  Meanings check(Scope statement, String user, Work trial) {
-    var activity = new Activity(user, sql);
-    statement.activity().passCancelTo(activity);
+  ResolvedNames check(StatementScope statement, String user, SqlTransaction trial) {
+    var tracked = new TrackedStatement(user, sql);
+    statement.tracked().passCancelTo(tracked);
     return check(
-        statement.services(), user, trial, activity, statement.services().catalog()::cached);
+        statement.services(), user, trial, tracked, statement.services().catalog()::cached);
   }
 
-  private Meanings check(
+  private ResolvedNames check(
       Services services,
       String user,
-      Work trial,
-      Activity activity,
+      SqlTransaction trial,
+      TrackedStatement tracked,
       Supplier<CatalogSnapshot> definitions) {
-    var names = new MeaningLog(meaningsIn(trial.catalog(), user));
+    var names = new ResolvedNameLog(meaningsIn(trial.catalog(), user));
     var caller = new JobCaller(definitions, user, this, trial, names, () -> true, null);
-    Future<?> timeout = activity.cancelAfter(settings.duration(Setting.STATEMENT_TIMEOUT));
+    Future<?> timeout = tracked.cancelAfter(settings.duration(Setting.STATEMENT_TIMEOUT));
     try {
-      new Writes(new Scope(services, caller, activity, parameters)).check(statement());
+      new Writes(new StatementScope(services, caller, tracked, parameters)).check(statement());
       return names.all();
     } finally {
       timeout.cancel(false);
@@ -219,7 +220,7 @@ public record JobDefinition(
   }
 
   /** Adds a job, and pins the tables that its check has used. */
-  void submit(Draft catalog, JobEntry job, Work trial) {
+  void submit(CatalogView catalog, JobEntry job, SqlTransaction trial) {
     catalog.put(JobEntry.KEYSPACE, job.name(), job);
     catalog.put(KEYSPACE, job.name(), this);
     if (hasSnapshot()) {
@@ -230,7 +231,7 @@ public record JobDefinition(
   /** For a restored store, whose audit lies elsewhere. Each run then reads it as it stands. */
   JobDefinition withoutAudit() {
     Map<String, ScanSource> others = new TreeMap<>(files);
-    others.remove(RecordViews.RECORDS.toString());
+    others.remove(SystemCatalog.RECORDS.toString());
     return new JobDefinition(
         sql, parameters, settings, processId, now, catalogVersion, others, meanings, moves);
   }

@@ -1,15 +1,15 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.net.Peer;
-import dev.lanternfish.tables.Claim;
+import dev.lanternfish.tables.WriteClaim;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
@@ -65,16 +65,25 @@ public record JobEntry(
 
   static JobEntry submitted(String name, String user, Peer holder, Instant time) {
     return new JobEntry(
-        name, Activity.newId(), user, time, State.RUNNING, 1, holder, Progress.NONE, null, null);
+        name,
+        TrackedStatement.newId(),
+        user,
+        time,
+        State.RUNNING,
+        1,
+        holder,
+        Progress.NONE,
+        null,
+        null);
   }
 
   /** The jobs, after the earlier runs of schedules. */
-  static Stream<JobEntry> allRuns(Draft catalog) {
+  static Stream<JobEntry> allRuns(CatalogView catalog) {
     return Stream.concat(catalog.list(Schedule.RUNS).stream(), catalog.list(KEYSPACE).stream());
   }
 
   /** The runs that may still commit. */
-  static Set<String> liveRuns(Draft catalog) {
+  static Set<String> liveRuns(CatalogView catalog) {
     return catalog.list(KEYSPACE).stream()
         .filter(JobEntry::isRunning)
         .map(JobEntry::run)
@@ -96,11 +105,11 @@ public record JobEntry(
   }
 
   /** The job as it stands, for a run that started from this entry, unless that has lost it. */
-  Optional<JobEntry> held(Draft catalog) {
+  Optional<JobEntry> held(CatalogView catalog) {
     return catalog.get(KEYSPACE, name).filter(now -> now.isHeldBy(this));
   }
 
-  JobEntry requireHeld(Draft catalog) {
+  JobEntry requireHeld(CatalogView catalog) {
     return held(catalog).orElseThrow(JobEntry::superseded);
   }
 
@@ -143,13 +152,13 @@ public record JobEntry(
   }
 
   /** Fails or cancels the job, and lets other writers at its target. */
-  void stop(Draft catalog, SqlException error) {
+  void stop(CatalogView catalog, SqlException error) {
     catalog.put(KEYSPACE, name, stoppedBy(error));
     releaseClaim(catalog);
   }
 
-  void releaseClaim(Draft catalog) {
-    catalog.apply(latest -> Claim.release(name, latest));
+  void releaseClaim(CatalogView catalog) {
+    catalog.apply(latest -> WriteClaim.release(name, latest));
   }
 
   JobEntry stoppedBy(SqlException error) {

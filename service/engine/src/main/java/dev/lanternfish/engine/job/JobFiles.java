@@ -4,18 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.activity.Failure;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
-import dev.lanternfish.tables.Claim;
+import dev.lanternfish.tables.WriteClaim;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -41,7 +41,7 @@ final class JobFiles {
   record Entry(int resumes, List<String> segments, long firstEpoch) {
     static final Keyspace<Entry> KEYSPACE = Keyspace.of("job-pieces", Entry.class);
 
-    static Entry of(Draft catalog, String job) {
+    static Entry of(CatalogView catalog, String job) {
       return catalog.get(KEYSPACE, job).orElse(new Entry(0, List.of(), 1));
     }
   }
@@ -68,7 +68,7 @@ final class JobFiles {
   JobFiles(Services services, JobEntry job) {
     this.catalog = services.catalog();
     this.store = services.storage().store();
-    firstTry = Entry.of(new Draft(catalog.cached()), job.name()).firstEpoch() == job.epoch();
+    firstTry = Entry.of(new CatalogView(catalog.cached()), job.name()).firstEpoch() == job.epoch();
     this.job = job;
   }
 
@@ -106,7 +106,7 @@ final class JobFiles {
   }
 
   private PieceLog openLog() {
-    Entry entry = Entry.of(new Draft(catalog.cached()), job.name());
+    Entry entry = Entry.of(new CatalogView(catalog.cached()), job.name());
     return new PieceLog(store, folder(job), entry.resumes(), entry.segments(), this::link);
   }
 
@@ -139,7 +139,7 @@ final class JobFiles {
   }
 
   /** A part of RESUME JOB. A job that failed on a file of its own starts afresh. */
-  static void resume(Draft catalog, JobEntry job) {
+  static void resume(CatalogView catalog, JobEntry job) {
     Entry entry = Entry.of(catalog, job.name());
     boolean damaged =
         job.failure() instanceof Failure failure
@@ -153,7 +153,7 @@ final class JobFiles {
   }
 
   /** A part of the commit or of DROP JOB. */
-  static void release(Draft catalog, String job) {
+  static void release(CatalogView catalog, String job) {
     if (catalog.contains(Entry.KEYSPACE, job)) {
       catalog.remove(Entry.KEYSPACE, job);
     }
@@ -161,7 +161,7 @@ final class JobFiles {
       catalog.remove(JobBudget.Ceilings.KEYSPACE, job);
     }
     JobSnapshots.unpin(catalog, job);
-    catalog.apply(latest -> Claim.release(job, latest));
+    catalog.apply(latest -> WriteClaim.release(job, latest));
   }
 
   /** Frees the space of a job that has been released, without waiting. */
@@ -186,7 +186,7 @@ final class JobFiles {
     // Listed first, since a job is in the catalog before it writes anything.
     List<String> keys = store.list(prefix).stream().map(ObjectStore.Listed::key).toList();
     Set<String> unfinished =
-        new Draft(services.catalog().snapshot())
+        new CatalogView(services.catalog().snapshot())
             .list(JobEntry.KEYSPACE).stream()
                 .filter(job -> job.state() != JobEntry.State.COMMITTED)
                 .map(JobEntry::queryId)

@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.job;
 
 import com.google.common.collect.Maps;
+import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.engine.activity.Progress;
-import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.metrics.Gauges;
 import io.micrometer.core.instrument.Tags;
 import java.time.Instant;
@@ -39,7 +39,7 @@ public final class JobMeters {
   }
 
   /** The jobs of the whole cluster. */
-  public void count(Draft catalog) {
+  public void count(CatalogView catalog) {
     List<JobEntry> all = JobEntry.allRuns(catalog).toList();
     Map<Tags, Long> counts = new HashMap<>();
     for (JobEntry.State state : JobEntry.State.values()) {

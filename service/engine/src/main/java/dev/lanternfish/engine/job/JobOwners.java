@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.sql.statement.DataStatement;
 import java.time.Instant;
 import java.util.Comparator;
@@ -15,14 +15,14 @@ import java.util.stream.Stream;
 public final class JobOwners {
   private JobOwners() {}
 
-  public static void cancelAll(Draft catalog, String user) {
+  public static void cancelAll(CatalogView catalog, String user) {
     var reason = new SqlException(SqlState.QUERY_CANCELED, "its user may no longer log in");
     schedulesOf(catalog, user).forEach(schedule -> schedule.paused().put(catalog));
     ownedBy(catalog, user).filter(JobEntry::isRunning).forEach(job -> job.stop(catalog, reason));
   }
 
   /** A job that is running starts again as its new user. Its names mean what they meant before. */
-  public static void reassign(Draft catalog, String user, String heir) {
+  public static void reassign(CatalogView catalog, String user, String heir) {
     schedulesOf(catalog, user)
         .forEach(
             schedule ->
@@ -43,7 +43,7 @@ public final class JobOwners {
   }
 
   /** When the oldest job that can still run was submitted. */
-  public static Optional<Instant> oldestUnfinished(Draft catalog) {
+  public static Optional<Instant> oldestUnfinished(CatalogView catalog) {
     return catalog.list(JobEntry.KEYSPACE).stream()
         .filter(job -> job.state() != JobEntry.State.COMMITTED)
         .map(JobEntry::submitted)
@@ -51,7 +51,7 @@ public final class JobOwners {
   }
 
   /** The names, without their schemas, of the materialized views that unfinished jobs create. */
-  public static Set<String> viewsBeingMade(Draft catalog) {
+  public static Set<String> viewsBeingMade(CatalogView catalog) {
     return catalog.list(JobEntry.KEYSPACE).stream()
         .filter(job -> job.state() != JobEntry.State.COMMITTED)
         .flatMap(job -> catalog.get(JobDefinition.KEYSPACE, job.name()).stream())
@@ -64,11 +64,11 @@ public final class JobOwners {
         .collect(Collectors.toSet());
   }
 
-  private static Stream<JobEntry> ownedBy(Draft catalog, String user) {
+  private static Stream<JobEntry> ownedBy(CatalogView catalog, String user) {
     return catalog.list(JobEntry.KEYSPACE).stream().filter(job -> job.user().equals(user));
   }
 
-  private static Stream<Schedule> schedulesOf(Draft catalog, String user) {
+  private static Stream<Schedule> schedulesOf(CatalogView catalog, String user) {
     return catalog.list(Schedule.KEYSPACE).stream().filter(each -> each.user().equals(user));
   }
 }

@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import java.util.List;

@@ -3,26 +3,26 @@ package dev.lanternfish.engine.job;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Origin;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import dev.lanternfish.engine.audit.PendingRecord;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.query.MeaningLog;
-import dev.lanternfish.engine.query.Recheck;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.query.Writes;
-import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.query.ResolvedNameLog;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.write.Recheck;
+import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.net.PeerLostException;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.tables.ConflictException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -54,12 +54,12 @@ final class JobRun {
   private final JobDefinition definition;
   private final JobFiles files;
   private final TargetRaces races;
-  private final Activity activity;
+  private final TrackedStatement tracked;
   private final PendingRecord record;
   private final JobClock clock;
   private final JobBudget budget;
   private final Thread thread;
-  private MeaningLog names = new MeaningLog();
+  private ResolvedNameLog names = new ResolvedNameLog();
 
   JobRun(Services services, JobEntry job, JobDefinition definition, BooleanSupplier fresh) {
     this.services = services;
@@ -68,12 +68,15 @@ final class JobRun {
     clock = new JobClock(job.progress().timeSpent());
     budget =
         new JobBudget(
-            job, definition.settings().models().budget(), new Draft(services.catalog().cached()));
+            job,
+            definition.settings().models().budget(),
+            new CatalogView(services.catalog().cached()));
     files = new JobFiles(services, job);
     races = new TargetRaces(services, job, definition, InstantSource.system());
-    activity =
-        new Activity(job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
-    record = services.activities().begin(activity, Origin.ofJob(definition.settings()));
+    tracked =
+        new TrackedStatement(
+            job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
+    record = services.tracker().begin(tracked, Origin.ofJob(definition.settings()));
     thread = Thread.ofVirtual().name("job-" + job.name()).unstarted(() -> run(fresh));
     thread.start();
   }
@@ -83,7 +86,7 @@ final class JobRun {
   }
 
   Progress progress() {
-    Progress now = activity.progress();
+    Progress now = tracked.progress();
     return now.withTimeSpent(
         clock.advance(JobClock.Cause.of(now.waitingFor(), services.calls().pace(job.queryId()))));
   }
@@ -93,8 +96,8 @@ final class JobRun {
   }
 
   Set<String> gateways() {
-    var catalog = new Draft(services.catalog().cached());
-    return activity.sites().stream()
+    var catalog = new CatalogView(services.catalog().cached());
+    return tracked.sites().stream()
         .flatMap(site -> catalog.get(Keyspace.MODELS, site.model()).stream())
         .map(model -> model.resolve(catalog).gateway().name())
         .collect(toSet());
@@ -105,7 +108,7 @@ final class JobRun {
   }
 
   void stop(SqlException reason) {
-    activity.cancel(reason);
+    tracked.cancel(reason);
   }
 
   void awaitEnd(Duration timeout) {
@@ -118,11 +121,11 @@ final class JobRun {
   }
 
   /** Saves this run's figures, unless the job's name is now another's. */
-  void saveProgress(Draft catalog) {
+  void saveProgress(CatalogView catalog) {
     saveProgress(catalog, IDLE_SAVE_SECONDS);
   }
 
-  private void saveProgress(Draft catalog, double leastSeconds) {
+  private void saveProgress(CatalogView catalog, double leastSeconds) {
     if (catalog.get(JobEntry.KEYSPACE, job.name()).orElse(null) instanceof JobEntry now) {
       JobEntry updated = now.updatedBy(report());
       Progress saved = now.progress();
@@ -152,12 +155,12 @@ final class JobRun {
   private void run(BooleanSupplier fresh) {
     LOG.info("Job {} runs as {}, in epoch {}", job.name(), job.queryId(), job.epoch());
     Future<?> timeout =
-        activity.cancelAfter(definition.settings().duration(Setting.STATEMENT_TIMEOUT));
+        tracked.cancelAfter(definition.settings().duration(Setting.STATEMENT_TIMEOUT));
     services.limits().enforce(job.queryId(), budget);
     try {
       runUntilCommitted(fresh);
       JobFiles.deleteSoon(services, job);
-      services.activities().end(activity, null);
+      services.tracker().end(tracked, null);
     } catch (RuntimeException | Error e) {
       end(SqlException.from(e));
     } finally {
@@ -169,14 +172,14 @@ final class JobRun {
   /** A run whose commit's reply was lost may learn of its success only by losing the job. */
   private void end(SqlException error) {
     Optional<JobEntry> receipt =
-        new Draft(services.catalog().cached())
+        new CatalogView(services.catalog().cached())
             .get(JobEntry.KEYSPACE, job.name())
             .filter(now -> now.wasCommittedBy(job));
     if (receipt.isPresent()) {
-      activity.countRows(receipt.get().progress().rowsDone() - activity.rows());
-      services.activities().end(activity, null);
+      tracked.countRows(receipt.get().progress().rowsDone() - tracked.rows());
+      services.tracker().end(tracked, null);
     } else {
-      services.activities().end(activity, error);
+      services.tracker().end(tracked, error);
       record(error);
     }
   }
@@ -196,21 +199,21 @@ final class JobRun {
         return;
       } catch (RuntimeException e) {
         SqlException error = SqlException.from(e);
-        activity.detach();
-        activity.countRows(-activity.rows());
-        activity.checkNotCancelled();
+        tracked.detach();
+        tracked.countRows(-tracked.rows());
+        tracked.checkNotCancelled();
         if (error instanceof ConflictException conflict && conflict.race().isPresent()) {
           LOG.info(
               "Job {} goes on with its target as it now is: {}", job.name(), error.getMessage());
-          activity.waitFor("other writers: " + error.getMessage());
+          tracked.waitFor("other writers: " + error.getMessage());
           races.lost(conflict.race().get(), names.all());
         } else if (error instanceof JobFiles.UnjudgedFailures
             || error.state() == SqlState.EXTERNAL_ROUTINE_NULL_VALUE_NOT_ALLOWED) {
           LOG.info("Job {} asks again: {}", job.name(), error.getMessage());
           forgetFailures = true;
-        } else if (Failure.passes(error)) {
+        } else if (AssignmentFailure.passes(error)) {
           files.startAgain();
-          activity.waitFor("the store: " + error.getMessage());
+          tracked.waitFor("the store: " + error.getMessage());
         } else if (isSetback(error) && ++setbacks <= MAX_SETBACKS) {
           LOG.info("Job {} starts over: {}", job.name(), error.getMessage());
           files.startAgain();
@@ -222,7 +225,7 @@ final class JobRun {
         furthest = progress().fraction();
         setbacks = 0;
       }
-      activity.pause(RETRY_PAUSE);
+      tracked.pause(RETRY_PAUSE);
     }
   }
 
@@ -230,19 +233,19 @@ final class JobRun {
     JobDefinition current = races.next();
     try (var work = JobSnapshots.begin(services, current)) {
       work.changeTables().actFor(job.name());
-      names = new MeaningLog(current.meaningsIn(work.catalog(), job.user()));
+      names = new ResolvedNameLog(current.meaningsIn(work.catalog(), job.user()));
       var caller =
           new JobCaller(services.catalog()::cached, job.user(), current, work, names, fresh, files);
-      Function<JobCaller, Scope> scope =
-          as -> new Scope(services, as, activity, current.parameters());
+      Function<JobCaller, StatementScope> scope =
+          as -> new StatementScope(services, as, tracked, current.parameters());
       Recheck recheck =
-          JobSnapshots.overtaking(services, current)
+          JobSnapshots.concurrent(services, current)
               .map(by -> new Recheck(scope.apply(caller), scope.apply(caller.at(by.time())), by))
               .orElse(null);
       new Writes(scope.apply(caller)).run(current.statement(), recheck);
       // A job that wrote no row still commits its receipt.
       work.change(_ -> {});
-      Edit keepRecord = services.activities().recording(activity);
+      Edit keepRecord = services.tracker().recording(tracked);
       work.commit(
           catalog -> {
             markCommitted(catalog);
@@ -255,13 +258,13 @@ final class JobRun {
     }
   }
 
-  private void markCommitted(Draft catalog) {
-    activity.checkNotCancelled();
+  private void markCommitted(CatalogView catalog) {
+    tracked.checkNotCancelled();
     JobEntry now = job.requireHeld(catalog);
     catalog.put(
         JobEntry.KEYSPACE,
         job.name(),
-        now.updatedBy(job.withProgress(progress().completed(activity.rows()))).committed());
+        now.updatedBy(job.withProgress(progress().completed(tracked.rows()))).committed());
     JobFiles.release(catalog, job.name());
   }
 

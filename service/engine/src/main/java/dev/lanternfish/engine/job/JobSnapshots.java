@@ -3,12 +3,12 @@ package dev.lanternfish.engine.job;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.query.Overtaking;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.write.ConcurrentChanges;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Retention;
@@ -32,11 +32,11 @@ final class JobSnapshots {
 
   private JobSnapshots() {}
 
-  static Work begin(Services services, JobDefinition job) {
+  static SqlTransaction begin(Services services, JobDefinition job) {
     if (job.moves() == null) {
       return services.beginAt(job.catalogVersion());
     }
-    Work work = services.beginAt(job.laterVersions().getLast());
+    SqlTransaction work = services.beginAt(job.laterVersions().getLast());
     try {
       showSources(services, job, work);
       return work;
@@ -47,11 +47,11 @@ final class JobSnapshots {
   }
 
   /** Completes a transaction on a later snapshot of the job. */
-  static void showSources(Services services, JobDefinition job, Work work) {
+  static void showSources(Services services, JobDefinition job, SqlTransaction work) {
     if (job.movesWhole()) {
       return;
     }
-    Work first = services.beginAt(job.catalogVersion());
+    SqlTransaction first = services.beginAt(job.catalogVersion());
     work.readEarlierFrom(first);
     work.hideColumnsAddedTo(target(job, first));
     for (RelationEntry source : sources(job, first.catalog())) {
@@ -64,21 +64,22 @@ final class JobSnapshots {
   }
 
   /** Empty if the job reads one snapshot. */
-  static Optional<Overtaking> overtaking(Services services, JobDefinition job) {
+  static Optional<ConcurrentChanges> concurrent(Services services, JobDefinition job) {
     if (job.moves() == null) {
       return Optional.empty();
     }
-    try (Work later = services.beginAt(job.laterVersions().getLast())) {
-      return overtaking(services, job, later);
+    try (SqlTransaction later = services.beginAt(job.laterVersions().getLast())) {
+      return concurrent(services, job, later);
     }
   }
 
   /** Takes a plain transaction on the job's latest snapshot, whose pin then has the sources too. */
-  static Optional<Overtaking> overtaking(Services services, JobDefinition job, Work later) {
+  static Optional<ConcurrentChanges> concurrent(
+      Services services, JobDefinition job, SqlTransaction later) {
     if (job.movesWhole()) {
       return Optional.empty();
     }
-    try (Work first = services.beginAt(job.catalogVersion())) {
+    try (SqlTransaction first = services.beginAt(job.catalogVersion())) {
       Map<String, ScanSource.Table> rows = new HashMap<>();
       boolean lost = false;
       for (RelationEntry source : sources(job, first.catalog())) {
@@ -91,17 +92,18 @@ final class JobSnapshots {
         }
       }
       Instant time = requireNonNullElse(requireNonNull(job.moves()).time(), job.now());
-      return Optional.of(new Overtaking(target(job, first).source(), lost ? null : rows, time));
+      return Optional.of(
+          new ConcurrentChanges(target(job, first).source(), lost ? null : rows, time));
     }
   }
 
-  private static Table target(JobDefinition job, Work work) {
+  private static Table target(JobDefinition job, SqlTransaction work) {
     return work.table(
         work.catalog().require(Keyspace.RELATIONS, key(requireNonNull(job.moves()).table())));
   }
 
   /** All that it reads, through views and functions too, but for its target. */
-  private static Set<RelationEntry> sources(JobDefinition job, Draft first) {
+  private static Set<RelationEntry> sources(JobDefinition job, CatalogView first) {
     String target = key(requireNonNull(job.moves()).table());
     Deque<RelationEntry> used = new ArrayDeque<>(requireNonNull(job.meanings()).entriesIn(first));
     Set<RelationEntry> sources = new HashSet<>();
@@ -117,7 +119,7 @@ final class JobSnapshots {
 
   /** Empty if it is gone, or may have been made ready for the next job. */
   private static Optional<ScanSource.Table> laterRows(
-      RelationEntry source, ScanSource.Table then, Work later) {
+      RelationEntry source, ScanSource.Table then, SqlTransaction later) {
     return successor(later.catalog(), source)
         .filter(now -> truncations(now) == truncations(source))
         .map(now -> later.table(now).source())
@@ -125,7 +127,7 @@ final class JobSnapshots {
   }
 
   /** Whether its name now stands for other contents or another query. */
-  private static boolean wasReplaced(RelationEntry source, Draft later) {
+  private static boolean wasReplaced(RelationEntry source, CatalogView later) {
     return !source.temporary()
         && later
             .get(Keyspace.RELATIONS, source.key())
@@ -143,7 +145,7 @@ final class JobSnapshots {
     return table.body() instanceof RelationEntry.Stored stored ? stored.truncations() : -1;
   }
 
-  private static Optional<RelationEntry> successor(Draft later, RelationEntry relation) {
+  private static Optional<RelationEntry> successor(CatalogView later, RelationEntry relation) {
     return later.list(Keyspace.RELATIONS).stream()
         .filter(other -> other.oid() == relation.oid())
         .findFirst();
@@ -159,11 +161,11 @@ final class JobSnapshots {
   }
 
   /** Pins the tables that a trial on a later snapshot has used. */
-  static void pinLater(Draft catalog, String job, Work trial) {
+  static void pinLater(CatalogView catalog, String job, SqlTransaction trial) {
     catalog.add(trial.pin(holder(job, trial.catalogVersion())));
   }
 
-  static void unpin(Draft catalog, String job) {
+  static void unpin(CatalogView catalog, String job) {
     catalog.add(Tables.unpin(job));
     catalog.get(JobDefinition.KEYSPACE, job).stream()
         .flatMap(definition -> definition.laterVersions().stream())

@@ -2,15 +2,15 @@ package dev.lanternfish.engine.job;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.calls.spending.Amount;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.Coordinators;
-import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.activity.Progress;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.coordination.Coordinators;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -79,7 +79,7 @@ public final class Jobs {
     this.services = services;
     cancels = new QueryCancels(services.catalog());
     services.audit().spareRuns(JobEntry::liveRuns);
-    services.activities().onCancel(cancels::note);
+    services.tracker().onCancel(cancels::note);
     services.coordinators().answer(CLAIMS, _ -> reachesStore() ? running() : new JobEntry[0]);
     services.coordinators().answer(RUNNING, _ -> shown());
     services.coordinators().answer(CANCELS, _ -> cancels.unrecorded());
@@ -152,7 +152,7 @@ public final class Jobs {
       return;
     }
     takeovers
-        .due(others, new Takeovers.View(coordinators.isKeeper(), coordinators.peers()))
+        .due(others, new Takeovers.View(coordinators.isLeader(), coordinators.peers()))
         .forEach(this::takeOver);
   }
 
@@ -167,7 +167,7 @@ public final class Jobs {
 
   /** Keeps the recorded ceilings of the jobs with budgets a few seconds ahead of their spending. */
   public void renewBudgets() {
-    var cached = new Draft(services.catalog().cached());
+    var cached = new CatalogView(services.catalog().cached());
     Map<JobBudget, Amount> due = new HashMap<>();
     liveRuns()
         .forEach(
@@ -175,7 +175,7 @@ public final class Jobs {
                 run.budget().renewal(cached).ifPresent(ceiling -> due.put(run.budget(), ceiling)));
     if (!due.isEmpty()) {
       Edit renew = catalog -> due.forEach((budget, ceiling) -> budget.write(catalog, ceiling));
-      var committed = new Draft(services.catalog().commit(renew::changeOf));
+      var committed = new CatalogView(services.catalog().commit(renew::changeOf));
       due.keySet().forEach(budget -> budget.written(committed));
     }
   }
@@ -195,19 +195,19 @@ public final class Jobs {
   }
 
   /** The jobs that the user may see, with their holders' latest figures. */
-  public static List<JobEntry> list(Scope scope) {
+  public static List<JobEntry> list(StatementScope scope, JobReports shown) {
     Services services = scope.services();
     List<JobEntry> reports =
         services.coordinators().askAll(RUNNING, true).stream().flatMap(Arrays::stream).toList();
-    List<JobEntry> stored = JobEntry.allRuns(new Draft(services.catalog().cached())).toList();
+    List<JobEntry> stored = JobEntry.allRuns(new CatalogView(services.catalog().cached())).toList();
     Principal viewer = scope.principal();
-    return services.jobReports().update(stored, reports).stream()
+    return shown.update(stored, reports).stream()
         .filter(job -> viewer.oversees(job.user()))
         .toList();
   }
 
-  public static String sql(Scope scope, JobEntry job) {
-    return new Draft(scope.services().catalog().cached())
+  public static String sql(StatementScope scope, JobEntry job) {
+    return new CatalogView(scope.services().catalog().cached())
         .get(JobDefinition.KEYSPACE, job.name())
         .map(JobDefinition::sql)
         .orElse("");
@@ -248,7 +248,7 @@ public final class Jobs {
     if (last != null && last.isAlive()) {
       return;
     }
-    var catalog = new Draft(services.catalog().cached());
+    var catalog = new CatalogView(services.catalog().cached());
     // The last run may have ended the job since it was listed.
     if (job.held(catalog).isPresent() && !cancels.isCancelled(job, catalog)) {
       runs.put(
@@ -300,7 +300,7 @@ public final class Jobs {
     if (liveRuns().isEmpty() || !reachesStore() || !saver.saveRecent()) {
       return running();
     }
-    var catalog = new Draft(services.catalog().cached());
+    var catalog = new CatalogView(services.catalog().cached());
     return liveRuns().stream()
         .map(
             run ->
@@ -336,7 +336,8 @@ public final class Jobs {
     CatalogSnapshot latest = services.catalog().cached();
     if (latest.version() != listedVersion) {
       running =
-          new Draft(latest).list(JobEntry.KEYSPACE).stream().filter(JobEntry::isRunning).toList();
+          new CatalogView(latest)
+              .list(JobEntry.KEYSPACE).stream().filter(JobEntry::isRunning).toList();
       listedVersion = latest.version();
     }
     return running;

@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.tables.Retention;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -48,7 +48,7 @@ public final class OldJobs {
   }
 
   private static Map<JobEntry, JobDefinition> unfinished(Services services) {
-    var catalog = new Draft(services.catalog().cached());
+    var catalog = new CatalogView(services.catalog().cached());
     Map<JobEntry, JobDefinition> jobs = new LinkedHashMap<>();
     for (JobEntry job : catalog.list(JobEntry.KEYSPACE)) {
       if (job.state() != JobEntry.State.COMMITTED
@@ -64,7 +64,7 @@ public final class OldJobs {
 
   /** A check that fails, as on a version that is gone, may have found other versions first. */
   private static void pin(Services services, JobEntry job, JobDefinition definition) {
-    try (Work trial = services.beginAt(definition.catalogVersion())) {
+    try (SqlTransaction trial = services.beginAt(definition.catalogVersion())) {
       try {
         definition.checkAsSubmitted(services, job.user(), trial);
       } finally {

@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.util.Comparator;
@@ -34,7 +34,7 @@ final class QueryCancels {
   /** Returns whether the id is that of a running job which the user may cancel. */
   boolean note(String queryId, Principal by) {
     Optional<JobEntry> job =
-        new Draft(catalog.cached())
+        new CatalogView(catalog.cached())
             .list(JobEntry.KEYSPACE).stream()
                 .filter(each -> each.queryId().equals(queryId) && each.isRunning())
                 .filter(each -> by.oversees(each.user()))
@@ -56,7 +56,7 @@ final class QueryCancels {
 
   /** Takes up another coordinator's, which this one may have started too late to hear. */
   void adopt(JobEntry[] cancelled) {
-    var latest = new Draft(catalog.cached());
+    var latest = new CatalogView(catalog.cached());
     for (JobEntry job : cancelled) {
       if (latest
           .get(JobEntry.KEYSPACE, job.name())
@@ -68,13 +68,13 @@ final class QueryCancels {
     }
   }
 
-  boolean isCancelled(JobEntry job, Draft latest) {
+  boolean isCancelled(JobEntry job, CatalogView latest) {
     return pending.get(job.queryId()) instanceof JobEntry cancelled
         && stops(cancelled, job, latest);
   }
 
   /** A cancel holds through takeovers, but not through RESUME JOB. */
-  private static boolean stops(JobEntry cancelled, JobEntry job, Draft latest) {
+  private static boolean stops(JobEntry cancelled, JobEntry job, CatalogView latest) {
     return job.isRunning()
         && job.queryId().equals(cancelled.queryId())
         && JobFiles.Entry.of(latest, job.name()).firstEpoch() <= cancelled.epoch();
@@ -91,7 +91,7 @@ final class QueryCancels {
                 .flatMap(job -> latest.get(JobEntry.KEYSPACE, job.name()).stream())
                 .filter(job -> isCancelled(job, latest))
                 .toList()
-                .forEach(job -> job.stop(latest, Activity.cancelledByUser()));
+                .forEach(job -> job.stop(latest, TrackedStatement.cancelledByUser()));
     catalog.commit(stop::changeOf);
     due.forEach(pending::remove);
   }

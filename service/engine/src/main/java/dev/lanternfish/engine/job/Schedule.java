@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.query.Meanings;
-import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.engine.query.ResolvedNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -47,13 +47,13 @@ public record Schedule(
     return template.settings().timeZone();
   }
 
-  boolean isRepeatedBy(Schedule other, Draft catalog) {
+  boolean isRepeatedBy(Schedule other, CatalogView catalog) {
     return user.equals(other.user)
         && cron.equals(other.cron)
         && template.isRepeatedBy(other.template, catalog);
   }
 
-  Schedule with(Meanings meanings) {
+  Schedule with(ResolvedNames meanings) {
     return new Schedule(name, user, cron, template.with(meanings), next, movedFrom);
   }
 
@@ -66,7 +66,7 @@ public record Schedule(
   }
 
   /** Empty unless the clock has jumped, so that the next run is due at another time. */
-  Optional<Schedule> corrected(Draft catalog, Instant now) {
+  Optional<Schedule> corrected(CatalogView catalog, Instant now) {
     if (wasMovedInVain(now)) {
       return Optional.of(new Schedule(name, user, cron, template, movedFrom, null));
     }
@@ -92,7 +92,7 @@ public record Schedule(
    * Whether a tick that has had no run comes before the next run, as it does once a clock that was
    * ahead is right again. A clock that is behind may look the same until it is right.
    */
-  private boolean skipsATick(Draft catalog, Instant now) {
+  private boolean skipsATick(CatalogView catalog, Instant now) {
     if (next == null || !next.isAfter(now.plus(MINUTE))) {
       return false;
     }
@@ -112,11 +112,11 @@ public record Schedule(
     return new Schedule(name, heir, cron, template, next, movedFrom);
   }
 
-  void put(Draft catalog) {
+  void put(CatalogView catalog) {
     catalog.put(KEYSPACE, name, this);
   }
 
-  List<JobEntry> earlierRuns(Draft catalog) {
+  List<JobEntry> earlierRuns(CatalogView catalog) {
     return catalog.list(RUNS, name).stream()
         .sorted(Comparator.comparing(JobEntry::submitted))
         .toList();

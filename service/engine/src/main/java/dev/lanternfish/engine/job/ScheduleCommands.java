@@ -1,14 +1,14 @@
 package dev.lanternfish.engine.job;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.query.Meanings;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.ResolvedNames;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Instant;
@@ -20,23 +20,23 @@ import java.util.function.Consumer;
 final class ScheduleCommands {
   private static final int MAX_SCHEDULES = 1000;
 
-  private final Scope scope;
+  private final StatementScope scope;
   private final Consumer<Edit> commit;
 
-  ScheduleCommands(Scope scope, Consumer<Edit> commit) {
+  ScheduleCommands(StatementScope scope, Consumer<Edit> commit) {
     this.scope = scope;
     this.commit = commit;
   }
 
   /** The same SUBMIT again does nothing, at any time. */
-  void create(String name, String cron, JobDefinition definition, Work trial) {
+  void create(String name, String cron, JobDefinition definition, SqlTransaction trial) {
     var schedule =
         new Schedule(name, scope.user(), cron, definition, null, null).dueAfter(Instant.now());
     if (exists(trial.catalog(), schedule)) {
       scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
       return;
     }
-    Meanings meanings =
+    ResolvedNames meanings =
         definition.startingOn(trial, InstantSource.system()).check(scope, scope.user(), trial);
     if (meanings.includeTemporary()) {
       throw SqlException.unsupported("a schedule that uses a temporary table, view or function");
@@ -54,7 +54,7 @@ final class ScheduleCommands {
         });
   }
 
-  private static boolean exists(Draft catalog, Schedule wanted) {
+  private static boolean exists(CatalogView catalog, Schedule wanted) {
     Optional<Schedule> found = catalog.get(Schedule.KEYSPACE, wanted.name());
     if (found.isPresent()
         ? !found.get().isRepeatedBy(wanted, catalog)
@@ -68,20 +68,20 @@ final class ScheduleCommands {
   void awaitFirstRun(String name) {
     Principal principal = scope.principal();
     Catalog store = scope.services().catalog();
-    for (var catalog = new Draft(store.snapshot());
+    for (var catalog = new CatalogView(store.snapshot());
         owned(catalog, name, principal).orElse(null) instanceof Schedule schedule
             && !catalog.contains(JobEntry.KEYSPACE, name);
-        catalog = new Draft(store.cached())) {
+        catalog = new CatalogView(store.cached())) {
       if (schedule.next() == null) {
         throw new SqlException(
             SqlState.QUERY_CANCELED, "job \"" + name + "\" was paused before its first run");
       }
-      scope.activity().pause(JobCommands.POLL);
+      scope.tracked().pause(JobCommands.POLL);
     }
   }
 
   /** A part of CANCEL JOB. Returns whether the name is a schedule's. */
-  static boolean pause(Draft catalog, String name, Principal principal) {
+  static boolean pause(CatalogView catalog, String name, Principal principal) {
     Optional<Schedule> schedule = owned(catalog, name, principal);
     schedule.ifPresent(found -> found.paused().put(catalog));
     return schedule.isPresent();
@@ -89,7 +89,7 @@ final class ScheduleCommands {
 
   /** A part of RESUME JOB. Returns whether the name is that of a schedule that was paused. */
   @CanIgnoreReturnValue
-  static boolean resume(Draft catalog, String name, Principal principal) {
+  static boolean resume(CatalogView catalog, String name, Principal principal) {
     Optional<Schedule> paused =
         owned(catalog, name, principal).filter(found -> found.next() == null);
     paused.ifPresent(found -> found.dueAfter(Instant.now()).put(catalog));
@@ -97,7 +97,7 @@ final class ScheduleCommands {
   }
 
   /** A part of DROP JOB. Returns whether the name was a schedule's. */
-  static boolean drop(Draft catalog, String name, Principal principal) {
+  static boolean drop(CatalogView catalog, String name, Principal principal) {
     Optional<Schedule> schedule = owned(catalog, name, principal);
     if (schedule.isPresent()) {
       schedule
@@ -109,7 +109,7 @@ final class ScheduleCommands {
     return schedule.isPresent();
   }
 
-  private static Optional<Schedule> owned(Draft catalog, String name, Principal principal) {
+  private static Optional<Schedule> owned(CatalogView catalog, String name, Principal principal) {
     Optional<Schedule> schedule = catalog.get(Schedule.KEYSPACE, name);
     schedule.ifPresent(found -> JobCommands.requireOverseer(principal, found.user()));
     return schedule;

@@ -3,14 +3,14 @@ package dev.lanternfish.engine.job;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.query.Meanings;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.engine.query.ResolvedNames;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -56,8 +56,8 @@ public final class Schedules {
   }
 
   /** Those that the user may see. */
-  public static List<Schedule> list(Scope scope) {
-    return new Draft(scope.services().catalog().snapshot())
+  public static List<Schedule> list(StatementScope scope) {
+    return new CatalogView(scope.services().catalog().snapshot())
         .list(Schedule.KEYSPACE).stream()
             .filter(schedule -> scope.principal().oversees(schedule.user()))
             .toList();
@@ -69,7 +69,7 @@ public final class Schedules {
    * @return completes once all have had their turn, with the error of any that stays due
    */
   public CompletableFuture<Void> startDueRuns(InstantSource clock) {
-    var catalog = new Draft(services.catalog().cached());
+    var catalog = new CatalogView(services.catalog().cached());
     List<CompletableFuture<Void>> turns = new ArrayList<>();
     for (Schedule schedule : catalog.list(Schedule.KEYSPACE)) {
       Instant now = clock.instant();
@@ -112,7 +112,7 @@ public final class Schedules {
     services.catalog().commit(move::changeOf);
   }
 
-  private static boolean isDue(Draft catalog, Schedule schedule, Instant now) {
+  private static boolean isDue(CatalogView catalog, Schedule schedule, Instant now) {
     return schedule.isDueAt(now)
         && catalog.get(JobEntry.KEYSPACE, schedule.name()).filter(JobEntry::isRunning).isEmpty();
   }
@@ -143,7 +143,7 @@ public final class Schedules {
                 && previous.map(JobEntry::epoch).equals(last.map(JobEntry::epoch))) {
               previous.ifPresent(ended -> archive(catalog, due, ended));
               Schedule named =
-                  definition.meanings() instanceof Meanings found
+                  definition.meanings() instanceof ResolvedNames found
                       ? schedule.get().with(found)
                       : schedule.get();
               named.dueAfter(clock.instant()).put(catalog);
@@ -162,7 +162,7 @@ public final class Schedules {
    * A run that cannot start is recorded as failed and has no snapshot, unless it is the store that
    * is at fault.
    */
-  private Start check(Schedule due, Work trial, InstantSource clock) {
+  private Start check(Schedule due, SqlTransaction trial, InstantSource clock) {
     JobEntry run =
         JobEntry.submitted(due.name(), due.user(), services.coordinators().self(), clock.instant());
     JobDefinition template = due.template();
@@ -171,14 +171,14 @@ public final class Schedules {
       return new Start(run, definition.with(definition.check(services, due.user(), trial)));
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error = SqlException.from(e);
-      if (Failure.passes(error)) {
+      if (AssignmentFailure.passes(error)) {
         throw e;
       }
       return new Start(run.stoppedBy(error), template);
     }
   }
 
-  private static void archive(Draft catalog, Schedule schedule, JobEntry ended) {
+  private static void archive(CatalogView catalog, Schedule schedule, JobEntry ended) {
     JobFiles.release(catalog, ended.name());
     catalog.put(Schedule.RUNS, Schedule.key(ended), ended);
     schedule.earlierRuns(catalog).reversed().stream()

@@ -28,7 +28,7 @@ final class Takeovers {
   private static final Duration OWN_PAUSE = Duration.ofSeconds(2);
 
   /** The cluster as this coordinator sees it. */
-  record View(boolean keeper, Set<Peer> coordinators) {}
+  record View(boolean leader, Set<Peer> coordinators) {}
 
   /** What is known of one epoch of a job. */
   private static final class Watched {
@@ -58,8 +58,8 @@ final class Takeovers {
   /**
    * Returns those of the others' running jobs that are due, with their last known figures.
    *
-   * <p>The keeper takes any. Others take over from a dead holder too, which saves waiting for a new
-   * keeper, but only once from each: two coordinators that cannot reach each other would otherwise
+   * <p>The leader takes any. Others take over from a dead holder too, which saves waiting for a new
+   * leader, but only once from each: two coordinators that cannot reach each other would otherwise
    * take turns for ever.
    */
   synchronized List<JobEntry> due(List<JobEntry> jobs, View view) {
@@ -73,7 +73,7 @@ final class Takeovers {
     for (JobEntry job : jobs) {
       Watched each = watched.computeIfAbsent(job.name(), _ -> new Watched(job, now));
       boolean dead = each.refused || !view.coordinators().contains(job.holder());
-      boolean entitled = view.keeper() || (each.refused && !presumedDead.contains(job.holder()));
+      boolean entitled = view.leader() || (each.refused && !presumedDead.contains(job.holder()));
       if (entitled && now - each.claimedNanos > (dead ? PATIENCE_WITH_DEAD : PATIENCE).toNanos()) {
         due.add(each.job);
       }

@@ -1,17 +1,17 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.query.Meanings;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.engine.query.ResolvedNames;
+import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.sql.statement.DataStatement;
-import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.WriteClaim;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -26,7 +26,7 @@ final class TargetRaces {
   private static final int BEFORE_CLAIMING = 3;
   private static final Duration FIRST_CLAIM = Duration.ofMinutes(15);
 
-  private record Loss(TableName table, Meanings meanings) {}
+  private record Loss(TableName table, ResolvedNames meanings) {}
 
   private final Services services;
   private final JobEntry job;
@@ -51,7 +51,7 @@ final class TargetRaces {
     racesForTarget = !(definition.statement() instanceof DataStatement.CreateMaterializedView);
   }
 
-  void lost(ConflictException.Race race, Meanings meanings) {
+  void lost(ConflictException.Race race, ResolvedNames meanings) {
     pending = new Loss(race.table(), meanings);
     lostToInserts |= race.toInsert();
     lost++;
@@ -73,14 +73,14 @@ final class TargetRaces {
   private void claim(TableName table) {
     Instant now = clock.instant();
     Duration length = now.isAfter(claimEnd) ? claimLength.multipliedBy(2) : claimLength;
-    var claim = new Claim(job.name(), now.plus(length), lostToInserts);
+    var claim = new WriteClaim(job.name(), now.plus(length), lostToInserts);
     commit(catalog -> catalog.apply(newest -> claim.on(table, newest)));
     claimLength = length;
     claimEnd = claim.until();
   }
 
   private void move(Loss loss) {
-    try (Work trial = services.begin()) {
+    try (SqlTransaction trial = services.begin()) {
       job.requireHeld(trial.catalog());
       // An earlier move whose reply was lost may have been stored.
       definition = trial.catalog().require(JobDefinition.KEYSPACE, job.name());
@@ -89,7 +89,7 @@ final class TargetRaces {
       }
       JobDefinition unchecked = definition.with(loss.meanings()).movedTo(trial, loss.table());
       // For the pin, which must keep the later rows that the next try compares with.
-      var _ = JobSnapshots.overtaking(services, unchecked, trial);
+      var _ = JobSnapshots.concurrent(services, unchecked, trial);
       JobSnapshots.showSources(services, unchecked, trial);
       JobDefinition moved = unchecked.with(unchecked.check(services, job.user(), trial));
       services.catalog().bookmark(trial.catalogVersion());
@@ -103,8 +103,8 @@ final class TargetRaces {
   }
 
   /** It has not if the job only gave way to another's claim. Throws if it is another table now. */
-  private boolean hasChanged(TableName name, Work newest) {
-    try (Work last = JobSnapshots.begin(services, definition)) {
+  private boolean hasChanged(TableName name, SqlTransaction newest) {
+    try (SqlTransaction last = JobSnapshots.begin(services, definition)) {
       Table seen = find(last, name).orElseThrow(() -> JobSnapshots.changed(name));
       Table now =
           find(newest, name)
@@ -116,14 +116,14 @@ final class TargetRaces {
     }
   }
 
-  private static Optional<String> pieces(Work work, TableName name) {
+  private static Optional<String> pieces(SqlTransaction work, TableName name) {
     return work.catalog()
         .get(Keyspace.RELATIONS, JobSnapshots.key(name))
         .flatMap(RelationEntry::materialized)
         .map(RelationEntry.Materialized::pieces);
   }
 
-  private static Optional<Table> find(Work work, TableName name) {
+  private static Optional<Table> find(SqlTransaction work, TableName name) {
     return work.catalog()
         .get(Keyspace.RELATIONS, JobSnapshots.key(name))
         .filter(relation -> relation.body() instanceof RelationEntry.Stored)
@@ -135,7 +135,7 @@ final class TargetRaces {
         .catalog()
         .commit(
             newest -> {
-              job.requireHeld(new Draft(newest));
+              job.requireHeld(new CatalogView(newest));
               return edit.changeOf(newest);
             });
   }

@@ -5,14 +5,14 @@ import static java.util.Comparator.naturalOrder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.planner.ProxySite;
 import dev.lanternfish.proxy.Proxy;
 import dev.lanternfish.store.ObjectStore;
@@ -131,7 +131,7 @@ public final class ProxyStore {
   public void collect(Catalog catalog) {
     // Listed first, so that the catalog is no older than any of them.
     List<ObjectStore.Listed> all = store.list(ROOT);
-    Draft now = new Draft(catalog.snapshot());
+    CatalogView now = new CatalogView(catalog.snapshot());
     Map<String, Duration> lives =
         now.list(Keyspace.MODELS).stream()
             .map(entry -> entry.resolve(now))

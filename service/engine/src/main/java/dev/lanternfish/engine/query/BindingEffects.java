@@ -1,12 +1,12 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Term;
@@ -14,7 +14,7 @@ import dev.lanternfish.planner.algebra.LookUpKeys;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.TableName;
 import java.util.Collections;
 import java.util.HashSet;
@@ -72,7 +72,7 @@ final class BindingEffects {
   }
 
   /** A statement that reads the table that it inserts into is taken to insert what is missing. */
-  void noteReads(Work work) {
+  void noteReads(SqlTransaction work) {
     read.forEach(work::noteRead);
     for (TableName table : insertedInto) {
       if (!lookUpKeys.isEmpty()) {
@@ -104,7 +104,7 @@ final class BindingEffects {
   }
 
   /** Returns whether the statement must be bound again, which then performs its actions. */
-  boolean prepare(Scope scope, BoundStatement bound) {
+  boolean prepare(StatementScope scope, BoundStatement bound) {
     // A MERGE reads its target even if it names no column, and so needs no right to.
     if (!Collections.disjoint(read, insertedInto)
         || (bound instanceof BoundStatement.Rewrite && !insertedInto.isEmpty())) {
@@ -122,7 +122,7 @@ final class BindingEffects {
       acting = true;
       return true;
     }
-    var committed = new Draft(scope.services().catalog().cached());
+    var committed = new CatalogView(scope.services().catalog().cached());
     for (String gateway : gateways) {
       // The cluster deals out permits only for the gateways that are committed.
       if (!committed.contains(Keyspace.GATEWAYS, gateway)) {

@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.Submitter;
@@ -36,7 +36,7 @@ public interface Caller extends Submitter {
     return time.isAfter(Instant.now());
   }
 
-  Work work();
+  SqlTransaction work();
 
   @Override
   default double maxFailureRate() {
@@ -53,10 +53,10 @@ public interface Caller extends Submitter {
   }
 
   /** Where roles, grants and models are read: the newest, whatever snapshot the tables have. */
-  Draft definitions();
+  CatalogView definitions();
 
   /** What the statement's names have meant, in this binding and in earlier ones. */
-  MeaningLog meanings();
+  ResolvedNameLog meanings();
 
   /** The files found for each call of a {@code read_} function, which a job keeps. */
   Map<String, ScanSource> pinnedFiles();
@@ -72,7 +72,7 @@ public interface Caller extends Submitter {
   void requireCommitted(String action);
 
   /** Throws unless the caller's user may still log in under this catalog. */
-  default void checkSession(Draft committed) {}
+  default void checkSession(CatalogView committed) {}
 
   void notice(Notice notice);
 

@@ -2,16 +2,16 @@ package dev.lanternfish.engine.query;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
-import dev.lanternfish.engine.catalog.ColumnRule;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Need;
-import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ColumnRule;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.planner.algebra.Lineage;
+import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.sql.BoundStatement;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Storage;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -23,24 +23,24 @@ import java.util.stream.Stream;
 
 /** Keeps columns from the models that they may not reach, and passes their rules on to copies. */
 public final class ColumnRules {
-  private final Scope scope;
+  private final StatementScope scope;
   private final Query query;
   private final List<Term> written;
-  private final Draft catalog;
-  private final Supplier<Lineage> lineage;
+  private final CatalogView catalog;
+  private final Supplier<ColumnLineage> lineage;
   private final Map<ScanSource, List<String>> columnIds = new HashMap<>();
 
-  ColumnRules(Scope scope, BoundStatement statement) {
+  public ColumnRules(StatementScope scope, BoundStatement statement) {
     this.scope = scope;
     query = statement.query();
     written =
         statement instanceof BoundStatement.Rewrite rewrite ? rewrite.newRow() : query.outputs();
     catalog = scope.caller().definitions();
-    lineage = Suppliers.memoize(() -> new Lineage(query));
+    lineage = Suppliers.memoize(() -> new ColumnLineage(query));
   }
 
   /** The ids under which the rules of a table's columns are kept, in order. */
-  public static List<String> columnIds(Scope scope, RelationEntry table) {
+  public static List<String> columnIds(StatementScope scope, RelationEntry table) {
     Storage storage = scope.services().storage();
     return columnIds(
         scope,
@@ -49,22 +49,23 @@ public final class ColumnRules {
             : scope.transaction().table(table).source());
   }
 
-  private static List<String> columnIds(Scope scope, ScanSource table) {
-    Draft catalog = scope.caller().definitions();
+  private static List<String> columnIds(StatementScope scope, ScanSource table) {
+    CatalogView catalog = scope.caller().definitions();
     return scope.services().storage().columnIds(table).stream()
         .map(id -> ColumnRule.firstId(catalog, id))
         .toList();
   }
 
   /** Fails with 42501, now or when a rule is set, if a call sends a column where it may not go. */
-  void require() {
+  public void require() {
     for (Term.ModelAnswer call : lineage.get().calls()) {
-      sources(call).forEach(id -> scope.require(new Need.SendColumn(id, call.model().name())));
+      sources(call)
+          .forEach(id -> scope.require(new RequiredPrivilege.SendColumn(id, call.model().name())));
     }
   }
 
   /** Tightens the rules of the table that the statement has filled. */
-  void passOnTo(QualifiedName table) {
+  public void passOnTo(QualifiedName table) {
     if (catalog.isEmpty(ColumnRule.KEYSPACE)) {
       return;
     }

@@ -8,7 +8,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public final class Compaction {
   private Compaction() {}
 
-  public static void merge(Scope scope, Table table, List<String> files) {
+  public static void merge(StatementScope scope, Table table, List<String> files) {
     if (files.isEmpty()) {
       return;
     }

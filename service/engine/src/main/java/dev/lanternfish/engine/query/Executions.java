@@ -5,12 +5,11 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Purpose;
-import dev.lanternfish.engine.catalog.Need;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
@@ -28,7 +27,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a statement's queries, and starts each plan as it is, under the statement's cancel. */
-record Executions(Scope scope) {
+public record Executions(StatementScope scope) {
   private static final int BULK_ROWS = 1000;
   private static final int NOTABLE_SECONDS = 3;
 
@@ -52,7 +51,7 @@ record Executions(Scope scope) {
 
   PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
     long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
-    try (var _ = scope.activity().effort()) {
+    try (var _ = scope.tracked().cancellation()) {
       return scope
           .services()
           .planner()
@@ -66,18 +65,18 @@ record Executions(Scope scope) {
    */
   RowStream start(PlannedQuery plan, Map<String, Iterator<Page>> inputs, Purpose purpose) {
     boolean asks = !plan.plan().callSites().isEmpty();
-    // A view keeps answers of its own, and no two rows share a sample.
+    // A view keeps answers of its own, and no two rows share a random answer.
     plan.plan().callSites().stream()
         .map(CallSite::model)
         .filter(model -> model.common() == null && model.reuseAnswers())
         .forEach(
             model ->
                 scope.requireWhileRunning(
-                    new Need.AnswersKept(
+                    new RequiredPrivilege.AnswersKept(
                         model.name(), model.origin().generation(), model.cacheGeneration())));
     boolean looksUp = purpose.kind() == Purpose.Kind.LOOK_UP;
     if (asks && !looksUp) {
-      scope.services().limits().admit(scope.activity());
+      scope.services().limits().admit(scope.tracked());
     }
     Map<String, Page> builtIn = readBuiltInTables(plan.plan(), inputs.keySet());
     CoordinatorRows rows =
@@ -94,7 +93,7 @@ record Executions(Scope scope) {
                 looksUp ? scope.context(ModelSettings.Cache.ONLY) : scope.context(),
                 rows,
                 purpose.isAside() ? new Aside(scope.caller()) : scope.submitter());
-    scope.activity().attach(plan, execution, purpose);
+    scope.tracked().attach(plan, execution, purpose);
     return new RowStream() {
       private boolean paced;
 
@@ -102,7 +101,7 @@ record Executions(Scope scope) {
       public @Nullable Page next() {
         Page page = execution.nextPage();
         if (page == null) {
-          scope.activity().detach();
+          scope.tracked().detach();
           remarkOnSlack(execution.slackWait().toSeconds());
         }
         return page;
@@ -120,7 +119,7 @@ record Executions(Scope scope) {
   }
 
   /** Looks up the tables that a plan's catalogs describe, so that a job pins them too. */
-  void lookUpDescribed(PlannedQuery plan) {
+  public void lookUpDescribed(PlannedQuery plan) {
     readBuiltInTables(plan.plan(), Set.of());
   }
 
@@ -148,6 +147,6 @@ record Executions(Scope scope) {
     columns.keySet().removeAll(otherSources);
     return Maps.toMap(
         columns.keySet(),
-        name -> BuiltInTables.read(name, scope, requireNonNull(columns.get(name))));
+        name -> scope.system().read(name, scope, requireNonNull(columns.get(name))));
   }
 }

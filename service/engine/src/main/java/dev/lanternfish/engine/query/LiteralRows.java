@@ -1,6 +1,6 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.ConstantFolder;
 import dev.lanternfish.expr.PageProcessor;
@@ -18,11 +18,11 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Recognises and computes the statements whose rows are spelled out in their own text. */
-final class LiteralRows {
+public final class LiteralRows {
   private LiteralRows() {}
 
   /** An INSERT that reads no table and calls no model. */
-  static boolean isInsertOf(BoundStatement statement) {
+  public static boolean isInsertOf(BoundStatement statement) {
     return !(statement instanceof BoundStatement.Rows)
         && isMadeOf(statement.query(), Integer.MAX_VALUE, LiteralRows::isLocal);
   }
@@ -35,7 +35,7 @@ final class LiteralRows {
   }
 
   /** The rows of such an INSERT. Planning and starting a task for them would take far longer. */
-  static Page compute(Query query, StatementContext context) {
+  public static Page compute(Query query, StatementContext context) {
     List<Variable> columns = new ArrayList<>();
     return project(compute(query.rel(), columns, context), columns, query.outputs(), context);
   }

@@ -3,22 +3,20 @@ package dev.lanternfish.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.SchemaEntry;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.Need;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.SchemaEntry;
-import dev.lanternfish.engine.query.Meanings.Use;
-import dev.lanternfish.engine.settings.Settings;
-import dev.lanternfish.engine.system.BuiltInTable;
-import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.engine.query.ResolvedNames.Use;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.FunctionName;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -26,14 +24,14 @@ import java.util.stream.Stream;
 
 /**
  * Finds relations by a statement's search path, and decides where new ones go. A statement that is
- * bound again keeps its {@link Meanings}.
+ * bound again keeps its {@link ResolvedNames}.
  */
 public final class Names {
   public static final String TEMPORARY_ALIAS = "pg_temp";
 
-  private final Scope scope;
+  private final StatementScope scope;
 
-  Names(Scope scope) {
+  Names(StatementScope scope) {
     this.scope = scope;
   }
 
@@ -58,7 +56,7 @@ public final class Names {
   }
 
   /** What {@link #searchPath} gave a session with these settings, under this catalog. */
-  public static List<String> searchPathIn(Draft catalog, Settings settings, String user) {
+  public static List<String> searchPathIn(CatalogView catalog, Settings settings, String user) {
     List<String> path = settings.searchPath(user);
     return catalog.contains(Keyspace.ROLES, user)
         ? usableSchemas(path, catalog, catalog, Principal.of(catalog, user), _ -> false)
@@ -67,17 +65,18 @@ public final class Names {
 
   private static List<String> usableSchemas(
       List<String> path,
-      Draft catalog,
-      Draft definitions,
+      CatalogView catalog,
+      CatalogView definitions,
       Principal principal,
       Predicate<String> isTemporary) {
     return path.stream()
         .filter(
             name ->
-                BuiltInTables.isSchema(name)
+                SystemCatalog.isSchema(name)
                     || isTemporary.test(name)
                     || (catalog.contains(Keyspace.SCHEMAS, name)
-                        && new Need.OnSchema(name, Privilege.USAGE).isMet(definitions, principal)))
+                        && new RequiredPrivilege.OnSchema(name, Privilege.USAGE)
+                            .isMet(definitions, principal)))
         .distinct()
         .toList();
   }
@@ -90,21 +89,21 @@ public final class Names {
   /** The temporary schema and pg_catalog come first, unless the path gives them a place. */
   static List<String> visibleSchemas(List<String> path, String temporary) {
     return Stream.concat(
-            Stream.of(temporary, BuiltInTables.PG_CATALOG).filter(schema -> !path.contains(schema)),
+            Stream.of(temporary, SystemCatalog.PG_CATALOG).filter(schema -> !path.contains(schema)),
             path.stream())
         .toList();
   }
 
   /** The full name of the table, view or built-in table that a name stands for. */
   public Optional<QualifiedName> resolve(QualifiedName name) {
-    Draft catalog = scope.catalog();
+    CatalogView catalog = scope.catalog();
     List<String> schemas = schemasOf(Use.RELATION, name);
     Optional<QualifiedName> found =
         schemas.stream()
             .map(schema -> new QualifiedName(schema, name.name()))
             .filter(
                 full ->
-                    BuiltInTables.find(full).isPresent()
+                    scope.system().table(full).isPresent()
                         || catalog.contains(Keyspace.RELATIONS, RelationEntry.key(full)))
             .findFirst()
             .map(full -> new QualifiedName(usable(requireNonNull(full.schema())), full.name()))
@@ -168,7 +167,7 @@ public final class Names {
   }
 
   public Optional<ScanSource> builtInTable(QualifiedName name) {
-    return resolve(name).flatMap(BuiltInTables::find).map(BuiltInTable::source);
+    return resolve(name).flatMap(scope.system()::table);
   }
 
   public RelationEntry require(QualifiedName name) {
@@ -185,7 +184,7 @@ public final class Names {
   }
 
   private Stream<RelationEntry> contents(List<String> schemas) {
-    Draft catalog = scope.catalog();
+    CatalogView catalog = scope.catalog();
     return schemas.stream()
         .flatMap(
             schema ->
@@ -215,11 +214,11 @@ public final class Names {
     if (schema.equals(temporarySchema())) {
       return schema;
     }
-    if (BuiltInTables.isSchema(schema)) {
+    if (SystemCatalog.isSchema(schema)) {
       throw builtIn(schema);
     }
     scope.catalog().require(Keyspace.SCHEMAS, schema);
-    scope.require(new Need.OnSchema(schema, Privilege.CREATE));
+    scope.require(new RequiredPrivilege.OnSchema(schema, Privilege.CREATE));
     return schema;
   }
 
@@ -231,13 +230,13 @@ public final class Names {
     if (schema.equals(TEMPORARY_ALIAS)) {
       return temporarySchema();
     }
-    if (!BuiltInTables.isSchema(schema)) {
-      scope.require(new Need.OnSchema(schema, Privilege.USAGE));
+    if (!SystemCatalog.isSchema(schema)) {
+      scope.require(new RequiredPrivilege.OnSchema(schema, Privilege.USAGE));
     }
     return schema;
   }
 
-  private MeaningLog meanings() {
+  private ResolvedNameLog meanings() {
     return scope.caller().meanings();
   }
 

@@ -1,21 +1,20 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Dependency;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.catalog.Dependency;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.sql.Binder;
 import dev.lanternfish.sql.BoundStatement;
-import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.bind.Binder;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.FunctionName;
 import java.time.Duration;
@@ -41,7 +40,8 @@ public final class OldDefinitions {
 
   /** Leaves for a later call whatever cannot be bound now, such as a view of a missing file. */
   public static void complete(Services services) {
-    for (RelationEntry entry : new Draft(services.catalog().cached()).list(Keyspace.RELATIONS)) {
+    for (RelationEntry entry :
+        new CatalogView(services.catalog().cached()).list(Keyspace.RELATIONS)) {
       if (entry.query().orElse(null) instanceof RelationEntry.View old
           && (old.lacksCalls() || lacksFiles(entry, old))) {
         try {
@@ -62,12 +62,12 @@ public final class OldDefinitions {
   private static RelationEntry.View completed(
       Services services, RelationEntry entry, RelationEntry.View old) {
     String owner = entry.access().owner();
-    var activity = new Activity(owner, old.sql());
-    Future<?> timeout = activity.cancelAfter(PATIENCE);
-    try (Work work = services.begin();
-        var _ = activity.effort()) {
-      var caller = new Owner(owner, work, new MeaningLog(), new HashMap<>(), Instant.now());
-      var scope = new Scope(services, caller, activity, List.of());
+    var tracked = new TrackedStatement(owner, old.sql());
+    Future<?> timeout = tracked.cancelAfter(PATIENCE);
+    try (SqlTransaction work = services.begin();
+        var _ = tracked.cancellation()) {
+      var caller = new Owner(owner, work, new ResolvedNameLog(), new HashMap<>(), Instant.now());
+      var scope = new StatementScope(services, caller, tracked, List.of());
       StatementCatalog inside = new StatementCatalog(scope).enter(entry);
       Binder binder = new Queries(scope).binder(inside);
       if (entry.body() instanceof RelationEntry.Routine function) {
@@ -107,7 +107,11 @@ public final class OldDefinitions {
 
   /** Stands in for a session of the definition's owner, which only binds. */
   private record Owner(
-      String user, Work work, MeaningLog meanings, Map<String, ScanSource> pinnedFiles, Instant now)
+      String user,
+      SqlTransaction work,
+      ResolvedNameLog meanings,
+      Map<String, ScanSource> pinnedFiles,
+      Instant now)
       implements Caller {
     @Override
     public int processId() {
@@ -120,7 +124,7 @@ public final class OldDefinitions {
     }
 
     @Override
-    public Draft definitions() {
+    public CatalogView definitions() {
       return work.catalog();
     }
 

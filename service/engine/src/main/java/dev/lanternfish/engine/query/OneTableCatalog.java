@@ -2,17 +2,17 @@ package dev.lanternfish.engine.query;
 
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.CatalogFunction;
-import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog for a query of the engine's own, such as one of {@link RecordViews}. */
-record OneTableCatalog(CatalogView outer, Relation.Table only) implements CatalogView {
+/** The catalog for a query of the engine's own, such as a built-in view's. */
+public record OneTableCatalog(BinderCatalog outer, Relation.Table only) implements BinderCatalog {
   @Override
   public Optional<Relation> relation(QualifiedName name) {
     return Optional.of(only);
@@ -27,7 +27,7 @@ record OneTableCatalog(CatalogView outer, Relation.Table only) implements Catalo
   }
 
   @Override
-  public CatalogView insideView(Relation.View view) {
+  public BinderCatalog insideView(Relation.View view) {
     return outer.insideView(view);
   }
 

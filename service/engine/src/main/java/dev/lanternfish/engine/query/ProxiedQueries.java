@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan whose calls may have learned proxies, between the passes that those need. */
-record ProxiedQueries(Scope scope, Executions executions) implements Passes {
+record ProxiedQueries(StatementScope scope, Executions executions) implements Passes {
   /** The stream fails at its end if an audit refutes a proxy. */
   RowStream stream(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
     return stream(plan, inputs, proxies(scope::remark));
@@ -77,7 +77,7 @@ record ProxiedQueries(Scope scope, Executions executions) implements Passes {
 
   @Override
   public void checkNotCancelled() {
-    scope.activity().checkNotCancelled();
+    scope.tracked().checkNotCancelled();
   }
 
   @Override

@@ -7,12 +7,12 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
-import dev.lanternfish.sql.Binder;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.BoundStatement;
-import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.bind.Binder;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.spi.WrittenFile;
 import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import java.util.ArrayList;
@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds, plans and runs the queries of one statement. */
 public final class Queries {
-  private final Scope scope;
+  private final StatementScope scope;
   private final Executions executions;
   private final ProxiedQueries proxied;
 
-  public Queries(Scope scope) {
+  public Queries(StatementScope scope) {
     this.scope = scope;
     executions = new Executions(scope);
     proxied = new ProxiedQueries(scope, executions);
@@ -38,8 +38,8 @@ public final class Queries {
     return binder(new StatementCatalog(scope));
   }
 
-  public Binder binder(CatalogView catalog) {
-    return new Binder(catalog, scope.context(), scope.activity()::effort);
+  public Binder binder(BinderCatalog catalog) {
+    return new Binder(catalog, scope.context(), scope.tracked()::cancellation);
   }
 
   /** Binds a statement that is about to run. */
@@ -60,7 +60,7 @@ public final class Queries {
   }
 
   /** Runs a query for its pages. */
-  RowStream stream(Query query) {
+  public RowStream stream(Query query) {
     return proxied.stream(planToRun(query, null, Long.MAX_VALUE), Map.of());
   }
 
@@ -75,13 +75,13 @@ public final class Queries {
         "SELECT %d");
   }
 
-  PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
+  public PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
     return executions.plan(query, target, rowLimit);
   }
 
   private PlannedQuery planToRun(Query query, @Nullable WriteTarget target, long rowLimit) {
     PlannedQuery planned = plan(query, target, rowLimit);
-    MaterializedViews.requireFilled(scope, planned.plan());
+    UnfilledViews.refuse(scope, planned.plan());
     return planned;
   }
 
@@ -113,13 +113,13 @@ public final class Queries {
   }
 
   /** The plan with its estimates, for which it reads samples of the tables. */
-  List<String> explain(PlannedQuery plan) {
+  public List<String> explain(PlannedQuery plan) {
     List<String> lines;
-    try (var _ = scope.activity().effort()) {
+    try (var _ = scope.tracked().cancellation()) {
       lines = new ArrayList<>(plan.explain(new StoredAnswers(scope, executions)::share));
     }
     // A sample that fails is only left out.
-    scope.activity().checkNotCancelled();
+    scope.tracked().checkNotCancelled();
     lines.addAll(proxied.explain(plan));
     return lines;
   }

@@ -3,22 +3,22 @@ package dev.lanternfish.engine.query;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
-import dev.lanternfish.scheduler.piece.Lineage;
 import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.piece.PieceLineage;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.sql.BoundStatement;
-import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,8 +31,8 @@ import java.util.stream.Stream;
  * One refresh of a materialized view. It runs the view's query in pieces, and keeps the files of
  * the last refresh's pieces whose input has not changed.
  */
-final class Refresh implements Submitter, CarryOver {
-  private final Scope scope;
+public final class Refresh implements Submitter, CarryOver {
+  private final StatementScope scope;
   private final RelationEntry entry;
   private final RelationEntry.Materialized view;
   private final Table table;
@@ -47,7 +47,7 @@ final class Refresh implements Submitter, CarryOver {
   private ViewFiles.Pieces made = ViewFiles.Pieces.NONE;
 
   /** Binds the view's query, with the privileges of its owner. */
-  Refresh(Scope outer, RelationEntry entry) {
+  public Refresh(StatementScope outer, RelationEntry entry) {
     this.entry = entry;
     view =
         entry
@@ -63,8 +63,8 @@ final class Refresh implements Submitter, CarryOver {
     files = new ViewFiles(outer.services());
     log =
         Suppliers.memoize(
-            () -> outer.caller().pieces().orElseGet(() -> files.stage(outer.activity().id())));
-    scope = new Scope(outer.services(), outer.caller(), outer.activity(), List.of(), this);
+            () -> outer.caller().pieces().orElseGet(() -> files.stage(outer.tracked().id())));
+    scope = new StatementScope(outer.services(), outer.caller(), outer.tracked(), List.of(), this);
     queries = new Queries(scope);
     bound =
         (BoundStatement.Rows)
@@ -79,7 +79,7 @@ final class Refresh implements Submitter, CarryOver {
   }
 
   /** Returns how many rows the view then has. */
-  long run(boolean withData) {
+  public long run(boolean withData) {
     List<WrittenFile> all = withData ? write() : List.of();
     Map<String, WrittenFile> byLocation = Maps.uniqueIndex(all, table::locationOf);
     scope
@@ -120,19 +120,20 @@ final class Refresh implements Submitter, CarryOver {
     try {
       return queries.write(bound.query(), table, Map.of());
     } finally {
-      scope.activity().detach();
-      files.unstage(scope.activity().id());
+      scope.tracked().detach();
+      files.unstage(scope.tracked().id());
     }
   }
 
-  PlannedQuery plan() {
+  public PlannedQuery plan() {
     return queries.plan(bound.query(), table.writeTarget(), Long.MAX_VALUE);
   }
 
-  List<String> explain() {
+  public List<String> explain() {
     PlannedQuery plan = plan();
     Optional<String> lineage =
-        Lineage.of(plan.plan(), scope.services().storage()::splits, scope.context().timeZone());
+        PieceLineage.of(
+            plan.plan(), scope.services().storage()::splits, scope.context().timeZone());
     String how;
     if (lineage.isEmpty()) {
       how = "in full, since it is not a scan of a large table with filters and small joins";

@@ -1,10 +1,11 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.calls.answers.Shelf;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
 import java.time.Duration;
@@ -12,7 +13,7 @@ import java.time.Instant;
 import java.util.function.Predicate;
 
 /**
- * The shelves that a transaction uses before it has committed their model's generation. Each is
+ * The namespaces that a transaction uses before it has committed their model's generation. Each is
  * noted apart from the transaction, so that its answers can be erased if that never commits.
  */
 public final class StagedGenerations {
@@ -20,17 +21,23 @@ public final class StagedGenerations {
   private static final Duration MEMORY = Duration.ofDays(30);
 
   /**
-   * @param generation the model's first, for a view's own shelf
-   * @param erased such a note stays, so that its transaction cannot commit a shelf that is retired
+   * @param generation the model's first, for a view's own namespace
+   * @param erased such a note stays, so that its transaction cannot commit a namespace that is
+   *     retired
    */
-  private record Note(Shelf shelf, String model, long generation, Instant at, boolean erased) {
+  private record Note(
+      @JsonProperty("shelf") CacheNamespace namespace,
+      String model,
+      long generation,
+      Instant at,
+      boolean erased) {
     static final Keyspace<Note> KEYSPACE = Keyspace.of("staged-generation", Note.class);
 
     String key() {
-      return Keyspace.path(Long.toHexString(generation), Long.toHexString(shelf.id()));
+      return Keyspace.path(Long.toHexString(generation), Long.toHexString(namespace.id()));
     }
 
-    boolean isCommitted(Draft catalog) {
+    boolean isCommitted(CatalogView catalog) {
       return catalog
           .get(Keyspace.MODELS, model)
           .filter(
@@ -52,10 +59,10 @@ public final class StagedGenerations {
   }
 
   private static void note(Catalog log, Model model, long generation) {
-    var note = new Note(Shelf.of(model), model.name(), generation, Instant.now(), false);
-    Predicate<Draft> isDue =
+    var note = new Note(CacheNamespace.of(model), model.name(), generation, Instant.now(), false);
+    Predicate<CatalogView> isDue =
         catalog -> !note.isCommitted(catalog) && !catalog.contains(Note.KEYSPACE, note.key());
-    if (isDue.test(new Draft(log.cached()))) {
+    if (isDue.test(new CatalogView(log.cached()))) {
       Edit add =
           catalog -> {
             if (isDue.test(catalog)) {
@@ -67,7 +74,7 @@ public final class StagedGenerations {
   }
 
   /** For the edit that gives a model the generation. */
-  public static void requireNotErased(Draft catalog, long generation) {
+  public static void requireNotErased(CatalogView catalog, long generation) {
     if (catalog.list(Note.KEYSPACE, Long.toHexString(generation)).stream().anyMatch(Note::erased)) {
       throw new ConflictException(
           "could not serialize access: the answers that this transaction bought were cleared");
@@ -85,15 +92,15 @@ public final class StagedGenerations {
             } else if (!note.erased()
                 && (models.test(note.model())
                     || note.at().isBefore(now.minus(LONGEST_TRANSACTION)))) {
-              Erasures.add(catalog, note.shelf());
+              Erasures.add(catalog, note.namespace());
               catalog.put(
                   Note.KEYSPACE,
                   note.key(),
-                  new Note(note.shelf(), note.model(), note.generation(), now, true));
+                  new Note(note.namespace(), note.model(), note.generation(), now, true));
             }
           }
         };
-    if (!new Draft(log.cached()).list(Note.KEYSPACE).isEmpty()) {
+    if (!new CatalogView(log.cached()).list(Note.KEYSPACE).isEmpty()) {
       log.commit(retire::changeOf);
     }
   }

@@ -2,33 +2,29 @@ package dev.lanternfish.engine.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Dependency;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ModelEntry;
+import dev.lanternfish.catalog.PastPrivileges;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.engine.catalog.Dependency;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.ModelEntry;
-import dev.lanternfish.engine.catalog.Need;
-import dev.lanternfish.engine.catalog.PastPrivileges;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.RoleEntry;
-import dev.lanternfish.engine.system.BuiltInTable;
-import dev.lanternfish.engine.system.BuiltInTables;
-import dev.lanternfish.engine.system.CatalogFunctions;
-import dev.lanternfish.engine.system.RecordViews;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.CatalogFunction;
-import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.UserFunction;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -44,8 +40,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as the binder sees it, for a statement or for a view or function in it. */
-public final class StatementCatalog implements CatalogView {
-  private final Scope scope;
+public final class StatementCatalog implements BinderCatalog {
+  private final StatementScope scope;
 
   /** The view or function whose text is being bound, if any. */
   private final @Nullable RelationEntry inside;
@@ -61,16 +57,16 @@ public final class StatementCatalog implements CatalogView {
   private final Map<List<Object>, Integer> fileCalls = new LinkedHashMap<>();
   private boolean readsThePast;
 
-  public StatementCatalog(Scope scope) {
+  public StatementCatalog(StatementScope scope) {
     this(scope, new BindingEffects());
   }
 
-  StatementCatalog(Scope scope, BindingEffects effects) {
+  StatementCatalog(StatementScope scope, BindingEffects effects) {
     this(scope, scope.refreshing().orElse(null), null, effects);
   }
 
   private StatementCatalog(
-      Scope scope,
+      StatementScope scope,
       @Nullable RelationEntry inside,
       @Nullable RelationEntry foreign,
       BindingEffects effects) {
@@ -116,7 +112,7 @@ public final class StatementCatalog implements CatalogView {
           .findFirst()
           .map(this::asSeenByView)
           // The catalog functions that the view calls may read other tables than they did then.
-          .or(() -> BuiltInTables.find(name).map(_ -> relationAt(name)));
+          .or(() -> scope.system().table(name).map(_ -> relationAt(name)));
     }
     Optional<Relation> found = scope.names().resolve(name).map(this::relationAt);
     found.ifPresent(
@@ -126,9 +122,9 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public Relation asOf(Relation table, Instant time) {
-    if (BuiltInTables.find(table.name()).isPresent()
+    if (scope.system().table(table.name()).isPresent()
         || !(entry(table.name()).body() instanceof RelationEntry.Stored)) {
-      throw CatalogView.hasNoHistory(table.name());
+      throw BinderCatalog.hasNoHistory(table.name());
     }
     readsThePast = true;
     RelationEntry entry = entry(table.name());
@@ -157,7 +153,7 @@ public final class StatementCatalog implements CatalogView {
    * A relation's columns. A table that cannot be read has none or, if external, those it was
    * defined with.
    */
-  public static List<ColumnDefinition> columns(Scope scope, RelationEntry entry) {
+  public static List<ColumnDefinition> columns(StatementScope scope, RelationEntry entry) {
     return switch (entry.body()) {
       case RelationEntry.Stored _ ->
           scope.transaction().describe(entry, table -> stored(table).columns()).orElse(List.of());
@@ -174,12 +170,14 @@ public final class StatementCatalog implements CatalogView {
   }
 
   private Relation relationAt(QualifiedName name) {
-    Optional<BuiltInTable<?>> builtIn = BuiltInTables.find(name);
+    Optional<ScanSource> builtIn = scope.system().table(name);
     if (builtIn.isPresent()) {
-      return RecordViews.query(name, scope.principal())
+      return scope
+          .system()
+          .viewQuery(name, scope.principal())
           .filter(_ -> records().isPresent())
           .<Relation>map(sql -> new Relation.View(name, List.of(), sql))
-          .orElseGet(() -> readOnly(name, builtIn.get().source()));
+          .orElseGet(() -> readOnly(name, builtIn.get()));
     }
     RelationEntry entry = entry(name);
     return switch (entry.body()) {
@@ -202,7 +200,7 @@ public final class StatementCatalog implements CatalogView {
             .caller()
             .pinnedFiles()
             .computeIfAbsent(
-                RecordViews.RECORDS.toString(),
+                SystemCatalog.RECORDS.toString(),
                 _ -> scope.services().audit().read(scope.transaction()).orElse(null)));
   }
 
@@ -227,7 +225,7 @@ public final class StatementCatalog implements CatalogView {
       return relation;
     }
     boolean isStored =
-        BuiltInTables.find(table.name()).isEmpty()
+        scope.system().table(table.name()).isEmpty()
             && entry(table.name()).body() instanceof RelationEntry.Stored;
     return isStored
         ? ViewColumns.byPosition(table, dependency)
@@ -236,9 +234,9 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public void checkPrivilege(Relation relation, Privilege privilege) {
-    if (BuiltInTables.find(relation.name()).isEmpty()) {
+    if (scope.system().table(relation.name()).isEmpty()) {
       RelationEntry entry = entry(relation.name());
-      require(new Need.OnRelation(entry, privilege));
+      require(new RequiredPrivilege.OnRelation(entry, privilege));
       if (privilege != Privilege.SELECT) {
         entry.refuseIfMaterialized();
       }
@@ -255,27 +253,27 @@ public final class StatementCatalog implements CatalogView {
     if (foreign != null) {
       effects.showToForeign(foreign, name);
     }
-    if (BuiltInTables.SYSTEM.equals(name.schema()) && scope.principal().administrator()) {
-      scope.requireWhileRunning(scope.forCurrentUser(BuiltInTables.SIGHT_OF_ALL));
+    if (SystemCatalog.SYSTEM.equals(name.schema()) && scope.principal().administrator()) {
+      scope.requireWhileRunning(scope.forCurrentUser(SystemCatalog.SIGHT_OF_ALL));
     }
   }
 
   @Override
   public void checkReturning(Relation.Table table) {
-    require(new Need.OnRelation(entry(table.name()), Privilege.SELECT));
+    require(new RequiredPrivilege.OnRelation(entry(table.name()), Privilege.SELECT));
   }
 
   @Override
   public boolean isOpenToUser(Relation.Table table) {
     QualifiedName name = table.name();
-    return BuiltInTables.find(name).isPresent()
+    return scope.system().table(name).isPresent()
         || scope.principal().mayRead(scope.caller().definitions(), entry(name));
   }
 
   @Override
-  public CatalogView insideView(Relation.View inner) {
-    if (BuiltInTables.find(inner.name()).isPresent()) {
-      return new OneTableCatalog(this, readOnly(RecordViews.RECORDS, records().orElseThrow()));
+  public BinderCatalog insideView(Relation.View inner) {
+    if (scope.system().table(inner.name()).isPresent()) {
+      return new OneTableCatalog(this, readOnly(SystemCatalog.RECORDS, records().orElseThrow()));
     }
     return enter(entry(inner.name()));
   }
@@ -318,21 +316,21 @@ public final class StatementCatalog implements CatalogView {
   }
 
   @Override
-  public CatalogView insideCatalogFunction(String name) {
-    return foreign != null && CatalogFunctions.testsPrivilege(name)
+  public BinderCatalog insideCatalogFunction(String name) {
+    return foreign != null && SystemCatalog.testsPrivilege(name)
         ? new StatementCatalog(scope, inside, null, effects)
         : this;
   }
 
   @Override
-  public CatalogView insideFunction(UserFunction function) {
+  public BinderCatalog insideFunction(UserFunction function) {
     if (inside == null) {
       scope.names().call(function.written(), function.signature());
       used.add(Dependency.on(function.written(), function.signature(), List.of()));
     }
     RelationEntry entry = entry(function.signature());
     StatementCatalog body = enter(entry);
-    body.require(new Need.OnRelation(entry, Privilege.EXECUTE));
+    body.require(new RequiredPrivilege.OnRelation(entry, Privilege.EXECUTE));
     return body;
   }
 
@@ -340,11 +338,11 @@ public final class StatementCatalog implements CatalogView {
    * A function acts for the user even inside a view, or its owner could replace it to read what the
    * view's owner can. In a refresh it acts for the owner of the materialized view.
    */
-  private void require(Need need) {
+  private void require(RequiredPrivilege need) {
     scope.require(
         inside == null || inside.routine().isPresent()
             ? scope.forCurrentUser(need)
-            : new Need.InView(inside, need));
+            : new RequiredPrivilege.InView(inside, need));
   }
 
   /**
@@ -353,13 +351,13 @@ public final class StatementCatalog implements CatalogView {
    */
   @Override
   public Model model(@Nullable String name, Model.Kind kind) {
-    Draft definitions = scope.caller().definitions();
+    CatalogView definitions = scope.caller().definitions();
     ModelEntry entry =
         name == null ? defaultModel(definitions, kind) : definitions.require(Keyspace.MODELS, name);
-    var usage = new Need.OnModel(entry.name(), Privilege.USAGE);
+    var usage = new RequiredPrivilege.OnModel(entry.name(), Privilege.USAGE);
     scope.require(usage);
     scope.require(scope.forCurrentUser(usage));
-    scope.requireWhileRunning(new Need.ModelExists(entry.name()));
+    scope.requireWhileRunning(new RequiredPrivilege.ModelExists(entry.name()));
     Model model = entry.resolve(definitions);
 
     effects.gateways.add(model.gateway().name());
@@ -376,7 +374,7 @@ public final class StatementCatalog implements CatalogView {
     return kept;
   }
 
-  private static ModelEntry defaultModel(Draft definitions, Model.Kind kind) {
+  private static ModelEntry defaultModel(CatalogView definitions, Model.Kind kind) {
     List<ModelEntry> models = ModelEntry.ofKind(definitions, kind);
     String problem =
         models.isEmpty()
@@ -394,7 +392,7 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public ScanSource files(String format, String path, Map<String, String> options) {
-    require(new Need.Administrator("read server-side files"));
+    require(new RequiredPrivilege.Administrator("read server-side files"));
     return pinnedFiles(format, path, options);
   }
 
@@ -428,7 +426,7 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public Optional<CatalogFunction> function(String name, int argumentCount) {
-    return new CatalogFunctions(scope, effects::mayAct).find(name, argumentCount);
+    return scope.system().function(name, argumentCount, scope, effects::mayAct);
   }
 
   private RelationEntry entry(QualifiedName name) {

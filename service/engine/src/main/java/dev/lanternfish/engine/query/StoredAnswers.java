@@ -22,7 +22,7 @@ import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 
 /** For EXPLAIN, looks up a sample of a call site's inputs among the stored answers. */
-record StoredAnswers(Scope scope, Executions executions) {
+record StoredAnswers(StatementScope scope, Executions executions) {
   private static final String SOURCE = "the sampled inputs";
   private static final int PAGE_ROWS = 256;
 
@@ -49,8 +49,8 @@ record StoredAnswers(Scope scope, Executions executions) {
                           .filter(row -> !page.getBlock(0).isNull(row))
                           .count());
     } catch (SqlException _) {
-      scope.activity().detach();
-      scope.activity().checkNotCancelled();
+      scope.tracked().detach();
+      scope.tracked().checkNotCancelled();
       return OptionalDouble.empty();
     }
     return OptionalDouble.of((double) stored[0] / sample.arguments().size());

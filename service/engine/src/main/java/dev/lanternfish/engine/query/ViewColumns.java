@@ -2,12 +2,12 @@ package dev.lanternfish.engine.query;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Dependency;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.ColumnDefinition;

@@ -4,23 +4,22 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ModelEntry;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.ModelEntry;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.spi.WrittenFile;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -76,7 +75,7 @@ public final class ViewFiles {
     }
 
     /** Keeps it for the views that have it, until it is collected. */
-    void setAside(Draft catalog) {
+    void setAside(CatalogView catalog) {
       String key = view + suffix();
       catalog.remove(KEYSPACE, view);
       catalog.put(KEYSPACE, key, new Answers(key, generation, claimed, askers));
@@ -111,7 +110,7 @@ public final class ViewFiles {
   }
 
   /** The model as each view, living or lately dropped, may have used it. */
-  public static List<Model> keptByViews(ModelEntry model, Draft catalog) {
+  public static List<Model> keptByViews(ModelEntry model, CatalogView catalog) {
     return Stream.concat(
             catalog.list(Answers.KEYSPACE).stream().map(Answers::generation),
             views(catalog).map(RelationEntry.Materialized::answers))
@@ -125,7 +124,7 @@ public final class ViewFiles {
    *
    * @param beingMade the names of those that jobs have begun, which keep theirs
    */
-  public static void startNewViewsAfresh(Draft catalog, Set<String> beingMade) {
+  public static void startNewViewsAfresh(CatalogView catalog, Set<String> beingMade) {
     catalog.list(Answers.KEYSPACE).stream()
         .filter(answers -> !answers.isSetAside() && !answers.isForAnyOf(beingMade))
         .forEach(answers -> answers.setAside(catalog));
@@ -135,7 +134,7 @@ public final class ViewFiles {
    * @param now the statement's, which for a job stays the same while it waits
    * @param own its transaction's catalog, in which a CLEAR may not have committed yet
    */
-  long claimAnswers(QualifiedName view, Instant now, Draft own) {
+  public long claimAnswers(QualifiedName view, Instant now, CatalogView own) {
     String key = RelationEntry.key(view);
     // A model's own generations are never negative.
     long fresh = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
@@ -153,11 +152,11 @@ public final class ViewFiles {
           Map<String, String> askers = kept.map(Answers::askers).orElse(Map.of());
           catalog.put(Answers.KEYSPACE, key, new Answers(key, generation, Instant.now(), askers));
         };
-    return new Draft(log.commit(claim::changeOf)).require(Answers.KEYSPACE, key).generation();
+    return new CatalogView(log.commit(claim::changeOf)).require(Answers.KEYSPACE, key).generation();
   }
 
   /** Notes that a user's refresh has kept its answers under another's name. */
-  static void noteAsker(Draft catalog, long generation, String user, String asker) {
+  static void noteAsker(CatalogView catalog, long generation, String user, String asker) {
     for (Answers answers : catalog.list(Answers.KEYSPACE)) {
       if (answers.generation() == generation && !asker.equals(answers.askers().get(user))) {
         Map<String, String> askers = new TreeMap<>(answers.askers());
@@ -171,8 +170,8 @@ public final class ViewFiles {
   }
 
   /** The name under which this user left the answers that a new view has claimed, if another's. */
-  @Nullable String earlierAsker(QualifiedName view, String user) {
-    return new Draft(log.cached())
+  public @Nullable String earlierAsker(QualifiedName view, String user) {
+    return new CatalogView(log.cached())
         .get(Answers.KEYSPACE, RelationEntry.key(view))
         .map(answers -> answers.askers().get(user))
         .orElse(null);
@@ -221,7 +220,7 @@ public final class ViewFiles {
    *
    * @param beingMade gives the names of the views that jobs may still make
    */
-  public void collect(Instant now, Function<Draft, Set<String>> beingMade) {
+  public void collect(Instant now, Function<CatalogView, Set<String>> beingMade) {
     List<ObjectStore.Listed> files = store.list(ROOT);
     Edit retire =
         catalog -> {
@@ -237,7 +236,7 @@ public final class ViewFiles {
             }
           }
         };
-    var catalog = new Draft(log.commit(retire::changeOf));
+    var catalog = new CatalogView(log.commit(retire::changeOf));
     for (ObjectStore.Listed file : files) {
       if (KEY.matcher(file.key()).matches()
           && file.modified().isBefore(now.minus(GRACE))
@@ -255,7 +254,9 @@ public final class ViewFiles {
     // Listed first, so that each list's files were written before the table's are listed.
     List<ObjectStore.Listed> lists = store.list(PIECES);
     Set<String> current =
-        views(new Draft(log.snapshot())).map(RelationEntry.Materialized::pieces).collect(toSet());
+        views(new CatalogView(log.snapshot()))
+            .map(RelationEntry.Materialized::pieces)
+            .collect(toSet());
     Predicate<WrittenFile> isErased = table.erasedFrom(store);
     lists.stream()
         .map(ObjectStore.Listed::key)
@@ -268,7 +269,7 @@ public final class ViewFiles {
         .forEach(store::delete);
   }
 
-  private static Stream<RelationEntry.Materialized> views(Draft catalog) {
+  private static Stream<RelationEntry.Materialized> views(CatalogView catalog) {
     return catalog.list(Keyspace.RELATIONS).stream().flatMap(each -> each.materialized().stream());
   }
 }

@@ -1,2 +1,2 @@
-/** From a parsed statement to its rows or its staged files. */
+/** Binds, plans and runs a statement, as its user and in its transaction. */
 package dev.lanternfish.engine.query;

@@ -1,7 +1,7 @@
 package dev.lanternfish.engine.session;
 
-import dev.lanternfish.engine.Coordinators;
-import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.net.Method;
 
 /** What {@code pg_cancel_backend} and {@code pg_terminate_backend} ask of every coordinator. */

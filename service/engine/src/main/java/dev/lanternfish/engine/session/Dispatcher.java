@@ -1,23 +1,23 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.access.Authorizer;
-import dev.lanternfish.engine.ddl.AccessCommands;
-import dev.lanternfish.engine.ddl.ModelCommands;
+import dev.lanternfish.engine.admin.AccessCommands;
+import dev.lanternfish.engine.admin.ModelCommands;
+import dev.lanternfish.engine.copy.Copies;
 import dev.lanternfish.engine.ddl.SchemaCommands;
+import dev.lanternfish.engine.explain.Explains;
 import dev.lanternfish.engine.job.JobCommands;
 import dev.lanternfish.engine.job.Jobs;
-import dev.lanternfish.engine.query.Copies;
-import dev.lanternfish.engine.query.Explains;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Result;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.query.Writes;
-import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.Session;
@@ -63,7 +63,7 @@ final class Dispatcher {
   }
 
   /** Finds a statement's parameter types and columns, and changes nothing. */
-  Session.Signature describe(Scope scope, Statement statement, List<SqlType> declared) {
+  Session.Signature describe(StatementScope scope, Statement statement, List<SqlType> declared) {
     DataStatement data = dataStatement(statement);
     if (data == null || data instanceof DataStatement.Materializing) {
       return new Session.Signature(textWhereUnknown(declared), fixedColumns(statement));
@@ -100,7 +100,7 @@ final class Dispatcher {
     };
   }
 
-  Result run(Scope scope, Statement statement, long maxRows) {
+  Result run(StatementScope scope, Statement statement, long maxRows) {
     if (scope.caller().settings().isOn(Setting.TRANSACTION_READ_ONLY) && writes(statement)) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything in a read-only transaction");
@@ -126,9 +126,9 @@ final class Dispatcher {
     };
   }
 
-  private static Result cancel(Scope scope, String id) {
-    scope.activity().noteAction();
-    if (!scope.services().activities().cancel(id, scope.principal())) {
+  private static Result cancel(StatementScope scope, String id) {
+    scope.tracked().noteAction();
+    if (!scope.services().tracker().cancel(id, scope.principal())) {
       scope.caller().notice(Notice.of("query \"" + id + "\" has already ended"));
     }
     return new Result.Command("CANCEL QUERY");

@@ -2,21 +2,21 @@ package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Caller;
-import dev.lanternfish.engine.query.MeaningLog;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
-import dev.lanternfish.expr.Signature;
+import dev.lanternfish.engine.query.ResolvedNameLog;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.expr.function.Signature;
 import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Format;
@@ -27,7 +27,7 @@ import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.pgwire.SessionMemory;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.ParsedStatement;
-import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
@@ -63,7 +63,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   private final Registry<Portal> portals;
   private final SessionMemory.Charge runningScript;
   private final Map<String, ScanSource> files = new HashMap<>();
-  private MeaningLog meanings = new MeaningLog();
+  private ResolvedNameLog meanings = new ResolvedNameLog();
 
   EngineSession(
       Services services,
@@ -82,7 +82,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     transaction = new TransactionBlock(services, this, login.user(), settings);
     runningScript = SessionMemory.OF_THIS_NODE.charge(login.user());
     dispatcher = new Dispatcher(new SessionCommands(this, transaction), transaction, jobs, client);
-    runner = new PortalRunner(this, transaction, services.activities(), client, dispatcher);
+    runner = new PortalRunner(this, transaction, services.tracker(), client, dispatcher);
     statements =
         new Registry<>(
             "prepared statement",
@@ -105,7 +105,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   /** Runs a script, and stops each of its queries after so many rows. */
-  void query(String sql, long maxRows, Consumer<Activity> afterEach) {
+  void query(String sql, long maxRows, Consumer<TrackedStatement> afterEach) {
     requestBegun();
     statements.remove("");
     portals.remove("");
@@ -119,7 +119,8 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     }
   }
 
-  private void run(List<ParsedStatement> script, long maxRows, Consumer<Activity> afterEach) {
+  private void run(
+      List<ParsedStatement> script, long maxRows, Consumer<TrackedStatement> afterEach) {
     if (script.isEmpty()) {
       client.emptyQuery();
     }
@@ -136,7 +137,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
         client.complete(portal.cursor().rows().tag());
       }
       runner.end(portal);
-      afterEach.accept(requireNonNull(portal.activity()));
+      afterEach.accept(requireNonNull(portal.tracked()));
     }
     runner.commitIfImplicit();
   }
@@ -329,17 +330,17 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
-  public Work work() {
+  public SqlTransaction work() {
     return transaction.work();
   }
 
   @Override
-  public Draft definitions() {
+  public CatalogView definitions() {
     return transaction.definitions();
   }
 
   @Override
-  public MeaningLog meanings() {
+  public ResolvedNameLog meanings() {
     return meanings;
   }
 
@@ -383,7 +384,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
-  public void checkSession(Draft committed) {
+  public void checkSession(CatalogView committed) {
     Optional<SqlException> refusal = login.refusal(committed).or(() -> temporaries.loss(committed));
     if (refusal.isPresent()) {
       terminate(refusal.get());
@@ -392,15 +393,15 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
-  public void committed(Draft staged) {
+  public void committed(CatalogView staged) {
     temporaries.remember(staged);
   }
 
   /** Fails unless a statement that began earlier is still allowed. */
-  void checkMayResume(Activity activity) {
-    checkSession(new Draft(newestCatalog()));
-    activity.cancelUnlessAllowed(services.catalog()::cached);
-    activity.checkNotCancelled();
+  void checkMayResume(TrackedStatement tracked) {
+    checkSession(new CatalogView(newestCatalog()));
+    tracked.cancelUnlessAllowed(services.catalog()::cached);
+    tracked.checkNotCancelled();
   }
 
   Login login() {
@@ -451,12 +452,13 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     portals.values().forEach(Portal::committed);
   }
 
-  Scope startStatement(Activity activity, List<Expr.Constant> parameters, MeaningLog names) {
+  StatementScope startStatement(
+      TrackedStatement tracked, List<Expr.Constant> parameters, ResolvedNameLog names) {
     names.startBinding();
     meanings = names;
     transaction.startStatement();
     files.clear();
-    return new Scope(services, this, activity, parameters);
+    return new StatementScope(services, this, tracked, parameters);
   }
 
   private void attempt(@Nullable Statement statement, String text, Runnable step) {

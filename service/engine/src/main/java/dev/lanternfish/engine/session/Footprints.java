@@ -1,7 +1,7 @@
 package dev.lanternfish.engine.session;
 
 import com.google.common.collect.Sets;
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.sql.ParsedStatement;
 import io.airlift.slice.Slice;
@@ -23,7 +23,7 @@ final class Footprints {
 
   /** The text is there twice, whole and as the tree's literals and names. */
   static long of(ParsedStatement parsed) {
-    return 2 * of(parsed.text()) + (long) Effort.OBJECT_BYTES * parsed.tokens();
+    return 2 * of(parsed.text()) + (long) CancellationCheck.OBJECT_BYTES * parsed.tokens();
   }
 
   static long of(List<Expr.Constant> parameters) {
@@ -49,7 +49,7 @@ final class Footprints {
   }
 
   private static long ofValue(@Nullable Object value) {
-    return Effort.OBJECT_BYTES
+    return CancellationCheck.OBJECT_BYTES
         + switch (value) {
           case String text -> of(text);
           case Slice bytes -> bytes.length();

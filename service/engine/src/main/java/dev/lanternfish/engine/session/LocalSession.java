@@ -6,7 +6,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.pgwire.Session;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ public final class LocalSession implements AutoCloseable {
 
   /** Does nothing if nothing runs. The script's outcome says whether it came in time. */
   public void cancel() {
-    session.runner().cancel(Activity.cancelledByUser());
+    session.runner().cancel(TrackedStatement.cancelledByUser());
   }
 
   public Session.Status status() {

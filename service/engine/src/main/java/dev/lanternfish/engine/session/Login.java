@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RoleEntry;
 import java.util.Optional;
 
 /**
@@ -18,7 +18,7 @@ record Login(String user, long userId, boolean administrator) {
   }
 
   /** Why the session must end, if it must. */
-  Optional<SqlException> refusal(Draft catalog) {
+  Optional<SqlException> refusal(CatalogView catalog) {
     if (catalog
         .get(Keyspace.ROLES, user)
         .filter(role -> role.id() == userId && role.login())

@@ -1,13 +1,13 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.catalog.Dependency;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.catalog.Dependency;
-import dev.lanternfish.engine.catalog.Need;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.query.Queries;
-import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
-import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.SystemCatalog;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.UtilityStatement;
@@ -28,14 +28,14 @@ final class Monitoring {
   private Monitoring() {}
 
   /** A statement that may stop another must not wait for a store that has only just gone silent. */
-  static boolean isStoreSilent(Scope scope, Statement statement) {
+  static boolean isStoreSilent(StatementScope scope, Statement statement) {
     Catalog catalog = scope.services().catalog();
     if (catalog.silence().compareTo(SILENCE) > 0) {
       return true;
     }
     return maySignal(statement)
         && scope
-            .activity()
+            .tracked()
             .await(
                 CompletableFuture.runAsync(catalog::snapshot, Thread::startVirtualThread)
                     .handle((_, failure) -> failure != null)
@@ -43,7 +43,7 @@ final class Monitoring {
   }
 
   /** Whether the catalog as last read will do for the statement. */
-  static boolean needsNoStore(Scope scope, Statement statement) {
+  static boolean needsNoStore(StatementScope scope, Statement statement) {
     return statement instanceof UtilityStatement.CancelQuery
         || (statement instanceof DataStatement.Query query && onlyWatches(scope, query));
   }
@@ -54,9 +54,10 @@ final class Monitoring {
   }
 
   /** Whether a query reads only what the nodes report of themselves, and calls no model. */
-  private static boolean onlyWatches(Scope statement, DataStatement.Query query) {
-    var trial = new Activity(statement.user(), "");
-    var scope = new Scope(statement.services(), statement.caller(), trial, statement.parameters());
+  private static boolean onlyWatches(StatementScope statement, DataStatement.Query query) {
+    var trial = new TrackedStatement(statement.user(), "");
+    var scope =
+        new StatementScope(statement.services(), statement.caller(), trial, statement.parameters());
     var catalog = new StatementCatalog(scope);
     try {
       new Queries(scope).binder(catalog).bind(query, scope.parameters());
@@ -66,7 +67,9 @@ final class Monitoring {
               .allMatch(name -> "system".equals(name.schema()) && LIVE_TABLES.contains(name.name()))
           && trial.needs().stream()
               .allMatch(
-                  need -> need instanceof Need.OnSchema || need.equals(BuiltInTables.SIGHT_OF_ALL));
+                  need ->
+                      need instanceof RequiredPrivilege.OnSchema
+                          || need.equals(SystemCatalog.SIGHT_OF_ALL));
     } catch (SqlException _) {
       // A newer catalog may allow it.
       return false;

@@ -1,6 +1,6 @@
 package dev.lanternfish.engine.session;
 
-import dev.lanternfish.engine.Coordinators;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;

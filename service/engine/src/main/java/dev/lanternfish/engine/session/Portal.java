@@ -3,7 +3,7 @@ package dev.lanternfish.engine.session;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.pgwire.RowShape;
 import dev.lanternfish.sql.ParsedStatement;
@@ -19,7 +19,7 @@ final class Portal {
   private List<Expr.Constant> parameters;
   private long bytes;
   private final @Nullable RowShape shape;
-  private @Nullable Activity activity;
+  private @Nullable TrackedStatement tracked;
   private @Nullable Cursor cursor;
   private boolean withHold;
   private boolean held;
@@ -46,7 +46,7 @@ final class Portal {
    * ends.
    */
   void forgetIfEnded() {
-    if (activity == null || isUnread()) {
+    if (tracked == null || isUnread()) {
       return;
     }
     statement = null;
@@ -54,7 +54,7 @@ final class Portal {
     parameters = List.of();
     bytes = 0;
     // The first holds the plan, and its constants.
-    activity = new Activity(activity.user(), "");
+    tracked = new TrackedStatement(tracked.user(), "");
     cursor = cursor == null ? null : cursor.withoutStream();
   }
 
@@ -77,12 +77,12 @@ final class Portal {
   }
 
   /** Null until it starts. */
-  @Nullable Activity activity() {
-    return activity;
+  @Nullable TrackedStatement tracked() {
+    return tracked;
   }
 
-  void start(Activity started) {
-    activity = started;
+  void start(TrackedStatement started) {
+    tracked = started;
   }
 
   void open(Result.Rows rows) {

@@ -4,22 +4,22 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.activity.Activities;
-import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Origin;
 import dev.lanternfish.engine.activity.Progress;
+import dev.lanternfish.engine.activity.StatementTracker;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.PendingRecord;
-import dev.lanternfish.engine.query.MeaningLog;
+import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.RowShape;
@@ -52,13 +52,13 @@ final class PortalRunner {
 
   private final EngineSession session;
   private final TransactionBlock transaction;
-  private final Activities activities;
+  private final StatementTracker tracker;
   private final Client client;
   private final Dispatcher dispatcher;
   private volatile boolean listing = true;
   private volatile long requestNanos;
   private volatile long answeredRequests;
-  private volatile @Nullable Activity current;
+  private volatile @Nullable TrackedStatement current;
   private volatile @Nullable SqlException abandoned;
 
   /** While the client waits, this takes a cancel, even one that comes between two statements. */
@@ -70,12 +70,12 @@ final class PortalRunner {
   PortalRunner(
       EngineSession session,
       TransactionBlock transaction,
-      Activities activities,
+      StatementTracker tracker,
       Client client,
       Dispatcher dispatcher) {
     this.transaction = transaction;
     this.session = session;
-    this.activities = activities;
+    this.tracker = tracker;
     this.client = client;
     this.dispatcher = dispatcher;
   }
@@ -86,7 +86,7 @@ final class PortalRunner {
    */
   void run(Portal portal, long maxRows, BooleanSupplier isLast) {
     Statement statement = portal.statement();
-    boolean resumed = portal.activity() != null;
+    boolean resumed = portal.tracked() != null;
     if (statement == null && resumed) {
       client.complete(portal.cursor().rows().tag().formatted(0));
       return;
@@ -95,13 +95,14 @@ final class PortalRunner {
       client.emptyQuery();
       return;
     }
-    Activity activity = resumed ? requireNonNull(portal.activity()) : begin(portal, statement);
-    current = activity;
+    TrackedStatement tracked =
+        resumed ? requireNonNull(portal.tracked()) : begin(portal, statement);
+    current = tracked;
     Optional<String> tag;
-    try (var _ = new Watch(activity, session.settings(), this::sendAtOnce)) {
+    try (var _ = new Watch(tracked, session.settings(), this::sendAtOnce)) {
       checkNotStopped();
       if (resumed) {
-        session.checkMayResume(activity);
+        session.checkMayResume(tracked);
       } else if (listing && !(statement instanceof TransactionStatement)) {
         session.checkNotCutOff();
       }
@@ -109,8 +110,8 @@ final class PortalRunner {
         openBoundQueries();
       }
       transaction.beginToRun(statement);
-      var names = new MeaningLog();
-      tag = persist(activity, () -> attempt(portal, names, resumed, maxRows, isLast));
+      var names = new ResolvedNameLog();
+      tag = persist(tracked, () -> attempt(portal, names, resumed, maxRows, isLast));
       if (tag.isPresent()) {
         end(portal);
       }
@@ -126,26 +127,26 @@ final class PortalRunner {
   /** Commits the transaction, unless it is inside BEGIN. */
   void commitIfImplicit() {
     if (transaction.isOpen() && transaction.status() == Session.Status.IDLE) {
-      var activity = new Activity(session.user(), "");
-      current = activity;
+      var tracked = new TrackedStatement(session.user(), "");
+      current = tracked;
       try {
         persist(
-            activity,
+            tracked,
             () -> {
               transaction.commitIfImplicit();
               return true;
             });
       } finally {
         current = null;
-        activities.end(activity, null);
+        tracker.end(tracked, null);
       }
     }
   }
 
   private Optional<String> attempt(
-      Portal portal, MeaningLog names, boolean resumed, long maxRows, BooleanSupplier isLast) {
+      Portal portal, ResolvedNameLog names, boolean resumed, long maxRows, BooleanSupplier isLast) {
     Statement statement = requireNonNull(portal.statement());
-    Activity activity = requireNonNull(portal.activity());
+    TrackedStatement tracked = requireNonNull(portal.tracked());
     boolean described = portal.shape().isPresent();
     Result result = resumed ? portal.cursor().rows() : open(portal, statement, names, maxRows);
     if (!described) {
@@ -154,7 +155,7 @@ final class PortalRunner {
     Optional<String> tag =
         switch (result) {
           case Result.Command command -> Optional.of(command.tag());
-          case Result.Rows _ -> send(portal, activity, maxRows, isLast);
+          case Result.Rows _ -> send(portal, tracked, maxRows, isLast);
         };
     transaction.chargeHeldRows();
     if (tag.isPresent() && isLast.getAsBoolean()) {
@@ -169,80 +170,78 @@ final class PortalRunner {
                   names,
                   transaction.allSettings(),
                   tag.get(),
-                  activity.id(),
+                  tracked.id(),
                   portal.text(),
-                  new AtomicReference<>(activity.progress().calls())),
+                  new AtomicReference<>(tracked.progress().calls())),
               portal.bytes());
     }
     return tag;
   }
 
-  private <T> T persist(Activity activity, Supplier<T> step) {
+  private <T> T persist(TrackedStatement tracked, Supplier<T> step) {
     return transaction
         .rerun()
         .persist(
-            activity,
+            tracked,
             step,
             transaction::restart,
-            told -> transaction.withSettings(told.settings(), () -> repeat(activity, told)));
+            told -> transaction.withSettings(told.settings(), () -> repeat(tracked, told)));
   }
 
   /** Runs an earlier statement again, under its own id, budget, timeout and record. */
-  private String repeat(Activity waiting, Rerun.Told told) {
-    var activity =
-        new Activity(
+  private String repeat(TrackedStatement waiting, Rerun.Told told) {
+    var tracked =
+        new TrackedStatement(
             told.id(),
             session.user(),
             null,
             told.text(),
             Progress.NONE.withSpending(requireNonNull(told.spent().get())));
-    follow(activity, told.statement(), Dispatcher.isListed(told.statement()));
-    waiting.standFor(activity);
-    Future<?> timeout =
-        activity.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
-    current = activity;
+    follow(tracked, told.statement(), Dispatcher.isListed(told.statement()));
+    waiting.standFor(tracked);
+    Future<?> timeout = tracked.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
+    current = tracked;
     try {
-      Scope scope = session.startStatement(activity, told.parameters(), told.names());
+      StatementScope scope = session.startStatement(tracked, told.parameters(), told.names());
       return ((Result.Command) dispatcher.run(scope, told.statement(), Long.MAX_VALUE)).tag();
     } catch (RuntimeException | Error e) {
-      activities.end(activity, SqlException.from(e));
+      tracker.end(tracked, SqlException.from(e));
       throw e;
     } finally {
       timeout.cancel(false);
       current = waiting;
       waiting.reportProgressOf(waiting::progress);
-      activities.end(activity, null);
-      told.spent().set(activity.progress().calls());
+      tracker.end(tracked, null);
+      told.spent().set(tracked.progress().calls());
     }
   }
 
   /** This can wait for the store, so a cancel or a timeout meanwhile fails it. */
   Session.Signature describe(ParsedStatement parsed, List<SqlType> declaredTypes) {
     Statement statement = parsed.statement();
-    var activity = new Activity(session.user(), parsed.text());
-    Future<?> timeout =
-        activity.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
-    current = activity;
+    var tracked = new TrackedStatement(session.user(), parsed.text());
+    Future<?> timeout = tracked.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
+    current = tracked;
     try {
       Session.Signature signature =
           persist(
-              activity,
+              tracked,
               () ->
                   dispatcher.describe(
-                      start(activity, statement, List.of(), new MeaningLog()),
+                      start(tracked, statement, List.of(), new ResolvedNameLog()),
                       statement,
                       declaredTypes));
       checkNotStopped();
       return signature;
     } catch (SqlException e) {
       // It will never run, so this is its record.
-      follow(activity, statement, false);
-      activities.end(activity, e);
+      follow(tracked, statement, false);
+      tracker.end(tracked, e);
       throw e;
     } finally {
       timeout.cancel(false);
       current = null;
-      activities.end(activity, null);
+      tracker.end(tracked, null);
     }
   }
 
@@ -250,7 +249,7 @@ final class PortalRunner {
   void declare(Portal portal, DataStatement.Query query) {
     begin(portal, query);
     try {
-      open(portal, query, new MeaningLog(), 1);
+      open(portal, query, new ResolvedNameLog(), 1);
     } catch (RuntimeException | Error e) {
       fail(portal, e);
       throw e;
@@ -263,7 +262,7 @@ final class PortalRunner {
    */
   private void openBoundQueries() {
     for (Portal bound : session.portals().values().toList()) {
-      if (bound.activity() == null && bound.statement() instanceof DataStatement.Query query) {
+      if (bound.tracked() == null && bound.statement() instanceof DataStatement.Query query) {
         transaction.rerun().giveUp();
         declare(bound, query);
       }
@@ -273,15 +272,15 @@ final class PortalRunner {
   /** The next rows of a declared cursor, on behalf of the running FETCH. */
   RowStream fetch(Portal portal, long count) {
     Cursor cursor = portal.cursor();
-    Activity activity = requireNonNull(portal.activity());
-    requireNonNull(current).standFor(activity);
-    session.checkMayResume(activity);
+    TrackedStatement tracked = requireNonNull(portal.tracked());
+    requireNonNull(current).standFor(tracked);
+    session.checkMayResume(tracked);
     RowStream rows = cursor.take(count);
     return () -> {
       try {
         Page page = rows.next();
         if (page != null) {
-          activity.countRows(page.getPositionCount());
+          tracked.countRows(page.getPositionCount());
         } else if (cursor.ended()) {
           end(portal);
         }
@@ -295,16 +294,16 @@ final class PortalRunner {
 
   /** Stops whatever the portal still runs. */
   void end(Portal portal) {
-    Activity activity = portal.activity();
-    if (activity != null && activities.end(activity, abandoned) && abandoned == null) {
-      activity.progress().remarks().forEach(session::notice);
-      awaitRecord(activity);
+    TrackedStatement tracked = portal.tracked();
+    if (tracked != null && tracker.end(tracked, abandoned) && abandoned == null) {
+      tracked.progress().remarks().forEach(session::notice);
+      awaitRecord(tracked);
     }
   }
 
   /** Comes before the client hears of the end. */
-  private void awaitRecord(Activity activity) {
-    if (!activities.awaitRecord(activity)) {
+  private void awaitRecord(TrackedStatement tracked) {
+    if (!tracker.awaitRecord(tracked)) {
       session.notice(
           Notice.warning(
               SqlState.WARNING, "the store has not yet taken this statement's audit record"));
@@ -326,9 +325,12 @@ final class PortalRunner {
     }
   }
 
-  private Scope start(
-      Activity activity, Statement statement, List<Expr.Constant> parameters, MeaningLog names) {
-    Scope scope = session.startStatement(activity, parameters, names);
+  private StatementScope start(
+      TrackedStatement tracked,
+      Statement statement,
+      List<Expr.Constant> parameters,
+      ResolvedNameLog names) {
+    StatementScope scope = session.startStatement(tracked, parameters, names);
     if ((statement instanceof DataStatement.Query
             || statement instanceof UtilityStatement.CancelQuery)
         && Monitoring.isStoreSilent(scope, statement)) {
@@ -395,9 +397,9 @@ final class PortalRunner {
     if (waiting != null) {
       waiting.complete(reason);
     }
-    Activity activity = current;
-    if (activity != null) {
-      activity.cancel(reason);
+    TrackedStatement tracked = current;
+    if (tracked != null) {
+      tracked.cancel(reason);
     }
   }
 
@@ -418,27 +420,27 @@ final class PortalRunner {
     if (waiting != null && waiting.isDone()) {
       throw waiting.join();
     }
-    Activity activity = current;
-    if (activity != null) {
-      activity.checkNotCancelled();
+    TrackedStatement tracked = current;
+    if (tracked != null) {
+      tracked.checkNotCancelled();
     }
   }
 
-  private Activity begin(Portal portal, Statement statement) {
-    var activity = new Activity(session.user(), portal.text());
+  private TrackedStatement begin(Portal portal, Statement statement) {
+    var tracked = new TrackedStatement(session.user(), portal.text());
     if (isRecorded(statement)) {
-      follow(activity, statement, Dispatcher.isListed(statement));
+      follow(tracked, statement, Dispatcher.isListed(statement));
     }
-    portal.start(activity);
-    return activity;
+    portal.start(tracked);
+    return tracked;
   }
 
   /** For a statement that was not let begin. */
   void recordRefusal(Statement statement, String text, SqlException reason) {
     if (isRecorded(statement)) {
-      var activity = new Activity(session.user(), text);
-      follow(activity, statement, false);
-      activities.end(activity, reason);
+      var tracked = new TrackedStatement(session.user(), text);
+      follow(tracked, statement, false);
+      tracker.end(tracked, reason);
     }
   }
 
@@ -446,11 +448,11 @@ final class PortalRunner {
     return !(statement instanceof SessionStatement || statement instanceof TransactionStatement);
   }
 
-  private void follow(Activity activity, Statement statement, boolean listed) {
+  private void follow(TrackedStatement tracked, Statement statement, boolean listed) {
     if (listing) {
       PendingRecord record =
-          activities.begin(
-              activity,
+          tracker.begin(
+              tracked,
               new Origin(
                   statement instanceof AccessStatement
                       ? AuditRecord.Event.GRANT
@@ -464,8 +466,9 @@ final class PortalRunner {
     }
   }
 
-  private Result open(Portal portal, Statement statement, MeaningLog names, long maxRows) {
-    Scope scope = start(requireNonNull(portal.activity()), statement, portal.parameters(), names);
+  private Result open(Portal portal, Statement statement, ResolvedNameLog names, long maxRows) {
+    StatementScope scope =
+        start(requireNonNull(portal.tracked()), statement, portal.parameters(), names);
     Result result = dispatcher.run(scope, statement, maxRows);
     if (result instanceof Result.Rows rows) {
       if (portal.shape().filter(told -> !sameColumns(told.columns(), rows.columns())).isPresent()) {
@@ -488,7 +491,7 @@ final class PortalRunner {
 
   /** Returns the tag, or nothing if the row limit was reached. */
   private Optional<String> send(
-      Portal portal, Activity activity, long maxRows, BooleanSupplier isLast) {
+      Portal portal, TrackedStatement tracked, long maxRows, BooleanSupplier isLast) {
     Cursor cursor = portal.cursor();
     RowShape shape = portal.shape().orElseThrow();
     ZoneId timeZone = session.timeZone();
@@ -503,7 +506,7 @@ final class PortalRunner {
       // The next page may be waiting for a model.
       client.flush();
       sent += page.getPositionCount();
-      activity.countRows(returning ? 0 : page.getPositionCount());
+      tracked.countRows(returning ? 0 : page.getPositionCount());
     }
     return cursor.ended() ? Optional.of(cursor.rows().tag().formatted(sent)) : Optional.empty();
   }
@@ -531,9 +534,9 @@ final class PortalRunner {
 
   private void fail(Portal portal, Throwable failure) {
     portal.discardRows();
-    Activity activity = requireNonNull(portal.activity());
-    if (activities.end(activity, SqlException.from(failure)) && abandoned == null) {
-      awaitRecord(activity);
+    TrackedStatement tracked = requireNonNull(portal.tracked());
+    if (tracker.end(tracked, SqlException.from(failure)) && abandoned == null) {
+      awaitRecord(tracked);
     }
   }
 

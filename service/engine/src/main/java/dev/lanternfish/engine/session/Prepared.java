@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.session;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.pgwire.Session.Signature;
 import dev.lanternfish.sql.ParsedStatement;
-import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.parse.SqlParser;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +41,6 @@ final class Prepared {
   long bytes() {
     return Footprints.of(sql)
         + (long) Integer.BYTES * signature.parameters().size()
-        + 2L * Effort.OBJECT_BYTES * signature.columns().map(List::size).orElse(0);
+        + 2L * CancellationCheck.OBJECT_BYTES * signature.columns().map(List::size).orElse(0);
   }
 }

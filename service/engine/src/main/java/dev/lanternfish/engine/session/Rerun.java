@@ -4,8 +4,8 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.query.MeaningLog;
+import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.pgwire.SessionMemory;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -42,13 +42,13 @@ final class Rerun {
   /**
    * A statement whose tag the client has been sent.
    *
-   * @param id with which it finds its own samples again
+   * @param id with which it finds its own random answers again
    * @param spent by all its runs so far
    */
   record Told(
       Statement statement,
       List<Expr.Constant> parameters,
-      MeaningLog names,
+      ResolvedNameLog names,
       SessionSettings settings,
       String tag,
       String id,
@@ -110,14 +110,14 @@ final class Rerun {
    * @param repeat runs an earlier statement again, and returns its tag
    */
   <T> T persist(
-      Activity activity, Supplier<T> step, Runnable restart, Function<Told, String> repeat) {
+      TrackedStatement tracked, Supplier<T> step, Runnable restart, Function<Told, String> repeat) {
     long first = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
       long start = System.nanoTime();
       try {
         if (attempt > 1) {
           List.copyOf(told).forEach(each -> requireSameTag(each, repeat.apply(each)));
-          activity.countRows(-activity.rows());
+          tracked.countRows(-tracked.rows());
         }
         return step.get();
       } catch (ConflictException e) {
@@ -128,7 +128,7 @@ final class Rerun {
         restart.run();
         // At random, and about as long as an attempt takes, so that the losers do not meet again.
         long longest = Math.min(2 * (now - start), LONGEST_PAUSE.toNanos());
-        activity.pause(Duration.ofNanos(ThreadLocalRandom.current().nextLong(longest + 1)));
+        tracked.pause(Duration.ofNanos(ThreadLocalRandom.current().nextLong(longest + 1)));
       }
     }
   }

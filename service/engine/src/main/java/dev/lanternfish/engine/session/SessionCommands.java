@@ -2,6 +2,8 @@ package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -9,12 +11,10 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.sql.ParsedStatement;
-import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.SessionStatement;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +43,7 @@ final class SessionCommands {
     };
   }
 
-  Result run(Scope scope, SessionStatement statement) {
+  Result run(StatementScope scope, SessionStatement statement) {
     return switch (statement) {
       case SessionStatement.SetSetting set -> {
         transaction.set(Setting.named(set.name()), set.value(), set.local());
@@ -97,7 +97,7 @@ final class SessionCommands {
         "SHOW");
   }
 
-  private Result discardAll(Scope scope) {
+  private Result discardAll(StatementScope scope) {
     if (transaction.status() != Session.Status.IDLE) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
@@ -109,7 +109,7 @@ final class SessionCommands {
     return new Result.Command("DISCARD ALL");
   }
 
-  private Result declare(Scope scope, SessionStatement.DeclareCursor declare) {
+  private Result declare(StatementScope scope, SessionStatement.DeclareCursor declare) {
     if (!declare.withHold()) {
       transaction.requireExplicit("DECLARE CURSOR");
     }
@@ -125,7 +125,7 @@ final class SessionCommands {
     session.portals().add(declare.name(), portal, portal.bytes(), false);
     session.runner().declare(portal, declare.query());
     if (declare.withHold()) {
-      requireNonNull(portal.activity()).whenEnded(transaction.work().holdFiles()::close);
+      requireNonNull(portal.tracked()).whenEnded(transaction.work().holdFiles()::close);
     }
     return new Result.Command("DECLARE CURSOR");
   }

@@ -1,7 +1,7 @@
 package dev.lanternfish.engine.session;
 
-import dev.lanternfish.engine.Coordinators;
-import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.net.Method;
 import java.time.Instant;
 import java.util.Arrays;

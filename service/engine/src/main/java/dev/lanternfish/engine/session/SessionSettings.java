@@ -2,13 +2,13 @@ package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RoleEntry;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -24,7 +24,7 @@ record SessionSettings(Settings initial, Settings kept, Settings effective) {
   private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
 
   /** From the defaults of a user's roles, then their own, then the start-up message's. */
-  static SessionSettings atLogin(Draft catalog, RoleEntry user, Map<String, String> startup) {
+  static SessionSettings atLogin(CatalogView catalog, RoleEntry user, Map<String, String> startup) {
     Map<String, String> given = new LinkedHashMap<>(startup);
     String options = requireNonNullElse(given.remove("options"), "");
     if (!OPTION.matcher(options).replaceAll("").isBlank()) {
@@ -50,7 +50,7 @@ record SessionSettings(Settings initial, Settings kept, Settings effective) {
   }
 
   /** A nearer role overrides a farther one, and among equals the last by name wins. */
-  private static Settings defaults(Draft catalog, RoleEntry role) {
+  private static Settings defaults(CatalogView catalog, RoleEntry role) {
     return role.memberOf().stream()
         .sorted()
         .map(group -> defaults(catalog, catalog.require(Keyspace.ROLES, group)))

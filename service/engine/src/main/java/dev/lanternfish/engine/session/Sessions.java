@@ -1,18 +1,18 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.cluster.protocol.Timing;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.Coordinators;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.RoleEntry;
-import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.engine.job.Jobs;
+import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
@@ -49,7 +49,7 @@ public final class Sessions {
   /** The temporary schemas that had no session at the last clean-up, nor at any look since. */
   private final Set<String> unclaimed = ConcurrentHashMap.newKeySet();
 
-  /** When this coordinator last heard a keeper, if it is cut off. */
+  /** When this coordinator last heard a leader, if it is cut off. */
   private long cutAtNanos = System.nanoTime();
 
   private boolean stopping;
@@ -92,7 +92,7 @@ public final class Sessions {
     if (stopping) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the coordinator is shutting down");
     }
-    var catalog = new Draft(services.catalog().cached());
+    var catalog = new CatalogView(services.catalog().cached());
     RoleEntry role = catalog.require(Keyspace.ROLES, user);
     var login = Login.of(role);
     requireRoom(login);
@@ -128,7 +128,7 @@ public final class Sessions {
   /** While this coordinator is cut off, fails the statements that have waited long enough. */
   public void giveUpIfCutOff() {
     Coordinators coordinators = services.coordinators();
-    coordinators.callsStopped().ifPresent(services.activities()::cancelCalling);
+    coordinators.callsStopped().ifPresent(services.tracker()::cancelCalling);
     if (!coordinators.isCutOff()) {
       cutAtNanos = System.nanoTime() - Timing.SILENCE;
       return;
@@ -140,7 +140,7 @@ public final class Sessions {
   /** Ends the sessions of the users who were dropped, or may no longer log in. */
   public void endRevoked(Supplier<CatalogSnapshot> newest) {
     List<EngineSession> sessions = List.copyOf(open.values());
-    var catalog = new Draft(newest.get());
+    var catalog = new CatalogView(newest.get());
     sessions.stream()
         .collect(Collectors.groupingBy(EngineSession::login))
         .forEach(
@@ -171,7 +171,7 @@ public final class Sessions {
    */
   public void dropOrphanedRelations() {
     Set<String> schemas =
-        new Draft(services.catalog().snapshot())
+        new CatalogView(services.catalog().snapshot())
             .list(Keyspace.RELATIONS).stream()
                 .filter(RelationEntry::temporary)
                 .map(RelationEntry::schema)
@@ -201,7 +201,7 @@ public final class Sessions {
     if (session == null || !session.cancelKey().equals(key)) {
       return false;
     }
-    session.runner().cancelRequest(Activity.cancelledByUser());
+    session.runner().cancelRequest(TrackedStatement.cancelledByUser());
     return true;
   }
 
@@ -215,7 +215,7 @@ public final class Sessions {
           new SqlException(
               SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
     } else {
-      session.runner().cancel(Activity.cancelledByUser());
+      session.runner().cancel(TrackedStatement.cancelledByUser());
     }
     return true;
   }
@@ -228,7 +228,7 @@ public final class Sessions {
   }
 
   private boolean hasTemporaryRelations(int processId) {
-    return !new Draft(services.catalog().cached())
+    return !new CatalogView(services.catalog().cached())
         .list(Keyspace.RELATIONS, SchemaEntry.temporary(processId))
         .isEmpty();
   }

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.SchemaEntry;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,7 +21,7 @@ final class TemporaryTables {
     schema = SchemaEntry.temporary(processId);
   }
 
-  void remember(Draft catalog) {
+  void remember(CatalogView catalog) {
     // A view may rightly go with another session's DROP ... CASCADE.
     keys =
         catalog.list(Keyspace.RELATIONS, schema).stream()
@@ -30,7 +30,7 @@ final class TemporaryTables {
             .toList();
   }
 
-  Optional<SqlException> loss(Draft committed) {
+  Optional<SqlException> loss(CatalogView committed) {
     if (keys.stream().allMatch(key -> committed.contains(Keyspace.RELATIONS, key))) {
       return Optional.empty();
     }

@@ -3,16 +3,16 @@ package dev.lanternfish.engine.session;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.LostCommits;
-import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.audit.PendingRecord;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.engine.coordination.LostCommits;
+import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.pgwire.SessionMemory;
@@ -37,7 +37,7 @@ final class TransactionBlock {
    * @param bytes what it and the savepoints before it take
    */
   private record Savepoint(
-      String name, Work.Mark work, SessionSettings settings, long portals, long bytes) {}
+      String name, SqlTransaction.Mark work, SessionSettings settings, long portals, long bytes) {}
 
   /** What the block needs from its session. */
   interface Host {
@@ -51,10 +51,10 @@ final class TransactionBlock {
     <T> T unlessCancelled(Supplier<T> step);
 
     /** Throws, and ends the session, unless it may go on under this catalog. */
-    void checkSession(Draft committed);
+    void checkSession(CatalogView committed);
 
     /** Takes the transaction's own view of the catalog. */
-    void committed(Draft staged);
+    void committed(CatalogView staged);
 
     /** Counts the portals that the session has made. */
     long portalsMade();
@@ -85,7 +85,7 @@ final class TransactionBlock {
   private volatile SessionSettings settings;
   private SessionSettings settingsAtStart;
   private @Nullable Instant started;
-  private @Nullable Work work;
+  private @Nullable SqlTransaction work;
 
   /** Why a SAVEPOINT failed, until the client rolls back to before it. */
   private @Nullable SqlException savepointFailure;
@@ -238,7 +238,7 @@ final class TransactionBlock {
   }
 
   /** The store is read only once a statement needs the catalog. */
-  Work work() {
+  SqlTransaction work() {
     if (work != null && !stale) {
       return work;
     }
@@ -250,7 +250,7 @@ final class TransactionBlock {
       work.refresh(host.newestCatalog());
     }
     stale = false;
-    host.checkSession(new Draft(services.catalog().cached()));
+    host.checkSession(new CatalogView(services.catalog().cached()));
     return work;
   }
 
@@ -285,8 +285,8 @@ final class TransactionBlock {
   }
 
   /** See {@link Caller#definitions}. */
-  Draft definitions() {
-    Work current = work();
+  CatalogView definitions() {
+    SqlTransaction current = work();
     return newest == null ? current.catalog() : current.definitionsOn(newest);
   }
 
@@ -452,17 +452,17 @@ final class TransactionBlock {
     }
   }
 
-  private List<Notice> commit(Work staged, Edit keepRecords) {
+  private List<Notice> commit(SqlTransaction staged, Edit keepRecords) {
     try {
       return staged.commit(
           catalog -> {
             host.checkNotStopped();
-            host.checkSession(new Draft(services.catalog().cached()));
+            host.checkSession(new CatalogView(services.catalog().cached()));
             keepRecords.apply(catalog);
           });
     } catch (SqlException e) {
       if (e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
-        LostCommits.announce(services);
+        LostCommits.announce(services.catalog(), services.coordinators());
       }
       throw e;
     }
@@ -545,7 +545,7 @@ final class TransactionBlock {
     long bytes = bytesWith(settings) + Footprints.ENTRY_BYTES + Footprints.of(name);
     settingsAndSavepoints.require(bytes);
     // A newer snapshot could show a conflict, which is for the next statement to report.
-    Work staged = work == null ? work() : work;
+    SqlTransaction staged = work == null ? work() : work;
     staged.writeHeldRows(host::unlessCancelled);
     savepoints.add(new Savepoint(name, staged.mark(), settings, host.portalsMade(), bytes));
   }

@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.Periodic;
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.pgwire.Notice;
 import java.time.Duration;
 import java.util.Collections;
@@ -21,8 +21,8 @@ final class Watch implements AutoCloseable {
   private final @Nullable Periodic progress;
   private boolean closed;
 
-  Watch(Activity activity, Settings settings, Consumer<Notice> send) {
-    timeout = activity.cancelAfter(settings.duration(Setting.STATEMENT_TIMEOUT));
+  Watch(TrackedStatement tracked, Settings settings, Consumer<Notice> send) {
+    timeout = tracked.cancelAfter(settings.duration(Setting.STATEMENT_TIMEOUT));
     Duration interval = settings.duration(Setting.PROGRESS_INTERVAL);
     progress =
         interval.isZero()
@@ -30,13 +30,13 @@ final class Watch implements AutoCloseable {
             : new Periodic(
                 "progress",
                 Collections.max(List.of(interval, MIN_INTERVAL)),
-                () -> report(activity, send));
+                () -> report(tracked, send));
   }
 
-  private synchronized void report(Activity activity, Consumer<Notice> send) {
+  private synchronized void report(TrackedStatement tracked, Consumer<Notice> send) {
     try {
       if (!closed) {
-        send.accept(activity.progressNotice());
+        send.accept(tracked.progressNotice());
       }
     } catch (SqlException _) {
       // The client is gone, which the session learns by itself.

@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ClusterSetting;
+import dev.lanternfish.catalog.ColumnRule;
+import dev.lanternfish.catalog.DefaultPrivileges;
+import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.ClusterSetting;
-import dev.lanternfish.engine.catalog.ColumnRule;
-import dev.lanternfish.engine.catalog.DefaultPrivileges;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.query.ColumnRules;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.session.SessionInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,8 +96,8 @@ final class AccessTables {
         .text("origin", column -> column.rule().origin());
   }
 
-  private static List<RuledColumn> ruledColumns(Scope scope) {
-    Draft catalog = scope.catalog();
+  private static List<RuledColumn> ruledColumns(StatementScope scope) {
+    CatalogView catalog = scope.catalog();
     Set<Integer> ruled =
         catalog.list(ColumnRule.KEYSPACE).stream()
             .map(ColumnRule::relation)

@@ -5,9 +5,13 @@ import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.job.JobEntry;
+import dev.lanternfish.engine.job.JobReports;
+import dev.lanternfish.engine.job.Jobs;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.SystemCatalog;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import java.time.Instant;
@@ -17,32 +21,47 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A table whose rows are computed on the coordinator, one from each of a list of items. */
-public final class BuiltInTable<T> {
+final class BuiltInTable<T> {
   /** A column's value for an item: a value as in {@link Values}, or a plain Java counterpart. */
   interface Field<T> {
     @Nullable Object of(T item);
   }
 
   private final QualifiedName name;
-  private final Function<Scope, List<T>> items;
+  private final BiFunction<StatementScope, JobReports, List<T>> items;
   private final List<Column> columns = new ArrayList<>();
   private final List<Field<T>> fields = new ArrayList<>();
 
-  BuiltInTable(String schema, String name, Function<Scope, List<T>> items) {
+  BuiltInTable(String schema, String name, Function<StatementScope, List<T>> items) {
+    this(schema, name, (scope, _) -> items.apply(scope));
+  }
+
+  private BuiltInTable(
+      String schema, String name, BiFunction<StatementScope, JobReports, List<T>> items) {
     this.name = new QualifiedName(schema, name);
     this.items = items;
   }
 
-  static <T> BuiltInTable<T> inPgCatalog(String name, Function<Scope, List<T>> items) {
-    return new BuiltInTable<>(BuiltInTables.PG_CATALOG, name, items);
+  static <T> BuiltInTable<T> inPgCatalog(String name, Function<StatementScope, List<T>> items) {
+    return new BuiltInTable<>(SystemCatalog.PG_CATALOG, name, items);
   }
 
-  static <T> BuiltInTable<T> inSystem(String name, Function<Scope, List<T>> items) {
-    return new BuiltInTable<>(BuiltInTables.SYSTEM, name, items);
+  static <T> BuiltInTable<T> inSystem(String name, Function<StatementScope, List<T>> items) {
+    return new BuiltInTable<>(SystemCatalog.SYSTEM, name, items);
+  }
+
+  /** A system table whose items come from the jobs that the user may see. */
+  static <T> BuiltInTable<T> ofJobs(
+      String name, BiFunction<StatementScope, List<JobEntry>, List<T>> items) {
+    return new BuiltInTable<>(
+        SystemCatalog.SYSTEM,
+        name,
+        (scope, reports) -> items.apply(scope, Jobs.list(scope, reports)));
   }
 
   BuiltInTable<T> column(String column, SqlType type, Field<T> field) {
@@ -106,13 +125,13 @@ public final class BuiltInTable<T> {
     return name;
   }
 
-  public ScanSource source() {
+  ScanSource source() {
     return new ScanSource.Coordinator(name.toString(), List.copyOf(columns));
   }
 
   /** Columns that are not wanted are NULL, since some cost a read of the store for each row. */
-  Page read(Scope scope, Collection<Integer> wanted) {
-    List<T> rows = items.apply(scope);
+  Page read(StatementScope scope, JobReports jobReports, Collection<Integer> wanted) {
+    List<T> rows = items.apply(scope, jobReports);
     Block[] blocks = new Block[columns.size()];
     for (int i = 0; i < blocks.length; i++) {
       Field<T> field = wanted.contains(i) ? fields.get(i) : _ -> null;

@@ -4,27 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import dev.lanternfish.engine.catalog.Need;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.sql.statement.QualifiedName;
-import io.trino.spi.Page;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** The tables of the system, pg_catalog and information_schema schemas. */
-public final class BuiltInTables {
-  public static final String PG_CATALOG = "pg_catalog";
-  static final String INFORMATION_SCHEMA = "information_schema";
-  public static final String SYSTEM = "system";
-  static final List<String> SCHEMAS = List.of(PG_CATALOG, INFORMATION_SCHEMA, SYSTEM);
-
-  /**
-   * What a statement needs for as long as it shows the system tables as an administrator sees them.
-   */
-  public static final Need SIGHT_OF_ALL = new Need.Administrator("see what other users do");
-
+final class BuiltInTables {
   private static final Map<String, BuiltInTable<?>> TABLES =
       Maps.uniqueIndex(
           Iterables.concat(
@@ -45,17 +32,12 @@ public final class BuiltInTables {
 
   private BuiltInTables() {}
 
-  public static boolean isSchema(String name) {
-    return SCHEMAS.contains(name);
-  }
-
-  public static Optional<BuiltInTable<?>> find(QualifiedName name) {
+  static Optional<BuiltInTable<?>> find(QualifiedName name) {
     return Optional.ofNullable(TABLES.get(name.toString()));
   }
 
-  /** The rows of a table, by the name of its source, as the statement's user may see them. */
-  public static Page read(String source, Scope scope, Collection<Integer> columns) {
-    return requireNonNull(TABLES.get(source)).read(scope, columns);
+  static BuiltInTable<?> ofSource(String source) {
+    return requireNonNull(TABLES.get(source));
   }
 
   static Collection<BuiltInTable<?>> all() {

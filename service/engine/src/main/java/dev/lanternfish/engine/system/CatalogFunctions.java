@@ -1,15 +1,16 @@
 package dev.lanternfish.engine.system;
 
+import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.SystemCatalog;
 import dev.lanternfish.engine.session.BackendSignal;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.expr.Declaration;
-import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.expr.function.Declaration;
+import dev.lanternfish.expr.type.TypeNames;
 import dev.lanternfish.sql.CatalogFunction;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that depend on the session or the catalog. They are resolved while binding. */
-public final class CatalogFunctions {
+final class CatalogFunctions {
   private static final SqlType TEXT = SqlType.TEXT;
   private static final SqlType NAME = SqlType.NAME;
   private static final SqlType BOOLEAN = SqlType.BOOLEAN;
@@ -86,18 +87,18 @@ public final class CatalogFunctions {
               (_, all) -> optionalTypeOid((String) all.getFirst()),
               TEXT));
 
-  private final Scope scope;
+  private final StatementScope scope;
   private final BooleanSupplier mayAct;
 
   /**
    * @param mayAct asked before a function has an effect, which it has only if the answer is yes
    */
-  public CatalogFunctions(Scope scope, BooleanSupplier mayAct) {
+  CatalogFunctions(StatementScope scope, BooleanSupplier mayAct) {
     this.scope = scope;
     this.mayAct = mayAct;
   }
 
-  public Optional<CatalogFunction> find(String name, int argumentCount) {
+  Optional<CatalogFunction> find(String name, int argumentCount) {
     return COMPUTED.stream()
         .filter(each -> each.name().equals(name) && each.parameters().size() == argumentCount)
         .findFirst()
@@ -133,7 +134,7 @@ public final class CatalogFunctions {
   private List<String> schemas(boolean withImplicit) {
     List<String> path = scope.names().searchPath();
     return withImplicit
-        ? Stream.concat(Stream.of(BuiltInTables.PG_CATALOG), path.stream()).distinct().toList()
+        ? Stream.concat(Stream.of(SystemCatalog.PG_CATALOG), path.stream()).distinct().toList()
         : path;
   }
 
@@ -158,7 +159,7 @@ public final class CatalogFunctions {
   }
 
   private boolean signal(List<Object> arguments, boolean terminate) {
-    scope.activity().noteAction();
+    scope.tracked().noteAction();
     return new BackendSignal(
             Math.toIntExact((Long) arguments.getFirst()), terminate, scope.principal())
         .send(scope.services().coordinators());
@@ -175,11 +176,6 @@ public final class CatalogFunctions {
     } catch (SqlException _) {
       return null;
     }
-  }
-
-  /** Whether the function says only yes or no about a privilege, and so shows no hidden row. */
-  public static boolean testsPrivilege(String name) {
-    return name.equals("pg_has_role") || name.matches("has_\\w+_privilege");
   }
 
   private String currentUser() {

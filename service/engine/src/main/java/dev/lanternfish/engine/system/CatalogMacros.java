@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.system;
 
 import com.google.common.base.Splitter;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.expr.Declaration;
+import dev.lanternfish.expr.function.Declaration;
 import dev.lanternfish.sql.CatalogFunction;
 import java.util.HashMap;
 import java.util.List;

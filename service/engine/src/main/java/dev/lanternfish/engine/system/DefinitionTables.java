@@ -2,18 +2,18 @@ package dev.lanternfish.engine.system;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ModelEntry;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.Provenance;
+import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.ModelEntry;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.Provenance;
-import dev.lanternfish.engine.catalog.RoleEntry;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.settings.Quantities;
+import dev.lanternfish.engine.query.StatementScope;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +107,7 @@ final class DefinitionTables {
   private record Made(RelationInfo table, Provenance.Commit commit, Provenance.Call call) {}
 
   /** A prompt can quote data, so only the table's owner and the writer see it. */
-  private static List<Made> made(Scope scope) {
+  private static List<Made> made(StatementScope scope) {
     Principal viewer = scope.principal();
     List<Made> all = new ArrayList<>();
     for (RelationInfo table : RelationInfo.where(scope, RelationInfo::isStored)) {

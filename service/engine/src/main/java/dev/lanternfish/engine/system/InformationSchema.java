@@ -2,17 +2,18 @@ package dev.lanternfish.engine.system;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.SchemaEntry;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.SystemCatalog;
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
 import dev.lanternfish.pgwire.WireTypes;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -35,21 +36,21 @@ final class InformationSchema {
         grants("role_table_grants", role -> !role.equals(Access.PUBLIC)));
   }
 
-  private static List<RelationInfo> accessible(Scope scope) {
+  private static List<RelationInfo> accessible(StatementScope scope) {
     return RelationInfo.where(scope, relation -> !relation.privileges().isEmpty());
   }
 
   /** A table whose first three columns name a relation. */
   private static <T> BuiltInTable<T> aboutRelations(
-      String name, Function<Scope, List<T>> items, Function<T, RelationInfo> relation) {
-    return new BuiltInTable<>(BuiltInTables.INFORMATION_SCHEMA, name, items)
+      String name, Function<StatementScope, List<T>> items, Function<T, RelationInfo> relation) {
+    return new BuiltInTable<>(SystemCatalog.INFORMATION_SCHEMA, name, items)
         .constant(SqlType.NAME, QualifiedName.DATABASE, "table_catalog")
         .name("table_schema", item -> relation.apply(item).schema())
         .name("table_name", item -> relation.apply(item).simpleName());
   }
 
   private static BuiltInTable<SchemaEntry> schemata() {
-    return new BuiltInTable<>(BuiltInTables.INFORMATION_SCHEMA, "schemata", PgRelations::schemas)
+    return new BuiltInTable<>(SystemCatalog.INFORMATION_SCHEMA, "schemata", PgRelations::schemas)
         .constant(SqlType.NAME, QualifiedName.DATABASE, "catalog_name")
         .name("schema_name", SchemaEntry::name)
         .name("schema_owner", schema -> schema.access().owner());
@@ -117,7 +118,7 @@ final class InformationSchema {
             "character_set_catalog character_set_schema character_set_name collation_catalog"
                 + " collation_schema collation_name domain_catalog domain_schema domain_name")
         .constant(SqlType.NAME, QualifiedName.DATABASE, "udt_catalog")
-        .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "udt_schema")
+        .constant(SqlType.NAME, SystemCatalog.PG_CATALOG, "udt_schema")
         .name("udt_name", attribute -> PgTypes.catalogName(attribute.type()))
         .constant(SqlType.NAME, null, "scope_catalog scope_schema scope_name")
         .constant(SqlType.INTEGER, null, "maximum_cardinality")
@@ -135,7 +136,7 @@ final class InformationSchema {
 
   private static BuiltInTable<Grant> grants(String name, Predicate<String> counts) {
     return new BuiltInTable<>(
-            BuiltInTables.INFORMATION_SCHEMA, name, scope -> grants(scope, counts))
+            SystemCatalog.INFORMATION_SCHEMA, name, scope -> grants(scope, counts))
         .name("grantor", grant -> grant.relation().access().owner())
         .name(
             "grantee", grant -> grant.grantee().equals(Access.PUBLIC) ? "PUBLIC" : grant.grantee())
@@ -154,7 +155,7 @@ final class InformationSchema {
    *
    * @param counts whether a grantee counts as a role of the user's
    */
-  private static List<Grant> grants(Scope scope, Predicate<String> counts) {
+  private static List<Grant> grants(StatementScope scope, Predicate<String> counts) {
     Principal user = scope.principal();
     List<Grant> grants = new ArrayList<>();
     for (RelationInfo relation : RelationInfo.all(scope)) {

@@ -3,9 +3,10 @@ package dev.lanternfish.engine.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.SchemaEntry;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.SchemaEntry;
+import dev.lanternfish.engine.query.SystemCatalog;
+import dev.lanternfish.sql.syntax.QualifiedName;
 
 /** Numbers for the objects that have none of their own, stable for as long as their names are. */
 final class Oids {
@@ -22,7 +23,7 @@ final class Oids {
 
   static int schema(String name) {
     return switch (name) {
-      case BuiltInTables.PG_CATALOG -> 11;
+      case SystemCatalog.PG_CATALOG -> 11;
       case SchemaEntry.PUBLIC -> 2200;
       default -> hash(name) & Integer.MAX_VALUE | 1 << 30;
     };

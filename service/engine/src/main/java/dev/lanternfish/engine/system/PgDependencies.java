@@ -1,7 +1,7 @@
 package dev.lanternfish.engine.system;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementScope;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,11 +33,11 @@ final class PgDependencies {
             .text("deptype", Dependency::kind));
   }
 
-  private static List<RelationInfo> views(Scope scope) {
+  private static List<RelationInfo> views(StatementScope scope) {
     return RelationInfo.where(scope, relation -> relation.isView() || relation.isMaterialized());
   }
 
-  private static List<Dependency> dependencies(Scope scope) {
+  private static List<Dependency> dependencies(StatementScope scope) {
     List<Dependency> all = new ArrayList<>();
     for (RelationInfo view : views(scope)) {
       all.add(new Dependency(view.oid(), view.oid(), "i"));

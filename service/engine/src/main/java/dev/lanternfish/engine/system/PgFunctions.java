@@ -6,20 +6,21 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.expr.Declaration;
-import dev.lanternfish.expr.FunctionKind;
-import dev.lanternfish.expr.Functions;
-import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.SystemCatalog;
+import dev.lanternfish.expr.function.Declaration;
+import dev.lanternfish.expr.function.FunctionKind;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.library.Quoting;
+import dev.lanternfish.expr.type.TypeNames;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ final class PgFunctions {
       this(oid, function, null, function::name);
     }
 
-    static Listed of(Scope scope, RelationEntry entry) {
+    static Listed of(StatementScope scope, RelationEntry entry) {
       FunctionDefinition function = entry.routine().orElseThrow().definition();
       return new Listed(
           entry.oid(),
@@ -63,7 +64,7 @@ final class PgFunctions {
     }
 
     String schema() {
-      return made == null ? BuiltInTables.PG_CATALOG : made.schema();
+      return made == null ? SystemCatalog.PG_CATALOG : made.schema();
     }
 
     Optional<FunctionDefinition> definition() {
@@ -95,7 +96,7 @@ final class PgFunctions {
         name, kind, parameters.stream().map(SqlType::oid).toList(), false, result.oid(), false);
   }
 
-  private static List<Listed> listed(Scope scope) {
+  private static List<Listed> listed(StatementScope scope) {
     return Stream.concat(
             ALL.get().stream(),
             RelationInfo.functions(scope).stream().map(entry -> Listed.of(scope, entry)))
@@ -213,14 +214,14 @@ final class PgFunctions {
   }
 
   private static BuiltInTable<Listed> routines() {
-    return new BuiltInTable<>(BuiltInTables.INFORMATION_SCHEMA, "routines", PgFunctions::listed)
+    return new BuiltInTable<>(SystemCatalog.INFORMATION_SCHEMA, "routines", PgFunctions::listed)
         .constant(SqlType.NAME, QualifiedName.DATABASE, "specific_catalog routine_catalog")
         .name("specific_schema", Listed::schema)
         .name("routine_schema", Listed::schema)
         .name("specific_name", Listed::specificName)
         .name("routine_name", Listed::name)
         .constant(SqlType.NAME, QualifiedName.DATABASE, "type_udt_catalog")
-        .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "type_udt_schema")
+        .constant(SqlType.NAME, SystemCatalog.PG_CATALOG, "type_udt_schema")
         .name(
             "type_udt_name",
             listed ->
@@ -240,7 +241,7 @@ final class PgFunctions {
   /** Those of users' functions. */
   private static BuiltInTable<Parameter> parameters() {
     return new BuiltInTable<>(
-            BuiltInTables.INFORMATION_SCHEMA,
+            SystemCatalog.INFORMATION_SCHEMA,
             "parameters",
             scope ->
                 RelationInfo.functions(scope).stream()
@@ -260,7 +261,7 @@ final class PgFunctions {
         .name("parameter_name", each -> Strings.emptyToNull(each.definition().name()))
         .text("data_type", each -> dataType(each.definition().type().oid()))
         .constant(SqlType.INTEGER, null, "character_maximum_length numeric_precision numeric_scale")
-        .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "udt_schema")
+        .constant(SqlType.NAME, SystemCatalog.PG_CATALOG, "udt_schema")
         .name("udt_name", each -> PgTypes.catalogName(each.definition().type()))
         .text("parameter_default", each -> each.definition().defaultSql());
   }

@@ -3,20 +3,21 @@ package dev.lanternfish.engine.system;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.SchemaEntry;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.SystemCatalog;
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
 import dev.lanternfish.pgwire.WireTypes;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,12 +64,12 @@ final class PgRelations {
   }
 
   /** Those that the user may use or create in. The catalogs show nothing of the others. */
-  static List<SchemaEntry> schemas(Scope scope) {
+  static List<SchemaEntry> schemas(StatementScope scope) {
     Principal user = scope.principal();
     List<SchemaEntry> schemas = new ArrayList<>(scope.catalog().list(Keyspace.SCHEMAS));
     schemas.removeIf(
         schema -> Access.ON_SCHEMAS.stream().noneMatch(each -> user.may(each, schema.access())));
-    BuiltInTables.SCHEMAS.forEach(
+    SystemCatalog.SCHEMAS.forEach(
         name ->
             schemas.add(
                 new SchemaEntry(
@@ -138,7 +139,7 @@ final class PgRelations {
         .toList();
   }
 
-  private static List<Attribute> attributes(Scope scope) {
+  private static List<Attribute> attributes(StatementScope scope) {
     return RelationInfo.attributes(RelationInfo.all(scope));
   }
 
@@ -183,7 +184,7 @@ final class PgRelations {
         .text("description", Comment::text);
   }
 
-  private static List<Comment> comments(Scope scope) {
+  private static List<Comment> comments(StatementScope scope) {
     List<Comment> comments = new ArrayList<>();
     for (RelationInfo relation : RelationInfo.where(scope, each -> !each.comments().isEmpty())) {
       List<String> columns = Lists.transform(relation.columns(), ColumnDefinition::name);
@@ -195,7 +196,7 @@ final class PgRelations {
                       new Comment(
                           Oids.PG_CLASS, relation.oid(), columns.indexOf(column) + 1, text)));
     }
-    int procedures = Oids.builtIn(new QualifiedName(BuiltInTables.PG_CATALOG, "pg_proc"));
+    int procedures = Oids.builtIn(new QualifiedName(SystemCatalog.PG_CATALOG, "pg_proc"));
     for (RelationEntry function : RelationInfo.functions(scope)) {
       function
           .comments()

@@ -1,13 +1,14 @@
 package dev.lanternfish.engine.system;
 
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RoleEntry;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.SystemCatalog;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +36,14 @@ final class PgServerTables {
 
   private static BuiltInTable<String> characterSets() {
     return new BuiltInTable<>(
-            BuiltInTables.INFORMATION_SCHEMA, "character_sets", _ -> List.of("UTF8"))
+            SystemCatalog.INFORMATION_SCHEMA, "character_sets", _ -> List.of("UTF8"))
         .constant(SqlType.NAME, null, "character_set_catalog character_set_schema")
         .name("character_set_name", only -> only)
         .constant(SqlType.NAME, "UCS", "character_repertoire")
         .name("form_of_use", only -> only);
   }
 
-  private static List<RoleEntry> roles(Scope scope) {
+  private static List<RoleEntry> roles(StatementScope scope) {
     return scope.catalog().list(Keyspace.ROLES);
   }
 
@@ -123,7 +124,7 @@ final class PgServerTables {
 
   private static BuiltInTable<String> collations() {
     return single("pg_collation", Oids.DEFAULT_COLLATION, "collname", "default")
-        .constant(SqlType.OID, Oids.schema(BuiltInTables.PG_CATALOG), "collnamespace");
+        .constant(SqlType.OID, Oids.schema(SystemCatalog.PG_CATALOG), "collnamespace");
   }
 
   static BuiltInTable<String> single(String table, int oid, String nameColumn, String name) {

@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableMap;
+import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.expr.Category;
-import dev.lanternfish.expr.Declaration;
-import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.engine.query.SystemCatalog;
+import dev.lanternfish.expr.function.Declaration;
+import dev.lanternfish.expr.type.Category;
+import dev.lanternfish.expr.type.TypeNames;
 import dev.lanternfish.pgwire.WireTypes;
 import java.util.EnumSet;
 import java.util.List;
@@ -48,7 +49,7 @@ final class PgTypes {
     return BuiltInTable.inPgCatalog("pg_type", _ -> ALL)
         .oid("oid", SqlType::oid)
         .name("typname", PgTypes::catalogName)
-        .constant(SqlType.OID, Oids.schema(BuiltInTables.PG_CATALOG), "typnamespace")
+        .constant(SqlType.OID, Oids.schema(SystemCatalog.PG_CATALOG), "typnamespace")
         .constant(SqlType.OID, Oids.role(Bootstrap.ADMINISTRATOR), "typowner")
         .column("typlen", SqlType.SMALLINT, WireTypes::length)
         .bool("typbyval", type -> type.layout() != Layout.BYTES && type.layout() != Layout.ARRAY)

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.system;
 
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RoleEntry;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ final class PrivilegeLookup {
         .oid("oid", held -> held.on().oid());
   }
 
-  private static List<Held> held(Scope scope) {
+  private static List<Held> held(StatementScope scope) {
     List<Securable> objects = securables(scope);
     List<Held> all = new ArrayList<>();
     for (RoleEntry role : scope.catalog().list(Keyspace.ROLES)) {
@@ -53,7 +53,7 @@ final class PrivilegeLookup {
     return all;
   }
 
-  private static List<Securable> securables(Scope scope) {
+  private static List<Securable> securables(StatementScope scope) {
     List<Securable> all = new ArrayList<>();
     for (var relation : RelationInfo.all(scope)) {
       all.add(

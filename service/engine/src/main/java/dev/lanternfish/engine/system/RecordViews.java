@@ -1,9 +1,10 @@
 package dev.lanternfish.engine.system;
 
 import com.google.common.base.Splitter;
+import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.engine.query.SystemCatalog;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -14,10 +15,7 @@ import java.util.stream.Collectors;
  * {@code system.audit} and {@code system.query_history}. Each is a view of the store of records, so
  * workers scan it as any table. A user sees their own rows, and an administrator everyone's.
  */
-public final class RecordViews {
-  /** The name by which a view's query knows the stored table. */
-  public static final QualifiedName RECORDS = new QualifiedName(BuiltInTables.SYSTEM, "records");
-
+final class RecordViews {
   private record View(String name, String condition, List<Field> fields) {}
 
   private static final List<View> VIEWS =
@@ -60,9 +58,9 @@ public final class RecordViews {
   }
 
   /** The query of the view of this name, for a reader. */
-  public static Optional<String> query(QualifiedName name, Principal reader) {
+  static Optional<String> query(QualifiedName name, Principal reader) {
     return VIEWS.stream()
-        .filter(view -> name.equals(new QualifiedName(BuiltInTables.SYSTEM, view.name())))
+        .filter(view -> name.equals(new QualifiedName(SystemCatalog.SYSTEM, view.name())))
         .findFirst()
         .map(
             view ->
@@ -71,7 +69,7 @@ public final class RecordViews {
                         view.fields().stream()
                             .map(field -> '"' + field.column().name() + '"')
                             .collect(Collectors.joining(", ")),
-                        RECORDS,
+                        SystemCatalog.RECORDS,
                         view.condition(),
                         reader.administrator()
                             ? ""

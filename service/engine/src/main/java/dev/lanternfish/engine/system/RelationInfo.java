@@ -2,18 +2,18 @@ package dev.lanternfish.engine.system;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.SchemaEntry;
-import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table or view, built in or not, as the catalogs describe it. */
-record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry entry) {
+record RelationInfo(StatementScope scope, QualifiedName name, @Nullable RelationEntry entry) {
   /** One of a relation's columns, numbered from 1. */
   record Attribute(RelationInfo relation, int number, ColumnDefinition column) {
     SqlType type() {
@@ -38,7 +38,7 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
   }
 
   /** Leaves out other sessions' temporary relations, and schemas that the user cannot use. */
-  static List<RelationInfo> all(Scope scope) {
+  static List<RelationInfo> all(StatementScope scope) {
     return Stream.concat(
             BuiltInTables.all().stream()
                 .map(table -> new RelationInfo(scope, table.qualifiedName(), null)),
@@ -48,27 +48,27 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
         .toList();
   }
 
-  static List<RelationEntry> functions(Scope scope) {
+  static List<RelationEntry> functions(StatementScope scope) {
     return entries(scope).filter(entry -> entry.routine().isPresent()).toList();
   }
 
-  private static Stream<RelationEntry> entries(Scope scope) {
+  private static Stream<RelationEntry> entries(StatementScope scope) {
     Set<String> schemas =
         PgRelations.schemas(scope).stream().map(SchemaEntry::name).collect(Collectors.toSet());
     return scope.catalog().list(Keyspace.RELATIONS).stream()
         .filter(entry -> schemas.contains(entry.schema()));
   }
 
-  static List<RelationInfo> where(Scope scope, Predicate<RelationInfo> condition) {
+  static List<RelationInfo> where(StatementScope scope, Predicate<RelationInfo> condition) {
     return all(scope).stream().filter(condition).toList();
   }
 
-  static List<RelationInfo> views(Scope scope) {
+  static List<RelationInfo> views(StatementScope scope) {
     return where(scope, RelationInfo::isView);
   }
 
   /** The relations that a bare name finds. */
-  static List<RelationInfo> visible(Scope scope) {
+  static List<RelationInfo> visible(StatementScope scope) {
     List<String> path = scope.names().visibleSchemas();
     Map<String, RelationInfo> byName = new HashMap<>();
     where(scope, relation -> path.contains(relation.schema())).stream()

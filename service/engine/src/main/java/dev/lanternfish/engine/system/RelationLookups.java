@@ -2,9 +2,9 @@ package dev.lanternfish.engine.system;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.Names;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.expr.library.Quoting;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +61,7 @@ final class RelationLookups {
             .oid("oid", Map.Entry::getValue));
   }
 
-  private static List<Named> named(Scope scope) {
+  private static List<Named> named(StatementScope scope) {
     Set<Integer> visible =
         RelationInfo.visible(scope).stream().map(RelationInfo::oid).collect(Collectors.toSet());
     return RelationInfo.all(scope).stream()
@@ -69,7 +69,7 @@ final class RelationLookups {
         .toList();
   }
 
-  private static List<Map.Entry<String, Integer>> spellings(Scope scope) {
+  private static List<Map.Entry<String, Integer>> spellings(StatementScope scope) {
     return named(scope).stream()
         .flatMap(
             named ->

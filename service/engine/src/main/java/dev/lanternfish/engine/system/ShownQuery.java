@@ -2,18 +2,18 @@ package dev.lanternfish.engine.system;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
-import dev.lanternfish.engine.catalog.Dependency;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.catalog.Dependency;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.expr.library.Quoting;
 import dev.lanternfish.sql.Mention;
-import dev.lanternfish.sql.SqlParser;
 import dev.lanternfish.sql.UserCall;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -31,11 +31,11 @@ final class ShownQuery {
   private static final CharMatcher WORD_PART =
       CharMatcher.forPredicate(Character::isLetterOrDigit).or(CharMatcher.anyOf("_$"));
 
-  private final Scope scope;
+  private final StatementScope scope;
   private final RelationEntry.View view;
   private final Set<String> words;
 
-  private ShownQuery(Scope scope, RelationEntry.View view) {
+  private ShownQuery(StatementScope scope, RelationEntry.View view) {
     this.scope = scope;
     this.view = view;
     this.words = SqlParser.words(view.sql());
@@ -44,7 +44,7 @@ final class ShownQuery {
   /** What takes the place of a part of the text, which may be empty. */
   private record Edit(int start, int end, String text) {}
 
-  static String of(Scope scope, RelationEntry.View view) {
+  static String of(StatementScope scope, RelationEntry.View view) {
     var shown = new ShownQuery(scope, view);
     List<Edit> edits = new ArrayList<>();
     Set<Edit> aliases = new LinkedHashSet<>();

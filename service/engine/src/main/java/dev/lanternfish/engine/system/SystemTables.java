@@ -1,22 +1,22 @@
 package dev.lanternfish.engine.system;
 
 import com.google.common.base.Strings;
-import dev.lanternfish.cluster.Load;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.activity.UsageEntry;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.job.JobEntry;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Schedule;
 import dev.lanternfish.engine.job.Schedules;
-import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,7 @@ final class SystemTables {
 
   private record JobTime(JobEntry job, String cause, double seconds) {}
 
-  private record Node(Member member, boolean keeper, Load load) {}
+  private record Node(Member member, boolean leader, NodeLoad load) {}
 
   private record Usage(UsageEntry entry, String model, CallStats stats) {}
 
@@ -50,8 +50,8 @@ final class SystemTables {
         queries(), plans(), callSites(), jobs(), jobTime(), schedules(), nodes(), usage());
   }
 
-  private static List<QueryInfo> queries(Scope scope, boolean withPlans) {
-    return scope.services().activities().list(scope.principal(), withPlans);
+  private static List<QueryInfo> queries(StatementScope scope, boolean withPlans) {
+    return scope.services().tracker().list(scope.principal(), withPlans);
   }
 
   private static BuiltInTable<QueryInfo> queries() {
@@ -72,12 +72,10 @@ final class SystemTables {
 
   private static BuiltInTable<Job> jobs() {
     BuiltInTable<Job> table =
-        BuiltInTable.inSystem(
+        BuiltInTable.ofJobs(
                 "jobs",
-                scope ->
-                    Jobs.list(scope).stream()
-                        .map(job -> new Job(job, Jobs.sql(scope, job)))
-                        .toList())
+                (scope, jobs) ->
+                    jobs.stream().map(job -> new Job(job, Jobs.sql(scope, job))).toList())
             .text("name", job -> job.entry().name())
             .text("state", job -> job.entry().state())
             .bigint(
@@ -99,7 +97,7 @@ final class SystemTables {
   }
 
   private static BuiltInTable<JobTime> jobTime() {
-    return BuiltInTable.inSystem("job_time", SystemTables::jobTime)
+    return BuiltInTable.ofJobs("job_time", (_, jobs) -> jobTime(jobs))
         .text("name", time -> time.job().name())
         .text("query_id", time -> time.job().queryId())
         .text("cause", JobTime::cause)
@@ -107,9 +105,9 @@ final class SystemTables {
         .number("share", time -> time.seconds() / time.job().progress().totalSeconds());
   }
 
-  private static List<JobTime> jobTime(Scope scope) {
+  private static List<JobTime> jobTime(List<JobEntry> jobs) {
     List<JobTime> rows = new ArrayList<>();
-    for (JobEntry job : Jobs.list(scope)) {
+    for (JobEntry job : jobs) {
       job.progress()
           .timeSpent()
           .forEach((cause, seconds) -> rows.add(new JobTime(job, cause, seconds)));
@@ -183,22 +181,22 @@ final class SystemTables {
         .bigint("calls_in_flight", node -> node.load().callsInFlight())
         .bigint("buffered_bytes", node -> node.load().bufferedBytes())
         .bigint("heap_used_bytes", node -> node.load().heapUsedBytes())
-        .bool("keeper", Node::keeper)
+        .bool("keeper", Node::leader)
         .text("host", node -> node.member().peer().host())
         .integer("sql_port", node -> node.member().sqlPort() == 0 ? null : node.member().sqlPort())
         .integer("http_port", node -> node.member().httpPort());
   }
 
-  private static List<Node> nodes(Scope scope) {
+  private static List<Node> nodes(StatementScope scope) {
     Membership membership = scope.services().cluster().membership();
-    Map<String, Load> loads = membership.loads().join();
+    Map<String, NodeLoad> loads = membership.loads().join();
     return membership.members().stream()
         .map(
             member ->
                 new Node(
                     member,
-                    membership.keeper().equals(Optional.of(member.name())),
-                    loads.getOrDefault(member.name(), Load.NONE)))
+                    membership.leader().equals(Optional.of(member.name())),
+                    loads.getOrDefault(member.name(), NodeLoad.NONE)))
         .toList();
   }
 
@@ -210,7 +208,7 @@ final class SystemTables {
         .calls(Usage::stats);
   }
 
-  private static List<Usage> usage(Scope scope) {
+  private static List<Usage> usage(StatementScope scope) {
     Principal viewer = scope.principal();
     long salt = RoleEntry.saltOf(scope.caller().definitions(), viewer.name());
     List<Usage> rows = new ArrayList<>();

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.engine.job.ScriptedCoordinator;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.store.InMemoryStore;
@@ -51,6 +51,8 @@ class DirectoryUsersTest {
   @CanIgnoreReturnValue
   private Set<String> logIn(Set<String> groups) {
     Edit update = latest -> DirectoryRoles.update(latest, "lee", groups);
-    return new Draft(catalog.commit(update::changeOf)).require(Keyspace.ROLES, "lee").memberOf();
+    return new CatalogView(catalog.commit(update::changeOf))
+        .require(Keyspace.ROLES, "lee")
+        .memberOf();
   }
 }

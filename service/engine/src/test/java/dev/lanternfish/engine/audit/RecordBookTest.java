@@ -3,8 +3,8 @@ package dev.lanternfish.engine.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
@@ -60,8 +60,8 @@ class RecordBookTest {
     assertThat(RecordBook.ofOthers(seen(), _ -> true, Set.of(), List.of()).records()).isEmpty();
   }
 
-  private Draft seen() {
-    return new Draft(catalog.snapshot());
+  private CatalogView seen() {
+    return new CatalogView(catalog.snapshot());
   }
 
   private static PendingRecord queued(AuditRecord record, long position) {

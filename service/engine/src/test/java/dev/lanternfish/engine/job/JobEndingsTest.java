@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.engine.Services;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.query.Meanings;
+import dev.lanternfish.engine.query.ResolvedNames;
+import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -20,13 +20,13 @@ import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Change;
-import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.Transaction;
+import dev.lanternfish.tables.WriteClaim;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -132,7 +132,7 @@ class JobEndingsTest {
     node.run("CREATE TABLE busy (id int)");
     node.run("SUBMIT JOB racing AS INSERT INTO busy SELECT generate_series(1, 9)");
     JobDefinition definition =
-        new Draft(node.catalog.snapshot()).require(JobDefinition.KEYSPACE, "racing");
+        new CatalogView(node.catalog.snapshot()).require(JobDefinition.KEYSPACE, "racing");
     var now = new AtomicReference<>(Instant.now());
     var races = new TargetRaces(services, node.job("racing"), definition, now::get);
     var race = new ConflictException.Race(new TableName("public", "busy"), false);
@@ -193,8 +193,8 @@ class JobEndingsTest {
     assertThat(ended.progress().fraction()).as("the cancelled job's progress").isEqualTo(0.5);
   }
 
-  private Claim claim() {
-    return node.catalog.snapshot().list("claim/", Claim.class).firstEntry().getValue();
+  private WriteClaim claim() {
+    return node.catalog.snapshot().list("claim/", WriteClaim.class).firstEntry().getValue();
   }
 
   @Test
@@ -214,7 +214,7 @@ class JobEndingsTest {
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
   void aJobOfTheEarlierReleaseGetsAPinForThePastThatItReads(boolean calls, boolean dropsModel) {
-    // CREATE GATEWAY would wait for a keeper.
+    // CREATE GATEWAY would wait for a leader.
     var gateway =
         new Gateway(
             "g",
@@ -258,7 +258,7 @@ class JobEndingsTest {
     node.coordinator.start("password");
 
     long version =
-        new Draft(node.catalog.snapshot())
+        new CatalogView(node.catalog.snapshot())
             .require(JobDefinition.KEYSPACE, "rescue")
             .catalogVersion();
     try (Transaction job = services.tables().beginAt(version)) {
@@ -274,7 +274,7 @@ class JobEndingsTest {
   private void storeAsTheEarlierReleaseDid() {
     Edit asItWasStored =
         catalog -> {
-          catalog.update(JobDefinition.KEYSPACE, "rescue", job -> job.with((Meanings) null));
+          catalog.update(JobDefinition.KEYSPACE, "rescue", job -> job.with((ResolvedNames) null));
           Retention.Pin pin =
               node.catalog.cached().get("pin/job/rescue", Retention.Pin.class).orElseThrow();
           catalog.add(

@@ -5,19 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.calls.spending.Amount;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
-import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.WriteClaim;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
@@ -44,7 +44,7 @@ class JobGuardsTest {
     await().until(() -> second.job("nightly").progress().calls().calls() == 7);
 
     assertThat(second.job("nightly").state()).isEqualTo(JobEntry.State.RUNNING);
-    assertThat(new Draft(second.catalog.snapshot()).list(Keyspace.RELATIONS)).isEmpty();
+    assertThat(new CatalogView(second.catalog.snapshot()).list(Keyspace.RELATIONS)).isEmpty();
   }
 
   @Test
@@ -52,7 +52,7 @@ class JobGuardsTest {
     first.run("ALTER ROLE admin SET max_model_calls = 600");
     first.run(SUBMIT);
     first.nextPlan().calls = 450;
-    second.change("nightly", job -> job.stoppedBy(Activity.cancelledByUser()));
+    second.change("nightly", job -> job.stoppedBy(TrackedStatement.cancelledByUser()));
 
     second.run("RESUME JOB nightly");
 
@@ -71,7 +71,7 @@ class JobGuardsTest {
 
     assertThat(first.limits.deductions(plan.context, left, Amount.ZERO).lost().calls())
         .isEqualTo(100);
-    second.change("nightly", job -> job.stoppedBy(Activity.cancelledByUser()));
+    second.change("nightly", job -> job.stoppedBy(TrackedStatement.cancelledByUser()));
     second.run("RESUME JOB nightly");
     assertThat(
             second.limits.deductions(second.nextPlan().context, left, Amount.ZERO).lost().calls())
@@ -82,7 +82,7 @@ class JobGuardsTest {
   void aDeposedRunAddsItsSpendingAndLeavesTheReceiptToItsSuccessor() throws Exception {
     first.run(SUBMIT);
     ScriptedCoordinator.Plan deposed = first.nextPlan();
-    second.change("nightly", job -> job.stoppedBy(Activity.cancelledByUser()));
+    second.change("nightly", job -> job.stoppedBy(TrackedStatement.cancelledByUser()));
     second.run("RESUME JOB nightly");
     ScriptedCoordinator.Plan successor = second.nextPlan();
     await().until(deposed.end::isDone);
@@ -121,7 +121,7 @@ class JobGuardsTest {
   void theCommitThatCancelsAJobReleasesItsClaim() throws Exception {
     first.run(SUBMIT);
     first.nextPlan();
-    var claim = new Claim("nightly", Instant.now().plus(Duration.ofHours(1)), true);
+    var claim = new WriteClaim("nightly", Instant.now().plus(Duration.ofHours(1)), true);
     second.catalog.commit(newest -> claim.on(new TableName("public", "digest"), newest));
     second.change("nightly", job -> job.runningOn(new Peer("gone", 1, "127.0.0.1", 1)));
 
@@ -151,12 +151,12 @@ class JobGuardsTest {
     second.run(SUBMIT.replace("nightly", "earlier"));
     first.run(SUBMIT);
 
-    Draft own = ((JobCaller) first.nextPlan().submitter).work().catalog();
+    CatalogView own = ((JobCaller) first.nextPlan().submitter).work().catalog();
 
     assertThat(own.list(JobEntry.KEYSPACE)).isEmpty();
     assertThat(own.list(JobDefinition.KEYSPACE)).isEmpty();
     assertThat(own.require(Keyspace.SCHEMAS, "public"))
-        .isSameAs(new Draft(first.catalog.cached()).require(Keyspace.SCHEMAS, "public"));
+        .isSameAs(new CatalogView(first.catalog.cached()).require(Keyspace.SCHEMAS, "public"));
   }
 
   @Test
@@ -164,9 +164,10 @@ class JobGuardsTest {
     first.run("CREATE USER ana");
     first.run("SUBMIT JOB nightly AS CREATE TABLE copied AS SELECT sql FROM system.audit");
     CatalogSnapshot backup = first.catalog.snapshot();
-    assertThat(new Draft(backup).require(JobDefinition.KEYSPACE, "nightly").files()).isNotEmpty();
+    assertThat(new CatalogView(backup).require(JobDefinition.KEYSPACE, "nightly").files())
+        .isNotEmpty();
 
-    var restored = new Draft(backup.with(JobRestore.pauseAll(backup)));
+    var restored = new CatalogView(backup.with(JobRestore.pauseAll(backup)));
 
     assertThat(restored.require(JobDefinition.KEYSPACE, "nightly").files()).isEmpty();
   }
@@ -174,7 +175,7 @@ class JobGuardsTest {
   @Test
   void aCeilingSoonKeepsUpWithAnswersThatComeAtOnce() {
     first.run(SUBMIT);
-    var catalog = new Draft(first.catalog.snapshot());
+    var catalog = new CatalogView(first.catalog.snapshot());
     var budget =
         new JobBudget(
             first.job("nightly"),
@@ -194,7 +195,7 @@ class JobGuardsTest {
   @Test
   void aCeilingLeavesHalfOfTheBudgetUnlessOneRequestNeedsMore() {
     first.run(SUBMIT);
-    var catalog = new Draft(first.catalog.snapshot());
+    var catalog = new CatalogView(first.catalog.snapshot());
     var budget =
         new JobBudget(
             first.job("nightly"),

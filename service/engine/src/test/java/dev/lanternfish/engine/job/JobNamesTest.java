@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Change;
@@ -71,7 +71,7 @@ class JobNamesTest {
   }
 
   private void tick() {
-    var catalog = new Draft(node.catalog.snapshot());
+    var catalog = new CatalogView(node.catalog.snapshot());
     node.tick(requireNonNull(catalog.require(Schedule.KEYSPACE, "j").next()));
   }
 
@@ -206,6 +206,6 @@ class JobNamesTest {
       assertThatThrownBy(() -> eve.query(SCHEDULE.replace(" t ", " unread ")))
           .hasMessageContaining("may no longer log in");
     }
-    assertThat(new Draft(node.catalog.snapshot()).list(Schedule.KEYSPACE)).isEmpty();
+    assertThat(new CatalogView(node.catalog.snapshot()).list(Schedule.KEYSPACE)).isEmpty();
   }
 }

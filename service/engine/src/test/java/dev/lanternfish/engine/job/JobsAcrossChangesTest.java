@@ -3,11 +3,11 @@ package dev.lanternfish.engine.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.engine.session.LocalSession;
-import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import org.junit.jupiter.api.AutoClose;
@@ -43,7 +43,8 @@ class JobsAcrossChangesTest {
       leaving.query("CREATE TEMPORARY TABLE t (id int)");
       submitAndCancel(leaving, "t");
     }
-    await().until(() -> new Draft(node.catalog.snapshot()).list(Keyspace.RELATIONS).isEmpty());
+    await()
+        .until(() -> new CatalogView(node.catalog.snapshot()).list(Keyspace.RELATIONS).isEmpty());
     node.run("REASSIGN OWNED BY ana TO bo");
     resumeAndCommit();
   }

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
@@ -84,7 +84,8 @@ class LostCoordinatorTest {
       assertThatThrownBy(() -> writer.run("CREATE SCHEMA late"))
           .hasMessageContaining("may or may not");
 
-      assertThat(new Draft(first.catalog.snapshot()).contains(Keyspace.SCHEMAS, "late")).isFalse();
+      assertThat(new CatalogView(first.catalog.snapshot()).contains(Keyspace.SCHEMAS, "late"))
+          .isFalse();
 
       assertThat(store.putIfAbsent(onItsWay.join().getKey(), onItsWay.join().getValue())).isFalse();
     }

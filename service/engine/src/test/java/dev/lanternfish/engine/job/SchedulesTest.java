@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
@@ -64,11 +64,11 @@ class SchedulesTest {
   }
 
   private Schedule schedule() {
-    return new Draft(first.catalog.snapshot()).require(Schedule.KEYSPACE, "nightly");
+    return new CatalogView(first.catalog.snapshot()).require(Schedule.KEYSPACE, "nightly");
   }
 
   private List<JobEntry.State> runs() {
-    var catalog = new Draft(first.catalog.snapshot());
+    var catalog = new CatalogView(first.catalog.snapshot());
     return Stream.concat(
             schedule().earlierRuns(catalog).stream(),
             catalog.get(JobEntry.KEYSPACE, "nightly").stream())
@@ -234,7 +234,7 @@ class SchedulesTest {
     finish(first.nextPlan());
     second.run("DROP JOB nightly");
 
-    var catalog = new Draft(first.catalog.snapshot());
+    var catalog = new CatalogView(first.catalog.snapshot());
     assertThat(catalog.list(Schedule.RUNS)).isEmpty();
     assertFails(first, "WAIT FOR JOB nightly", "42704");
   }

@@ -5,19 +5,19 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Defaults;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.spending.DailySpending;
-import dev.lanternfish.cluster.ControlPlane;
-import dev.lanternfish.cluster.Load;
+import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.node.ControlPlane;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.engine.Coordinator;
-import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.activity.QueryInfo;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.RpcServer;
@@ -106,7 +106,7 @@ public final class ScriptedCoordinator implements AutoCloseable {
     catalog = new Catalog(store);
     rpc = RpcServer.start(transport, new RpcServer.Config(name, "127.0.0.1", null, 0, "secret"));
     Member self = new Member(rpc.self(), Member.Role.COORDINATOR, Member.State.ACTIVE, 0, 0);
-    cluster = new ControlPlane(rpc, store, catalog, self, () -> Load.NONE);
+    cluster = new ControlPlane(rpc, store, catalog, self, () -> NodeLoad.NONE);
     coordinator =
         new Coordinator(
             rpc,
@@ -187,12 +187,12 @@ public final class ScriptedCoordinator implements AutoCloseable {
   /** What system.queries would show of this coordinator. */
   List<QueryInfo> queries() {
     var list = new Method<>("queries.list", Object.class, QueryInfo[].class, Coordinators.TIMEOUT);
-    Principal viewer = Principal.of(new Draft(catalog.cached()), Bootstrap.ADMINISTRATOR);
+    Principal viewer = Principal.of(new CatalogView(catalog.cached()), Bootstrap.ADMINISTRATOR);
     return List.of(rpc.call(rpc.self(), list, Map.of("viewer", viewer, "withPlans", false)).join());
   }
 
   JobEntry job(String name) {
-    return new Draft(catalog.snapshot()).require(JobEntry.KEYSPACE, name);
+    return new CatalogView(catalog.snapshot()).require(JobEntry.KEYSPACE, name);
   }
 
   /** Changes a job behind its holder's back, as another coordinator would. */

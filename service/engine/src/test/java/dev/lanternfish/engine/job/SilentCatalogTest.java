@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.scheduler.Submitter;
@@ -61,7 +61,7 @@ class SilentCatalogTest {
         // Past the time for which its last read of the catalog counts.
         await().pollDelay(Duration.ofSeconds(3)).atMost(PATIENCE).until(job::isFresh);
 
-        other.change("nightly", entry -> entry.stoppedBy(Activity.cancelledByUser()));
+        other.change("nightly", entry -> entry.stoppedBy(TrackedStatement.cancelledByUser()));
 
         await().atMost(PATIENCE).until(() -> !job.isFresh());
       } finally {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class TakeoversTest {
   private static final Peer HOLDER = new Peer("coordinator-0", 1, "localhost", 1);
-  private static final Takeovers.View KEEPER = new Takeovers.View(true, Set.of(HOLDER));
+  private static final Takeovers.View LEADER = new Takeovers.View(true, Set.of(HOLDER));
   private static final Takeovers.View FOLLOWER = new Takeovers.View(false, Set.of(HOLDER));
   private static final JobEntry JOB =
       new JobEntry(
@@ -44,40 +44,40 @@ class TakeoversTest {
   @Test
   void aJobThatIsClaimedStays() {
     for (int round = 0; round < 10; round++) {
-      assertThat(dueAfter(2, JOB, KEEPER)).isEmpty();
+      assertThat(dueAfter(2, JOB, LEADER)).isEmpty();
       takeovers.answered(HOLDER, List.of(JOB));
     }
   }
 
   @Test
-  void onlyTheKeeperTakesAJobThatALiveHolderStopsClaiming() {
-    dueAfter(0, JOB, KEEPER);
+  void onlyTheLeaderTakesAJobThatALiveHolderStopsClaiming() {
+    dueAfter(0, JOB, LEADER);
     JobEntry claimed =
         JOB.withProgress(
             new Progress(0.5, 7, 0, new CallStats(7, 0, 0, 0, 0, 0, 0, 0), Map.of(), 0, null));
     takeovers.answered(HOLDER, List.of(claimed));
-    assertThat(dueAfter(4, JOB, KEEPER)).isEmpty();
+    assertThat(dueAfter(4, JOB, LEADER)).isEmpty();
     takeovers.answered(HOLDER, List.of());
     assertThat(dueAfter(2, JOB, FOLLOWER)).isEmpty();
-    assertThat(dueAfter(0, JOB, KEEPER)).containsExactly(claimed);
+    assertThat(dueAfter(0, JOB, LEADER)).containsExactly(claimed);
   }
 
   @Test
   void timeSpentFrozenIsNotHeldAgainstTheHolder() {
-    dueAfter(0, JOB, KEEPER);
+    dueAfter(0, JOB, LEADER);
     nanos += SECONDS.toNanos(60);
     takeovers.refused(HOLDER);
-    assertThat(dueAfter(0, JOB, KEEPER)).isEmpty();
-    assertThat(dueAfter(1, JOB, KEEPER)).containsExactly(JOB);
+    assertThat(dueAfter(0, JOB, LEADER)).isEmpty();
+    assertThat(dueAfter(1, JOB, LEADER)).containsExactly(JOB);
   }
 
   @Test
   void aClaimOfAnOldEpochDoesNotCount() {
     JobEntry resumed = JOB.runningOn(HOLDER);
-    dueAfter(0, resumed, KEEPER);
-    dueAfter(4, resumed, KEEPER);
+    dueAfter(0, resumed, LEADER);
+    dueAfter(4, resumed, LEADER);
     takeovers.answered(HOLDER, List.of(JOB));
-    assertThat(dueAfter(2, resumed, KEEPER)).containsExactly(resumed);
+    assertThat(dueAfter(2, resumed, LEADER)).containsExactly(resumed);
   }
 
   @Test
@@ -90,6 +90,6 @@ class TakeoversTest {
     dueAfter(0, takenBack, FOLLOWER);
     takeovers.refused(HOLDER);
     assertThat(dueAfter(60, takenBack, FOLLOWER)).isEmpty();
-    assertThat(dueAfter(0, takenBack, KEEPER)).containsExactly(takenBack);
+    assertThat(dueAfter(0, takenBack, LEADER)).containsExactly(takenBack);
   }
 }

@@ -2,17 +2,17 @@ package dev.lanternfish.engine.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ModelEntry;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.ModelEntry;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
@@ -29,10 +29,10 @@ class ViewFilesTest {
   private final InMemoryStore store = new InMemoryStore();
   private final Catalog catalog = new Catalog(store);
   private final ViewFiles files = new ViewFiles(catalog, store);
-  private final List<Shelf> erased = new ArrayList<>();
+  private final List<CacheNamespace> erased = new ArrayList<>();
 
   private long claim(QualifiedName view, Instant now) {
-    return files.claimAnswers(view, now, new Draft(catalog.cached()));
+    return files.claimAnswers(view, now, new CatalogView(catalog.cached()));
   }
 
   private List<String> collect(Instant now, String... beingMade) {
@@ -85,14 +85,15 @@ class ViewFilesTest {
     assertThat(erased).isEmpty();
 
     collect(later, "another");
-    var committed = new Draft(catalog.snapshot());
+    var committed = new CatalogView(catalog.snapshot());
     Model model = committed.require(Keyspace.MODELS, "m").resolve(committed);
-    assertThat(erased).containsExactly(Shelf.of(ViewFiles.keepingAnswers(model, failedAnswers)));
+    assertThat(erased)
+        .containsExactly(CacheNamespace.of(ViewFiles.keepingAnswers(model, failedAnswers)));
     long remade = claim(failed, now);
     assertThat(remade).isNotEqualTo(failedAnswers);
 
     assertThat(claim(failed, later)).isNotEqualTo(remade);
     collect(later);
-    assertThat(erased).contains(Shelf.of(ViewFiles.keepingAnswers(model, remade)));
+    assertThat(erased).contains(CacheNamespace.of(ViewFiles.keepingAnswers(model, remade)));
   }
 }

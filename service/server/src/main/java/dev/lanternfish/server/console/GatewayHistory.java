@@ -1,9 +1,9 @@
 package dev.lanternfish.server.console;
 
 import com.google.common.collect.EvictingQueue;
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Membership;
-import dev.lanternfish.cluster.keeper.Quotas;
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.cluster.leader.Quotas;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
@@ -72,7 +72,8 @@ public final class GatewayHistory implements AutoCloseable {
 
   private Map<Peer, GatewayCounters> readOwners(String gateway) {
     Map<Peer, CompletableFuture<GatewayCounters>> asked = new HashMap<>();
-    for (Peer owner : membership.deal(gateway).map(Deal::owners).orElse(List.of())) {
+    for (Peer owner :
+        membership.assignment(gateway).map(ShardAssignment::owners).orElse(List.of())) {
       asked.put(owner, rpc.call(owner, GatewayCounters.READ, gateway));
     }
     Map<Peer, GatewayCounters> answered = new HashMap<>();

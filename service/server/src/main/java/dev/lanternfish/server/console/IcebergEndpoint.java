@@ -9,7 +9,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.server.http.Request;
 import dev.lanternfish.server.http.Response;
-import dev.lanternfish.tables.RestCatalog;
+import dev.lanternfish.tables.RestCatalogServer;
 import java.util.Map;
 import java.util.Optional;
 
@@ -33,7 +33,7 @@ final class IcebergEndpoint {
     if (user.isEmpty()) {
       return refusal(401, "NotAuthorizedException", "wrong user or password");
     }
-    RestCatalog.Response reply =
+    RestCatalogServer.Response reply =
         coordinator.icebergCatalog(
             user.get(), request.method(), request.uri().substring(ROOT.length()));
     return Response.of(reply.status(), "application/json", reply.json().getBytes(UTF_8));

@@ -8,7 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.QueryResult;
 import dev.lanternfish.pgwire.Session;
@@ -87,7 +87,7 @@ final class QueryBox implements AutoCloseable {
     if (keyOf(id).equals(latest)) {
       session.cancel();
     } else {
-      refuse(id, Activity.cancelledByUser());
+      refuse(id, TrackedStatement.cancelledByUser());
     }
   }
 

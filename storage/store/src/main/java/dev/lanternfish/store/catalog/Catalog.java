@@ -3,6 +3,8 @@ package dev.lanternfish.store.catalog;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;

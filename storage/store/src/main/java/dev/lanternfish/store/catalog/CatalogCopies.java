@@ -5,6 +5,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.catalog.CatalogLog.Checkpoint;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -4,7 +4,9 @@ import com.google.errorprone.annotations.FormatMethod;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.RacingCheck;
+import dev.lanternfish.store.Sleeper;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -58,7 +60,7 @@ public final class Catalogs {
               StoreIdentity.of(old).isPresent()
                   ? Change.NONE
                   : identity.and(migration.changeOf(old.with(identity))));
-      // An older node reads only the newest checkpoint before it waits for a keeper.
+      // An older node reads only the newest checkpoint before it waits for a leader.
       new CatalogLog(store).checkpoint(catalog.cached());
       LOG.info("Upgraded the store from format 1");
     }

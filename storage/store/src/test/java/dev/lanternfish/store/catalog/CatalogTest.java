@@ -10,6 +10,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;

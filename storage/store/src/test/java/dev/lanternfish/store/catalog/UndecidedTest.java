@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
 import java.util.Optional;

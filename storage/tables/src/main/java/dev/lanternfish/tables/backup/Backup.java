@@ -55,14 +55,14 @@ public final class Backup {
   }
 
   /** The backup that was there stays whole until this one is. */
-  public static Outcome run(ObjectStore store, ObjectStore target, Layout layout) {
+  public static Outcome run(ObjectStore store, ObjectStore target, BackupLayout layout) {
     Instant taken = Instant.now();
     Source source = new Source(store, layout, Source::fail);
-    Claim.make(CLAIM, store, target);
+    TargetClaim.make(CLAIM, store, target);
     return new Backup(source, target).run(taken, layout);
   }
 
-  private Outcome run(Instant taken, Layout layout) {
+  private Outcome run(Instant taken, BackupLayout layout) {
     long number = Inventory.lastNumber(target) + 1;
     restorable().ifPresent(this::carryOn);
     // Other programs may share the place, and only what is noted here is ever deleted.

@@ -41,11 +41,14 @@ public final class Restore {
    * @param pause stops whatever would start to run by itself
    */
   public static Totals run(
-      ObjectStore from, ObjectStore store, Layout layout, Function<CatalogSnapshot, Change> pause) {
+      ObjectStore from,
+      ObjectStore store,
+      BackupLayout layout,
+      Function<CatalogSnapshot, Change> pause) {
     Source source = new Source(from, layout, Source::fail);
     Installation.requireNoStore(store);
 
-    Claim.make(CLAIM, from, store);
+    TargetClaim.make(CLAIM, from, store);
     RacingCheck.verify(store);
 
     Map<Boolean, List<Source.File>> isData =

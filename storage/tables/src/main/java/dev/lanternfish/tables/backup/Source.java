@@ -49,7 +49,7 @@ final class Source {
   }
 
   private final ObjectStore store;
-  private final Layout layout;
+  private final BackupLayout layout;
   private final CatalogSnapshot catalog;
   private final LongFunction<CatalogSnapshot> versions;
   private final List<String> tables;
@@ -59,7 +59,7 @@ final class Source {
   private final ParquetFiles parquet;
 
   /** Reports a job's version that cannot be read, and goes on without it. */
-  Source(ObjectStore store, Layout layout, Consumer<SqlException> problems) {
+  Source(ObjectStore store, BackupLayout layout, Consumer<SqlException> problems) {
     this.store = store;
     this.layout = layout;
     Locations locations = Locations.within(store, FileNames::key);

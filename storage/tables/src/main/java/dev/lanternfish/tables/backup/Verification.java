@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param problems a line for each file that is missing or damaged
  */
 public record Verification(Totals sound, List<String> problems) {
-  public static Verification of(ObjectStore store, Layout layout) {
+  public static Verification of(ObjectStore store, BackupLayout layout) {
     Set<String> found = new ConcurrentSkipListSet<>();
     Consumer<SqlException> problems = problem -> found.add(String.valueOf(problem.getMessage()));
     List<Inventory.File> sound = new ArrayList<>();
@@ -38,7 +38,7 @@ public record Verification(Totals sound, List<String> problems) {
   }
 
   private static Optional<Inventory.File> read(
-      Source source, Layout layout, Source.File file, Consumer<SqlException> problems) {
+      Source source, BackupLayout layout, Source.File file, Consumer<SqlException> problems) {
     try {
       Inventory.File read = source.read(file, _ -> {});
       if (!file.key().startsWith(FileNames.ROOT)) {

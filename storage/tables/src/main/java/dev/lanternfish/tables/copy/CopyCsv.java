@@ -1,7 +1,7 @@
 package dev.lanternfish.tables.copy;
 
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.expr.Category;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.tables.text.CsvLines;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;

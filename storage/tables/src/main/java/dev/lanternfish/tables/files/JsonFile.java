@@ -16,7 +16,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
-import dev.lanternfish.expr.Category;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.tables.text.CsvLines;
 import dev.lanternfish.tables.text.Line;

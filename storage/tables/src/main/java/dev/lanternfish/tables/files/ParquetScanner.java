@@ -10,17 +10,17 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
-import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.tables.Scanner;
-import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.parquet.Channel;
-import dev.lanternfish.tables.parquet.Estimator;
 import dev.lanternfish.tables.parquet.FileColumn;
+import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.Footer;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.parquet.RowGroupMetrics;
 import dev.lanternfish.tables.schema.Pruning;
 import dev.lanternfish.tables.schema.TableSchema;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Scanner;
+import dev.lanternfish.tables.spi.Split;
 import io.trino.parquet.metadata.BlockMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,9 +43,9 @@ public final class ParquetScanner implements Scanner {
   private static final List<SqlType> FLOATS = List.of(SqlType.REAL, SqlType.DOUBLE);
 
   private final ParquetFiles parquet;
-  private final Estimator estimator;
+  private final FileEstimator estimator;
 
-  public ParquetScanner(ParquetFiles parquet, Estimator estimator) {
+  public ParquetScanner(ParquetFiles parquet, FileEstimator estimator) {
     this.parquet = parquet;
     this.estimator = estimator;
   }
@@ -182,7 +182,7 @@ public final class ParquetScanner implements Scanner {
         eachFile(
             files(scan),
             file -> RowGroupMetrics.asFile(matching(scan, schema, file), locate(schema, file))),
-        List.of(new Estimator.Candidate(files(scan).getFirst(), 1)),
+        List.of(new FileEstimator.Candidate(files(scan).getFirst(), 1)),
         file -> locate(schema, file));
   }
 

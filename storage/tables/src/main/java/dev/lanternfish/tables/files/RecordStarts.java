@@ -1,6 +1,6 @@
 package dev.lanternfish.tables.files;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.text.CsvLines;
 import java.io.Closeable;
@@ -114,7 +114,7 @@ sealed interface RecordStarts {
 
     int next() throws IOException {
       if (index == count) {
-        Effort.spend(buffer.length);
+        CancellationCheck.spend(buffer.length);
         count = input.read(buffer);
         index = 0;
       }

@@ -1,14 +1,14 @@
 package dev.lanternfish.tables.files;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.LinePages;
 import dev.lanternfish.tables.text.TextOptions;
-import dev.lanternfish.tables.text.Unpacking;
+import dev.lanternfish.tables.unpack.Unpacking;
 import io.trino.spi.connector.SourcePage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -53,7 +53,7 @@ final class TextRange implements PageSource {
         // Only a reader from the top knows the line's number, and the first of several faults.
         try (PageSource whole = whole()) {
           while (whole.next() != null) {
-            Effort.spend(1);
+            CancellationCheck.spend(1);
           }
         }
       }

@@ -1,6 +1,6 @@
 package dev.lanternfish.tables.iceberg;
 
-import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.spi.PageSource;
 import io.trino.spi.connector.SourcePage;
 import java.util.Iterator;
 import java.util.function.LongConsumer;

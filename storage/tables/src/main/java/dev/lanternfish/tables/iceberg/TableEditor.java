@@ -12,9 +12,9 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.tables.TableColumn;
-import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
+import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +86,7 @@ public final class TableEditor {
     return store(
         TableMetadata.newTableMetadata(
             schema.iceberg(),
-            Partitioning.parse(options.getOrDefault(PARTITIONING, "").strip(), schema),
+            PartitioningOption.parse(options.getOrDefault(PARTITIONING, "").strip(), schema),
             SortOrder.unsorted(),
             location,
             schema.properties(PROPERTIES)));

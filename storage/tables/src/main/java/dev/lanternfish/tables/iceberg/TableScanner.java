@@ -10,17 +10,17 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
-import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.tables.Scanner;
-import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.parquet.Channel;
-import dev.lanternfish.tables.parquet.Estimator;
 import dev.lanternfish.tables.parquet.FileColumn;
+import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.Footer;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.parquet.RowGroupMetrics;
 import dev.lanternfish.tables.schema.Pruning;
 import dev.lanternfish.tables.schema.TableSchema;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Scanner;
+import dev.lanternfish.tables.spi.Split;
 import io.trino.parquet.metadata.BlockMetadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,13 +57,13 @@ public final class TableScanner implements Scanner {
   private final SnapshotFiles snapshots;
   private final ParquetFiles parquet;
   private final PositionDeletes positions;
-  private final Estimator estimator;
+  private final FileEstimator estimator;
 
   public TableScanner(
       MetadataFiles metadata,
       ParquetFiles parquet,
       PositionDeletes positions,
-      Estimator estimator) {
+      FileEstimator estimator) {
     this.positions = positions;
     this.metadata = metadata;
     this.snapshots = new SnapshotFiles(metadata);
@@ -208,9 +208,9 @@ public final class TableScanner implements Scanner {
       return new TableStatistics(0, Map.of());
     }
     TableMetadata table = table(scan);
-    List<Estimator.Candidate> candidates =
+    List<FileEstimator.Candidate> candidates =
         files.stream()
-            .map(file -> new Estimator.Candidate(file(file), file.recordCount()))
+            .map(file -> new FileEstimator.Candidate(file(file), file.recordCount()))
             .toList();
     return estimator.estimate(
         scan, files, candidates, file -> locate(table, TableSchema.of(table), file));

@@ -2,12 +2,10 @@ package dev.lanternfish.tables.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.StoreException;
-import dev.lanternfish.tables.PageSink;
-import dev.lanternfish.tables.WrittenFile;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.parquet.FileColumn;
@@ -15,6 +13,8 @@ import dev.lanternfish.tables.parquet.Footer;
 import dev.lanternfish.tables.parquet.ParquetFileWriter;
 import dev.lanternfish.tables.parquet.RowGroupMetrics;
 import dev.lanternfish.tables.schema.TableSchema;
+import dev.lanternfish.tables.spi.PageSink;
+import dev.lanternfish.tables.spi.WrittenFile;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.util.ArrayList;
@@ -168,7 +168,7 @@ public final class TableSink implements PageSink {
       }
       WIDE_WRITER.lock();
       try {
-        Effort.spend(schema.columns().size() * COLUMN_BYTES);
+        CancellationCheck.spend(schema.columns().size() * COLUMN_BYTES);
         complete();
       } finally {
         WIDE_WRITER.unlock();

@@ -2,8 +2,8 @@ package dev.lanternfish.tables.parquet;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
-import dev.lanternfish.core.Effort;
-import dev.lanternfish.tables.Split;
+import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.tables.spi.Split;
 import io.trino.memory.context.MemoryReservationHandler;
 import java.util.function.LongConsumer;
 
@@ -18,7 +18,7 @@ final class BufferedBytes implements MemoryReservationHandler {
     bytes += more;
     listener.accept(bytes);
     if (more > 0 && bytes > Split.MOST_ESTIMATED_BYTES) {
-      Effort.spend(more);
+      CancellationCheck.spend(more);
     }
     return Futures.immediateVoidFuture();
   }

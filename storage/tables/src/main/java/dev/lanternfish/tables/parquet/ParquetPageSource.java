@@ -5,7 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.spi.PageSource;
 import io.airlift.units.DataSize;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.ParquetReaderOptions;

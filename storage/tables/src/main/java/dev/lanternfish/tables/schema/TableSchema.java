@@ -10,7 +10,6 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.tables.TableColumn;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package dev.lanternfish.tables.text;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.tables.TableColumn;
+import dev.lanternfish.tables.schema.TableColumn;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.connector.SourcePage;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ public final class LinePages {
   public @Nullable SourcePage next() {
     page.reset();
     while (!page.isFull() && page.getPositionCount() < PAGE_ROWS) {
-      Effort.spend(1);
+      CancellationCheck.spend(1);
       Line line = lines.next();
       if (line == null) {
         break;

@@ -3,7 +3,7 @@ package dev.lanternfish.tables.workbook;
 import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
-import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.tables.text.CsvLines;
@@ -122,7 +122,7 @@ final class Xml implements AutoCloseable {
   }
 
   private int advance() throws XMLStreamException {
-    Effort.spend(1);
+    CancellationCheck.spend(1);
     unparsedBytes = 0;
     return reader.next();
   }

@@ -17,7 +17,7 @@ import dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right;
 import dev.lanternfish.cli.Main;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.knownbugs.KnownBug;
-import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.Statement;
 import java.io.PrintWriter;
 import java.io.StringReader;

@@ -32,21 +32,21 @@ class VacuumTest {
 
   @AutoClose private static final TestCluster cluster = TestCluster.start(1, 2).withModels(1000);
 
-  private final int keeper = keeper();
-  @AutoClose private final Sql sql = new Sql(cluster.nodes().connect(keeper));
+  private final int leader = leader();
+  @AutoClose private final Sql sql = new Sql(cluster.nodes().connect(leader));
 
   VacuumTest() throws Exception {}
 
-  private static int keeper() throws Exception {
+  private static int leader() throws Exception {
     try (Sql any = cluster.connect()) {
       String first = cluster.nodes().nodes(Role.COORDINATOR).getFirst().name();
-      List<List<String>> keepers =
+      List<List<String>> leaders =
           await()
               .atMost(PATIENCE)
               .until(
                   () -> any.rows("SELECT name FROM system.nodes WHERE keeper"),
                   rows -> !rows.isEmpty());
-      return keepers.getFirst().contains(first) ? 0 : 1;
+      return leaders.getFirst().contains(first) ? 0 : 1;
     }
   }
 
@@ -161,8 +161,8 @@ class VacuumTest {
   @Test
   void aLostCoordinatorKeepsItsFilesUntilItIsKnownToHaveEnded() throws Exception {
     sql.run("CREATE TABLE frozen AS SELECT generate_series(1, 100000) AS id");
-    LocalNode node = cluster.nodes().nodes(Role.COORDINATOR).get(1 - keeper);
-    try (Sql reader = new Sql(cluster.nodes().connect(1 - keeper))) {
+    LocalNode node = cluster.nodes().nodes(Role.COORDINATOR).get(1 - leader);
+    try (Sql reader = new Sql(cluster.nodes().connect(1 - leader))) {
       reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM pg_namespace");
       Rig.signal("STOP", node);
       String warning;
@@ -179,7 +179,7 @@ class VacuumTest {
           .ignoreExceptions()
           .until(
               () -> {
-                cluster.nodes().connect(1 - keeper).close();
+                cluster.nodes().connect(1 - leader).close();
                 return true;
               });
       assertThat(reader.number("SELECT max(id) FROM frozen")).isEqualTo(100_000);

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.catalog.Catalog;
@@ -108,7 +108,7 @@ class ViewColumnsTest {
         CREATE FUNCTION twice(n int) RETURNS int RETURN f(n) + f('a');
         CREATE VIEW calling AS SELECT f(1), f('a') AS other""");
     var catalog = new Catalog(new DirectoryStore(cluster.dir().resolve("store")));
-    List<RelationEntry> recorded = new Draft(catalog.snapshot()).list(Keyspace.RELATIONS);
+    List<RelationEntry> recorded = new CatalogView(catalog.snapshot()).list(Keyspace.RELATIONS);
     Edit forget =
         draft ->
             recorded.forEach(
@@ -122,7 +122,7 @@ class ViewColumnsTest {
         .atMost(Duration.ofSeconds(30))
         .untilAsserted(
             () ->
-                assertThat(new Draft(catalog.snapshot()).list(Keyspace.RELATIONS))
+                assertThat(new CatalogView(catalog.snapshot()).list(Keyspace.RELATIONS))
                     .isEqualTo(recorded));
     Files.writeString(file, "last,first\nJones,Eva\n");
     try (Sql later = cluster.connect()) {

@@ -27,7 +27,7 @@ class PromisesTest {
         List.of(
             Fault.KILL_WORKER,
             Fault.PAUSE_WORKER,
-            Fault.PAUSE_KEEPER,
+            Fault.PAUSE_LEADER,
             Fault.WIPE_ALL,
             Fault.FLAKY_GATEWAY);
     try (TestCluster cluster = TestCluster.start(limits.workers(), 2)) {

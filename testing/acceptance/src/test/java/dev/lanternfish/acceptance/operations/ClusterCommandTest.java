@@ -3,6 +3,7 @@ package dev.lanternfish.acceptance.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.cli.Main;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.ClusterShape;
@@ -10,7 +11,6 @@ import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;

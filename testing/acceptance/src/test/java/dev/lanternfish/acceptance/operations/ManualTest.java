@@ -26,7 +26,7 @@ class ManualTest {
 
   static List<String> pages() throws IOException {
     List<String> pages = new ArrayList<>();
-    try (Stream<Path> docs = Files.list(HOME.resolve("docs"))) {
+    try (Stream<Path> docs = Files.walk(HOME.resolve("docs"))) {
       for (Path page :
           Stream.concat(Stream.of(HOME.resolve("README.md")), docs.sorted()).toList()) {
         if (page.toString().endsWith(".md") && !examples(page).isEmpty()) {

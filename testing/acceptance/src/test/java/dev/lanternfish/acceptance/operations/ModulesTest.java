@@ -18,7 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.w3c.dom.Document;
 import org.w3c.dom.NodeList;
 
-/** Maven refuses only a cycle. This holds the modules to the table in docs/architecture.md. */
+/**
+ * Maven refuses only a cycle. This holds the modules to the table in
+ * docs/internals/architecture.md.
+ */
 class ModulesTest {
   private static final Path HOME = Path.of(System.getProperty("lanternfish.home"));
   private static final Pattern ROW = Pattern.compile("(?m)^\\| `([a-z/-]+)` \\|.*\\|(.*)\\|$");
@@ -27,7 +30,7 @@ class ModulesTest {
   @Test
   void eachModuleBuildsOnWhatTheArchitectureSays() throws Exception {
     Map<String, Set<String>> described = new TreeMap<>();
-    ROW.matcher(Files.readString(HOME.resolve("docs/architecture.md")))
+    ROW.matcher(Files.readString(HOME.resolve("docs/internals/architecture.md")))
         .results()
         .forEach(
             row ->

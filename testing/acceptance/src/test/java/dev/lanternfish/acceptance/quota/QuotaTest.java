@@ -60,11 +60,11 @@ class QuotaTest {
   }
 
   @Test
-  void anOwnerAndTheKeeperDieTogether() throws Exception {
-    String keeper = query("SELECT name FROM system.nodes WHERE keeper");
+  void anOwnerAndTheLeaderDieTogether() throws Exception {
+    String leader = query("SELECT name FROM system.nodes WHERE keeper");
     cluster.nodes().nodes(Role.WORKER).getLast().kill();
     for (LocalNode coordinator : cluster.nodes().nodes(Role.COORDINATOR)) {
-      if (coordinator.name().equals(keeper)) {
+      if (coordinator.name().equals(leader)) {
         coordinator.kill();
       }
     }

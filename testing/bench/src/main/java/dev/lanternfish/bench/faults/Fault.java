@@ -13,9 +13,9 @@ public enum Fault {
   KILL_COORDINATOR,
   STOP_COORDINATOR,
   PAUSE_COORDINATOR,
-  KILL_KEEPER,
-  PAUSE_KEEPER,
-  KILL_KEEPER_AND_WORKER,
+  KILL_LEADER,
+  PAUSE_LEADER,
+  KILL_LEADER_AND_WORKER,
   PAUSE_ALL,
   KILL_ALL,
   WIPE_ALL,
@@ -28,17 +28,17 @@ public enum Fault {
   PAUSE_STORE(Needs.MINIO),
   /** From the other nodes, as are the next three. */
   CUT_WORKER(Needs.NETWORK),
-  CUT_KEEPER(Needs.NETWORK),
+  CUT_LEADER(Needs.NETWORK),
   /** It still hears them. */
   MUTE_COORDINATOR(Needs.NETWORK),
-  /** The keeper and half of the workers. */
+  /** The leader and half of the workers. */
   SPLIT_NODES(Needs.NETWORK),
   CUT_WORKER_FROM_GATEWAY(Needs.NETWORK),
   /** Short cuts of all workers, after each of which their buffered requests arrive at once. */
   FLICKER_GATEWAY(Needs.NETWORK),
   CUT_WORKER_FROM_STORE(Needs.NETWORK, Needs.MINIO),
   /** From the other nodes and the store, but not from its clients. */
-  ISOLATE_KEEPER(Needs.NETWORK, Needs.MINIO);
+  ISOLATE_LEADER(Needs.NETWORK, Needs.MINIO);
 
   private enum Needs {
     NETWORK,

@@ -64,7 +64,7 @@ public final class LocalFaults implements FaultCheck.Faults {
   private void inflict(Fault fault, List<LocalNode> victims)
       throws IOException, InterruptedException {
     switch (fault) {
-      case KILL_WORKER, KILL_COORDINATOR, KILL_KEEPER, KILL_KEEPER_AND_WORKER, KILL_ALL -> {
+      case KILL_WORKER, KILL_COORDINATOR, KILL_LEADER, KILL_LEADER_AND_WORKER, KILL_ALL -> {
         kill(victims);
         Thread.sleep(random.nextInt(3000));
       }
@@ -79,7 +79,7 @@ public final class LocalFaults implements FaultCheck.Faults {
         process.destroy();
         process.onExit().join();
       }
-      case PAUSE_WORKER, PAUSE_COORDINATOR, PAUSE_KEEPER, PAUSE_ALL ->
+      case PAUSE_WORKER, PAUSE_COORDINATOR, PAUSE_LEADER, PAUSE_ALL ->
           pause(processes(victims), random.nextInt(2500, 9000));
       case STUTTER_WORKER -> {
         for (int i = 0; i < 10; i++) {
@@ -109,11 +109,11 @@ public final class LocalFaults implements FaultCheck.Faults {
       }
       case PAUSE_STORE ->
           pause(requireNonNull(testbed.store()).processes(), random.nextInt(5000, 20_000));
-      case CUT_WORKER, CUT_KEEPER, SPLIT_NODES -> cut(bothWays(victims));
+      case CUT_WORKER, CUT_LEADER, SPLIT_NODES -> cut(bothWays(victims));
       case MUTE_COORDINATOR -> cut(between(victims, others(victims)));
       case CUT_WORKER_FROM_GATEWAY -> cut(towards(victims, Network.GATEWAY));
       case CUT_WORKER_FROM_STORE -> cut(towards(victims, Network.STORE));
-      case ISOLATE_KEEPER -> cut(concat(bothWays(victims), towards(victims, Network.STORE)));
+      case ISOLATE_LEADER -> cut(concat(bothWays(victims), towards(victims, Network.STORE)));
       case FLICKER_GATEWAY -> {
         for (int i = 0; i < 4; i++) {
           cut(towards(victims, Network.GATEWAY), random.nextInt(200, 1800));
@@ -171,12 +171,12 @@ public final class LocalFaults implements FaultCheck.Faults {
           List.of(worker);
       case KILL_COORDINATOR, STOP_COORDINATOR, PAUSE_COORDINATOR, MUTE_COORDINATOR ->
           List.of(coordinator);
-      case KILL_KEEPER, PAUSE_KEEPER, CUT_KEEPER, ISOLATE_KEEPER -> List.of(keeper());
-      case KILL_KEEPER_AND_WORKER -> List.of(keeper(), worker);
+      case KILL_LEADER, PAUSE_LEADER, CUT_LEADER, ISOLATE_LEADER -> List.of(leader());
+      case KILL_LEADER_AND_WORKER -> List.of(leader(), worker);
       case PAUSE_ALL, KILL_ALL, WIPE_ALL -> cluster.nodes();
       case SPLIT_NODES ->
           concat(
-              List.of(keeper()),
+              List.of(leader()),
               cluster.nodes(Role.WORKER).stream().filter(node -> node.index() % 2 == 0).toList());
       case FLICKER_GATEWAY -> cluster.nodes(Role.WORKER);
       case GATEWAY_OUTAGE, FLAKY_GATEWAY, RESTART_STORE_NODE, PAUSE_STORE -> List.of();
@@ -188,7 +188,7 @@ public final class LocalFaults implements FaultCheck.Faults {
     return nodes.get(random.nextInt(nodes.size()));
   }
 
-  private LocalNode keeper() throws IOException, InterruptedException {
+  private LocalNode leader() throws IOException, InterruptedException {
     for (int attempt = 0; attempt < 100; attempt++) {
       try (Sql sql = new Sql(cluster.connect(0))) {
         var names = sql.rows("SELECT name FROM system.nodes WHERE keeper");
@@ -202,7 +202,7 @@ public final class LocalFaults implements FaultCheck.Faults {
       }
       Thread.sleep(300);
     }
-    throw new IllegalStateException("the cluster has had no keeper for 30 s");
+    throw new IllegalStateException("the cluster has had no leader for 30 s");
   }
 
   private static void kill(List<LocalNode> nodes) throws IOException, InterruptedException {

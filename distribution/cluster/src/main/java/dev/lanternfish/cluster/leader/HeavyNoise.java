@@ -1,0 +1,62 @@
+package dev.lanternfish.cluster.leader;
+
+import java.util.Optional;
+
+/**
+ * Notices when deep cuts of the rate leave a large share of refusals as it was. At a real limit, a
+ * quarter of the rate lowers any share under 90% by over 30 points.
+ */
+final class HeavyNoise {
+  private static final double DEEP_CUT = 0.25;
+  private static final double SAME_SHARE = 0.15;
+  private static final double LEAST_SHARE = 0.25;
+
+  /** Beyond this, the noise would also explain a gateway that refuses everything. */
+  private static final double MOST_SHARE = 0.8;
+
+  private static final long ENOUGH_REQUESTS = 40;
+  private static final int MOST_REVIEWS = 300;
+
+  private Traffic before = Traffic.NONE;
+  private Traffic after = Traffic.NONE;
+  private double highestRate;
+  private int reviews;
+
+  /**
+   * Takes a second's traffic, and returns that since the deep cut once it proves to be noise.
+   *
+   * @param heavy whether its refusals would be taken for a limit
+   * @param rate what it was allowed
+   */
+  Optional<Traffic> review(Traffic traffic, boolean heavy, double rate) {
+    if (reviews == 0 && !heavy) {
+      return Optional.empty();
+    }
+    if (before.sent() < ENOUGH_REQUESTS) {
+      before = before.plus(traffic);
+      highestRate = Math.max(highestRate, traffic.sentPerSecond());
+    } else if (rate <= DEEP_CUT * highestRate) {
+      after = after.plus(traffic);
+    }
+    if (after.sent() < ENOUGH_REQUESTS && ++reviews < MOST_REVIEWS) {
+      return Optional.empty();
+    }
+    Optional<Traffic> noise = Optional.of(after).filter(_ -> isUnchanged());
+    forget();
+    return noise;
+  }
+
+  private boolean isUnchanged() {
+    double share = after.refusedShare();
+    return after.sent() >= ENOUGH_REQUESTS
+        && share > Math.max(LEAST_SHARE, before.refusedShare() - SAME_SHARE)
+        && share < MOST_SHARE;
+  }
+
+  void forget() {
+    before = Traffic.NONE;
+    after = Traffic.NONE;
+    highestRate = 0;
+    reviews = 0;
+  }
+}

@@ -1,0 +1,252 @@
+package dev.lanternfish.cluster.leader;
+
+import static dev.lanternfish.cluster.protocol.QuotaLimit.UNLIMITED;
+import static dev.lanternfish.cluster.protocol.Timing.DRIFT;
+import static dev.lanternfish.cluster.protocol.Timing.LAST_ARRIVAL;
+import static dev.lanternfish.cluster.protocol.Timing.LONGEST_FREEZE;
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
+
+import dev.lanternfish.cluster.leader.ControlLedger.Share;
+import dev.lanternfish.cluster.protocol.Allowance;
+import dev.lanternfish.cluster.protocol.Amounts;
+import dev.lanternfish.cluster.protocol.Message.Heartbeat;
+import dev.lanternfish.cluster.protocol.PermitUsage;
+import dev.lanternfish.cluster.protocol.QuotaLimit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/** What this leader has heard from and promised to the holder of one share. It is not stored. */
+final class Holding {
+  /** A holder may run ahead of its last report by this part of a per-minute share: 3 s of it. */
+  private static final int REACH_DIVISOR = 20;
+
+  /** A per-minute share is granted in this many steps, and a per-second one less a step if idle. */
+  private static final int STEPS = 8;
+
+  private static final long IDLE_AFTER = 5 * SECOND;
+
+  /** How far ahead a holder whose per-minute share has shrunk is left room for its new pace. */
+  private static final long LOOK_AHEAD_SECONDS = 2;
+
+  private record Arrivals(long heardAt, Amounts total) {}
+
+  private record Lease(long askedAt, Allowance allowance) {}
+
+  final Traffic.Counter traffic = new Traffic.Counter();
+  private final long firstLedger;
+  private final LongSupplier oldHoldEnd;
+  private final Deque<Arrivals> lastMinute = new ArrayDeque<>();
+
+  /** Those that the holder may have obeyed since its last report, or may yet obey. */
+  private final List<Lease> leases = new ArrayList<>();
+
+  private Amounts arrivedAMinuteAgo = Amounts.ZERO;
+  private PermitUsage usage = PermitUsage.NONE;
+  private long askedAt = NEVER;
+  private long heardAt = NEVER;
+  private long adopted;
+  private long adoptedOursAt = Long.MAX_VALUE;
+  private long settled;
+  private long leaseEnd = NEVER;
+  private long busyUntil = NEVER;
+  private long lostAt = NEVER;
+  private boolean ended;
+
+  /**
+   * @param firstLedger the number of this leader's first ledger
+   * @param oldHoldEnd when the last lease that an earlier leader can give it ends, or {@code NEVER}
+   */
+  Holding(long firstLedger, LongSupplier oldHoldEnd) {
+    this.firstLedger = firstLedger;
+    this.oldHoldEnd = oldHoldEnd;
+  }
+
+  /** Takes a report, and says whether it tells of new requests. */
+  boolean heard(Heartbeat beat, PermitUsage reported, Share share, long now) {
+    if (beat.askedAt() <= askedAt) {
+      return false;
+    }
+    boolean sent = askedAt != NEVER && reported.requests() > usage.requests();
+    askedAt = beat.askedAt();
+    heardAt = now;
+    lostAt = NEVER;
+    ended = false;
+    adopted = beat.adopted();
+    if (adopted >= firstLedger) {
+      // Only now can a deposed leader no longer renew it.
+      adoptedOursAt = Math.min(adoptedOursAt, now);
+    }
+    leases.removeIf(lease -> lease.askedAt() < beat.echo().askedAt());
+    settled = beat.settled();
+    usage = reported;
+    if (usage.inUse(QuotaLimit.REQUESTS_PER_SECOND) > share.granted().perSecond() / STEPS) {
+      busyUntil = now + IDLE_AFTER;
+    }
+    traffic.heard(reported, askedAt);
+    forgetOldArrivals(now);
+    lastMinute.addLast(new Arrivals(now, reported.settled()));
+    return sent;
+  }
+
+  void ended() {
+    ended = true;
+  }
+
+  long openRequests() {
+    return usage.inUse(QuotaLimit.IN_FLIGHT);
+  }
+
+  /** How far the holder's totals may go under its next lease. */
+  Amounts reach(Amounts target) {
+    return Amounts.of(
+        limit ->
+            limit.isPerMinute()
+                ? usage.spent().get(limit)
+                    + target.get(limit) / REACH_DIVISOR
+                    + waiting(limit, target.get(limit))
+                : Long.MAX_VALUE);
+  }
+
+  void lease(Heartbeat beat, Allowance allowance, long until) {
+    leaseEnd = Math.max(leaseEnd, until);
+    leases.add(new Lease(beat.askedAt(), allowance));
+  }
+
+  /**
+   * How much of its target the holder should be granted. An idle one gets less, though enough to
+   * start at full pace: what nobody holds can be used at once if it or the whole cluster dies.
+   */
+  long wanted(QuotaLimit limit, Share share, long target, long now) {
+    if (limit == QuotaLimit.IN_FLIGHT || target == UNLIMITED) {
+      return target;
+    }
+    boolean inheritedAndUnheard = oldHoldEnd.getAsLong() != NEVER && askedAt == NEVER;
+    if (inheritedAndUnheard) {
+      return Math.min(target, share.granted().get(limit));
+    }
+    if (limit == QuotaLimit.REQUESTS_PER_SECOND) {
+      return now < busyUntil ? target : target - target / STEPS;
+    }
+    long step = Math.max(1, target / STEPS);
+    long needed = usage.inUse(limit) + waiting(limit, target);
+    return Math.min(target, (needed / step + 2) * step);
+  }
+
+  /**
+   * What it should keep of a per-minute grant, even above its target. Cut to a smaller target at
+   * once, it would send nothing until the excess had cooled. Its pace brings the excess down
+   * anyway.
+   */
+  long kept(QuotaLimit limit, Share share, long target, long now) {
+    long granted = share.granted().get(limit);
+    if (!limit.isPerMinute() || target == 0 || granted <= target || askedAt == NEVER) {
+      return 0;
+    }
+    if (adopted < share.loweredIn()) {
+      // Permits move on only once a lowering is obeyed, which another would put off.
+      return granted;
+    }
+    long cooledSoon = usage.cooled().get(limit);
+    for (Arrivals arrivals : lastMinute) {
+      if (arrivals.heardAt() + limit.cooling() > now + LOOK_AHEAD_SECONDS * SECOND) {
+        break;
+      }
+      cooledSoon = Math.max(cooledSoon, arrivals.total().get(limit));
+    }
+    long spentSoon = usage.spent().get(limit) + target * LOOK_AHEAD_SECONDS / 60;
+    return Math.min(granted, Math.max(usage.inUse(limit), spentSoon - cooledSoon));
+  }
+
+  /** The most permits that the holder can have in use, now or later, unless it is granted more. */
+  long mostInUse(QuotaLimit limit, Share share, boolean isMember, long now) {
+    long most = share.held().get(limit);
+    if (adopted >= share.loweredIn()) {
+      most = Math.min(most, Math.max(share.granted().get(limit), usage.inUse(limit)));
+    }
+    if (isMember || !share.granted().isZero()) {
+      return most;
+    }
+    // One that has woken and written late is heard before it is a member again.
+    long reported =
+        heardAt > lastLeaseEnd() && now < heardAt + limit.cooling() ? usage.inUse(limit) : 0;
+    return Math.min(most, Math.max(reported, mostLeftByLost(limit, now)));
+  }
+
+  /**
+   * The slots that a lost holder's requests may still take. One that was dropped before its silence
+   * could count had its connection broken, as a killed process has, and its requests went the same
+   * way.
+   */
+  long slotsLeftByLost(long timeoutNanos, long now) {
+    lostAt = lostAt == NEVER ? now : lostAt;
+    if (ended || lostAt - heardAt < SILENCE) {
+      return 0;
+    }
+    long since = now - lastArrival();
+    // It may have sent more after its last report.
+    return since < usage.open().usualNanos()
+        ? 2 * openRequests()
+        : since < timeoutNanos ? usage.open().overdue() : 0;
+  }
+
+  private long mostLeftByLost(QuotaLimit limit, long now) {
+    if (now >= lastArrival() + Math.max(SECOND, limit.cooling())) {
+      return 0;
+    }
+    if (adopted < firstLedger) {
+      return UNLIMITED;
+    }
+    if (limit.isPerMinute()) {
+      forgetOldArrivals(now);
+      long spent =
+          Math.max(mostLeased(lease -> lease.reach().get(limit)), usage.spent().get(limit));
+      long cooled = Math.max(arrivedAMinuteAgo.get(limit), usage.cooled().get(limit));
+      return spent - cooled;
+    }
+    if (limit == QuotaLimit.REQUESTS_PER_SECOND
+        && now >= lastLeaseEnd() + DRIFT + limit.cooling()) {
+      return Math.max(mostLeased(Allowance::mostUndelivered), usage.undelivered());
+    }
+    return UNLIMITED;
+  }
+
+  /** Whether the holder may be frozen with permits in hand. One that gave them up is not. */
+  boolean mayWriteLate(Share share, long now) {
+    boolean gaveUp = share.granted().isZero() && settled >= share.loweredIn();
+    return !gaveUp && now < lastArrival() + LONGEST_FREEZE;
+  }
+
+  /** Whether the holder has its grant, and no request that an older ledger allowed can arrive. */
+  boolean hasSettled(Share share, long ledger, long now) {
+    return settled >= ledger || (share.granted().isZero() && now >= lastArrival());
+  }
+
+  private long waiting(QuotaLimit limit, long target) {
+    return Math.min(target, limit.weight(usage.waitingTokens()));
+  }
+
+  private long mostLeased(ToLongFunction<Allowance> amount) {
+    return leases.stream().map(Lease::allowance).mapToLong(amount).max().orElse(0);
+  }
+
+  private long lastLeaseEnd() {
+    return Math.max(leaseEnd, Math.min(oldHoldEnd.getAsLong(), adoptedOursAt));
+  }
+
+  private long lastArrival() {
+    return lastLeaseEnd() + LAST_ARRIVAL;
+  }
+
+  private void forgetOldArrivals(long now) {
+    long cooling = QuotaLimit.TOKENS_PER_MINUTE.cooling();
+    while (!lastMinute.isEmpty() && lastMinute.getFirst().heardAt() + cooling <= now) {
+      arrivedAMinuteAgo = lastMinute.removeFirst().total();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.lanternfish.cluster.leader;
+
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.Quota;
+
+/**
+ * Says how many owners a gateway gets. Few keep each share large, so that none is too small for one
+ * request or idle by chance; many spread the work and lose less when one dies.
+ *
+ * @param requestsPerOwner the requests a second that call for one more owner
+ */
+public record OwnerCount(long requestsPerOwner) {
+  public static final OwnerCount DEFAULT = new OwnerCount(500);
+
+  /** Texts and answers, a second, that call for one more owner. */
+  private static final long BYTES_PER_OWNER = 4 << 20;
+
+  private static final int BYTES_PER_TOKEN = 4;
+  private static final long OPEN_REQUESTS_PER_OWNER = 2500;
+
+  /** Several times the largest request that a model takes, even for an owner of few shards. */
+  private static final long LEAST_TOKENS = 4_000_000;
+
+  private static final long LEAST_IN_FLIGHT = 128;
+  private static final long LEAST_REQUESTS_PER_SECOND = 5;
+
+  /** Leaves each owner a few shards. */
+  private static final long MOST_OWNERS = ShardAssignment.SHARDS / 4;
+
+  /** How many owners the traffic calls for, whatever the number of requests. */
+  static int ownersFor(Traffic traffic, long openRequests) {
+    double bytes = traffic.answerBytesPerSecond() + BYTES_PER_TOKEN * traffic.tokensPerSecond();
+    double owners =
+        Math.max(bytes / BYTES_PER_OWNER, (double) openRequests / OPEN_REQUESTS_PER_OWNER);
+    return (int) Math.min(MOST_OWNERS, Math.ceil(owners));
+  }
+
+  int of(Quota quota, int forTraffic) {
+    long byRequests = MOST_OWNERS;
+    long most = MOST_OWNERS;
+    if (quota.requestsPerSecond() != Quota.NONE) {
+      byRequests = Math.ceilDiv(quota.requestsPerSecond(), requestsPerOwner);
+      most = quota.requestsPerSecond() / LEAST_REQUESTS_PER_SECOND;
+    }
+    if (quota.requestsPerMinute() != Quota.NONE) {
+      byRequests =
+          Math.min(byRequests, Math.ceilDiv(quota.requestsPerMinute(), 60 * requestsPerOwner));
+      most = Math.min(most, quota.requestsPerMinute() / (60 * LEAST_REQUESTS_PER_SECOND));
+    }
+    long count = Math.max(byRequests, Math.min(most, forTraffic));
+    if (quota.tokensPerMinute() != Quota.NONE) {
+      count = Math.min(count, quota.tokensPerMinute() / LEAST_TOKENS);
+    }
+    if (quota.maxInFlight() != Quota.NONE) {
+      count = Math.min(count, quota.maxInFlight() / LEAST_IN_FLIGHT);
+    }
+    return Math.clamp(count, 1, (int) MOST_OWNERS);
+  }
+}

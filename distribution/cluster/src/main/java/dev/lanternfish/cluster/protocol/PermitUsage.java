@@ -1,0 +1,41 @@
+package dev.lanternfish.cluster.protocol;
+
+/**
+ * An owner's running totals for one gateway, since its process started.
+ *
+ * @param spent permits taken. Tokens can fall, when a gateway counts fewer than were taken
+ * @param settled those of them that have begun to cool, and whose amount is final
+ * @param cooled those of them that can be used again
+ * @param refused requests that met a rate-limit 429
+ * @param waitingTokens the heaviest request that was turned down since the last report
+ * @param undelivered the requests that are now on their way
+ * @param answerBytes the size of the answers that it has stored
+ */
+public record PermitUsage(
+    Amounts spent,
+    Amounts settled,
+    Amounts cooled,
+    long refused,
+    long waitingTokens,
+    long undelivered,
+    long answerBytes,
+    Open open) {
+  public static final PermitUsage NONE =
+      new PermitUsage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0, 0, 0, new Open(0, 0));
+
+  /**
+   * How long the open requests are likely to go on, should their owner fall silent.
+   *
+   * @param usualNanos within which a request usually ends
+   * @param overdue those that are older already, and so may take until the timeout
+   */
+  public record Open(long usualNanos, long overdue) {}
+
+  public long inUse(QuotaLimit limit) {
+    return spent.get(limit) - cooled.get(limit);
+  }
+
+  public long requests() {
+    return spent.perSecond();
+  }
+}

@@ -1,0 +1,254 @@
+package dev.lanternfish.scheduler.statement;
+
+import dev.lanternfish.calls.StatementCalls;
+import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.exec.call.ClientDemand;
+import dev.lanternfish.exec.call.KeptAnswers;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.scheduler.CoordinatorRows;
+import dev.lanternfish.scheduler.Submitter;
+import dev.lanternfish.scheduler.protocol.Assignment;
+import dev.lanternfish.scheduler.task.LimitHistory;
+import dev.lanternfish.scheduler.task.NodeServices;
+import dev.lanternfish.tables.spi.Split;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** What all the attempts at one plan share. */
+final class ScheduledStatement {
+  private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(15);
+  private static final Duration IDLE_AFTER = Duration.ofSeconds(1);
+  private static final Duration QUERY_STORE_PATIENCE = Duration.ofSeconds(4);
+  private static final Duration JOB_STORE_PATIENCE = Duration.ofSeconds(10);
+
+  /** Hedges get half of a LIMIT's slack, but no more than this and an eighth of it. */
+  private static final int HEDGE_SLACK = 128;
+
+  private static final int JOB_LOSSES = 10;
+  private static final int QUERY_LOSSES = 5;
+
+  final Scheduler scheduler;
+  final NodeServices node;
+  final DistributedPlan plan;
+  final StatementContext context;
+  final CoordinatorRows rows;
+  final Workers workers;
+  final LimitHistory history;
+  final List<Assignment.Turn> scanOrder;
+
+  /** Replaced, if at all, before the first attempt. */
+  ClientDemand demand = ClientDemand.all();
+
+  /** False once rows have been returned, or if its input can be read only once. */
+  volatile boolean replayable;
+
+  /** The LIMIT promise's W x B, which model predicates and hedges share. */
+  final long predicateSlack;
+
+  private final long hedgeSlack;
+
+  /** Completes when it ends, however it does. */
+  final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
+
+  final Submitter submitter;
+  private final Map<Integer, List<Split>> splits = new HashMap<>();
+  private final AtomicBoolean callsClosed = new AtomicBoolean();
+  private volatile @Nullable StatementCalls calls;
+  private volatile long splitRows;
+  private volatile boolean fewRows;
+
+  /** When its reader last took a page, or null while it waits for one. */
+  volatile @Nullable Long readerLeftNanos;
+
+  ScheduledStatement(
+      Scheduler scheduler,
+      DistributedPlan plan,
+      StatementContext context,
+      CoordinatorRows rows,
+      Submitter submitter) {
+    this.submitter = submitter;
+    this.scheduler = scheduler;
+    this.node = scheduler.host.node();
+    this.plan = plan;
+    this.context = context;
+    this.rows = rows;
+    this.history =
+        new LimitHistory(
+            FirstInputs.of(plan), FirstInputs.ofLimits(plan), new KeptAnswers(), new LongAdder());
+    this.scanOrder = ScanOrder.of(plan);
+    this.replayable = !readsCoordinatorRows();
+    this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);
+    long slack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();
+    this.hedgeSlack = Math.min(Math.ceilDiv(slack, 2), HEDGE_SLACK + slack / 8);
+    this.predicateSlack = slack - hedgeSlack;
+  }
+
+  /** Finds its splits, grants its lease, and starts its books. Blocks. */
+  void open() {
+    cancelled.thenRun(history::clear);
+    splitRows =
+        plan.fragments().stream()
+            .flatMap(fragment -> splits(fragment).stream())
+            .mapToLong(Split::rows)
+            .sum();
+    fewRows = Reserves.returnsFewRows(this);
+    if (usesWorkers() || callsModels()) {
+      StatementLeases.Grant grant = node.cluster().leases().grant(context.id(), submitter::isFresh);
+      cancelled.thenRun(grant::close);
+    }
+    if (callsModels()) {
+      boolean limited = !plan.limitedSites().isEmpty() || isPaced();
+      StatementCalls books = node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE);
+      calls = books;
+      if (!context.job() && plan.estimatedCalls() <= Reserves.FEW_CALLS) {
+        books.isSmallUpTo(2 * Reserves.FEW_CALLS);
+      }
+    }
+  }
+
+  void runsOn(Peer host) {
+    if (calls instanceof StatementCalls books) {
+      books.runsOn(host);
+    }
+  }
+
+  void checkCancelled() {
+    if (cancelled.isDone()) {
+      throw cancelled.join();
+    }
+  }
+
+  /** Stops whatever still runs, and makes the figures of its calls final. */
+  void close() {
+    cancelled.complete(new SqlException(SqlState.QUERY_CANCELED, "the statement was closed"));
+    StatementCalls books = calls;
+    if (books != null && callsClosed.compareAndSet(false, true)) {
+      books.close();
+    }
+  }
+
+  /** Once it is closed. */
+  void checkAnswered(TaskTally tally) {
+    if (calls instanceof StatementCalls books
+        && books.objection().orElse(null) instanceof String why) {
+      throw new SqlException(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, why);
+    }
+    if (tally.sites().anySiteOnlyFailed()) {
+      submitter.checkFailuresWereJudged();
+    }
+  }
+
+  Map<Integer, CallStats> callsBySite() {
+    StatementCalls books = calls;
+    return books == null ? Map.of() : books.bySite();
+  }
+
+  /** An estimate of the rows of all its scans, or 0 before it is opened. */
+  long splitRows() {
+    return splitRows;
+  }
+
+  /**
+   * Why it is not advancing.
+   *
+   * @param queued whether no node has admitted its tasks
+   */
+  Optional<String> waitingFor(Optional<String> storeTrouble, boolean queued) {
+    if (cancelled.isDone()) {
+      return Optional.empty();
+    }
+    if (usesWorkers() && workers.active() == 0) {
+      return Optional.of("a worker: none is up");
+    }
+    return storeTrouble
+        .map(trouble -> "the store: " + trouble)
+        .or(() -> Optional.ofNullable(calls).flatMap(StatementCalls::waitingFor))
+        .or(() -> Optional.of("memory: other statements hold it all").filter(_ -> queued));
+  }
+
+  /** Blocks the first time. Every attempt reads the same splits. */
+  List<Split> splits(Fragment fragment) {
+    return splits.computeIfAbsent(
+        fragment.id(),
+        _ ->
+            fragment
+                .scan()
+                .filter(scan -> !(scan.source() instanceof ScanSource.Coordinator))
+                .map(node.storage()::splits)
+                .orElse(List.of()));
+  }
+
+  boolean callsModels() {
+    return !plan.callSites().isEmpty();
+  }
+
+  /** Once it is opened. */
+  boolean returnsFewRows() {
+    return fewRows;
+  }
+
+  /** Whether its reader has stopped taking rows, so that it may never end. */
+  boolean isIdle() {
+    return readerLeftNanos instanceof Long left && System.nanoTime() - left > IDLE_AFTER.toNanos();
+  }
+
+  boolean isPaced() {
+    return demand.rows() != Limit.ALL;
+  }
+
+  boolean usesWorkers() {
+    return plan.fragments().stream()
+        .anyMatch(each -> each.placement() != Fragment.Placement.COORDINATOR);
+  }
+
+  private boolean readsCoordinatorRows() {
+    return plan.fragments().stream()
+        .flatMap(fragment -> fragment.scan().stream())
+        .anyMatch(scan -> scan.source() instanceof ScanSource.Coordinator);
+  }
+
+  boolean has(Class<? extends PlanNode> kind) {
+    return plan.fragments().stream().anyMatch(fragment -> fragment.has(kind));
+  }
+
+  /**
+   * Whether a statement that has had no worker since then should go on waiting. A job always does.
+   */
+  boolean waitsForWorkers(long sinceNanos) {
+    return context.job() || System.nanoTime() - sinceNanos < WAIT_FOR_WORKERS.toNanos();
+  }
+
+  /**
+   * How long a worker may hear nothing from the store before its work moves. A job has more to
+   * lose.
+   */
+  Duration storePatience() {
+    return context.job() ? JOB_STORE_PATIENCE : QUERY_STORE_PATIENCE;
+  }
+
+  static SqlException noWorker() {
+    return new SqlException(
+        SqlState.INSUFFICIENT_RESOURCES, "no worker is up to run the statement");
+  }
+
+  /** How often the same work may be lost. Past that, it may be what kills the workers. */
+  int maxLosses() {
+    return context.job() ? JOB_LOSSES : QUERY_LOSSES;
+  }
+}

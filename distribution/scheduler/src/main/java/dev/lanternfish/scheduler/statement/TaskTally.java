@@ -1,0 +1,113 @@
+package dev.lanternfish.scheduler.statement;
+
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.SiteOutcomes;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.protocol.Report;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+
+/** Sums over finished pieces and the latest reports of running tasks. */
+final class TaskTally {
+  private final List<long[]> rowsByNode;
+  private final Map<Answer.Reason, Long> failedRows = new EnumMap<>(Answer.Reason.class);
+  private long bufferedBytes;
+  private long processedRows;
+  private long writtenRows;
+  private long answers;
+  private final Set<Integer> answeredSites = new HashSet<>();
+  private final Map<Integer, Long> failedBySite = new HashMap<>();
+
+  /** For each input, its failed rows by the copy of the expression. */
+  private final Map<SiteOutcomes.FailedInput, Map<Integer, Long>> failedInCopies = new HashMap<>();
+
+  TaskTally(DistributedPlan plan) {
+    rowsByNode =
+        plan.fragments().stream()
+            .map(each -> new long[(int) each.root().descendants().count()])
+            .toList();
+  }
+
+  void add(Report report) {
+    bufferedBytes += report.bufferedBytes();
+    for (Report.Task task : report.tasks()) {
+      processedRows += task.processedRows();
+      answers += task.answers();
+      add(task.sites());
+      add(task.fragment(), task.rowsByNode(), task.writtenRows(), task.failedRows());
+    }
+  }
+
+  void add(int fragment, Piece piece) {
+    answers += piece.answers();
+    add(piece.sites());
+    add(fragment, piece.rowsByNode(), piece.writtenRows(), piece.failedRows());
+  }
+
+  private void add(int fragment, List<Long> rows, long written, Map<Answer.Reason, Long> failed) {
+    for (int node = 0; node < rows.size(); node++) {
+      rowsByNode.get(fragment)[node] += rows.get(node);
+    }
+    writtenRows += written;
+    failed.forEach((reason, count) -> failedRows.merge(reason, count, Long::sum));
+  }
+
+  private void add(SiteOutcomes sites) {
+    answeredSites.addAll(sites.answered());
+    sites.failedRows().forEach((site, rows) -> failedBySite.merge(site, rows, Long::sum));
+    for (SiteOutcomes.CopiedFailure failure : sites.inCopies()) {
+      failedInCopies
+          .computeIfAbsent(failure.input(), _ -> new HashMap<>())
+          .merge(failure.site(), failure.rows(), Long::sum);
+    }
+  }
+
+  long bufferedBytes() {
+    return bufferedBytes;
+  }
+
+  long processedRows() {
+    return processedRows;
+  }
+
+  SiteOutcomes sites() {
+    return new SiteOutcomes(answeredSites, failedBySite, List.of());
+  }
+
+  long answers() {
+    return answers;
+  }
+
+  long writtenRows() {
+    return writtenRows;
+  }
+
+  /** Like {@link #answers}, these count in each copy of an expression. */
+  Map<Answer.Reason, Long> failedAnswers() {
+    return failedRows;
+  }
+
+  /** An input's rows count only in the copy that had most of them. */
+  Map<Answer.Reason, Long> failedRows() {
+    Map<Answer.Reason, Long> once = new EnumMap<>(Answer.Reason.class);
+    once.putAll(failedRows);
+    failedInCopies.forEach(
+        (input, byCopy) -> {
+          LongSummaryStatistics rows =
+              byCopy.values().stream().mapToLong(Long::longValue).summaryStatistics();
+          once.merge(input.reason(), rows.getMax() - rows.getSum(), Long::sum);
+        });
+    return once;
+  }
+
+  List<List<Long>> rowsByNode() {
+    return rowsByNode.stream().map(rows -> Arrays.stream(rows).boxed().toList()).toList();
+  }
+}

@@ -1,0 +1,2 @@
+/** What every node is told about a statement. */
+package dev.lanternfish.core.statement;

@@ -1,0 +1,50 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.Model;
+import java.util.HexFormat;
+
+/** The answers of one generation of one model, which are loaded and erased together. */
+public record CacheNamespace(long id, String gateway) {
+  static final String ROOT = "answers/v1/";
+
+  public static CacheNamespace of(Model model) {
+    return new CacheNamespace(id(model, model.cacheGeneration()), model.gateway().name());
+  }
+
+  /** What all of a model's keys are hashed with. */
+  public static long salt(Model model) {
+    return id(model, model.origin().generation());
+  }
+
+  /**
+   * Turns a hash with that salt into this namespace's key, or back. One input thus has the same
+   * owner on every namespace of its model.
+   */
+  public CallKey turn(CallKey key, long salt) {
+    return id == salt ? key : key.derive(id);
+  }
+
+  /** The key on the model's common namespace, for one on a view's. Any other stays as it is. */
+  public static CallKey inCommon(Model model, CallKey key) {
+    if (model.common() == null || !model.reuseAnswers()) {
+      return key;
+    }
+    long salt = salt(model);
+    return of(model.inCommon()).turn(of(model).turn(key, salt), salt);
+  }
+
+  private static long id(Model model, long generation) {
+    return ShardAssignment.hash(generation + " " + model.name());
+  }
+
+  /** Where a namespace's segments are in the store. */
+  static String prefix(long id) {
+    return ROOT + hex(id) + "/";
+  }
+
+  public static String hex(long id) {
+    return HexFormat.of().toHexDigits(id);
+  }
+}

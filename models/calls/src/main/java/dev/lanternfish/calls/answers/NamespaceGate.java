@@ -1,0 +1,349 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.calls.answers.AnswerStore.Lookup;
+import dev.lanternfish.net.Peer;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a namespace's look-ups while their shard's index is loaded from the store. Only a shard
+ * that this node owns stays loaded. Another node may be adding to any other, so each look-up there
+ * waits for a load that starts after it came.
+ *
+ * <p>If a load is slow, the shard's last owner is asked instead. Without one, a large statement
+ * waits while the load makes progress, since loading is many times faster than paying again. A
+ * small one waits only for a short load, since its misses cost little and someone is watching it,
+ * unless it needs certainty. A look-up that goes on without the load cannot tell a miss, nor
+ * whether what it finds has been replaced while this node was away.
+ *
+ * <p>Paying would replace what it has found, so that waits for the load. If the load stands still
+ * because some files are unreadable, they count as damaged, and the answer is used. If the whole
+ * store is at fault, a small statement pays, and a large one does once a load has failed.
+ */
+final class NamespaceGate {
+  static final Duration ROUND = Duration.ofMillis(250);
+  static final int SEGMENTS_IN_A_SHORT_LOAD = 32;
+  static final int MOST_ROUNDS_IF_SMALL = 12;
+  static final int MOST_ROUNDS_WITHOUT_PROGRESS = 40;
+  private static final int MOST_ROUNDS = 1200;
+
+  /**
+   * After a change, other nodes go on storing answers of this one's shards: those that they were
+   * about to copy out, those of askers that still route around it, and their stragglers.
+   */
+  private static final List<Integer> CATCH_UP_SECONDS = List.of(3, 10, 60);
+
+  interface Loader {
+    /**
+     * @param ifSomeAreUnreadable runs, on any thread, when it has loaded all but some files that
+     *     the store refuses while it gives others
+     */
+    CompletableFuture<Void> load(BitSet shards, Runnable ifSomeAreUnreadable);
+
+    default CompletableFuture<Void> load(BitSet shards) {
+      return load(shards, () -> {});
+    }
+
+    /** How many the load in progress has listed and not yet read. */
+    int segmentsLeft();
+  }
+
+  /** The nodes that have on their disks the shards that this one lacks. */
+  interface Lenders {
+    void accept(Map<Integer, Peer> lendersByShard);
+
+    boolean cover(int shard);
+
+    void borrow(Lookup lookup, Runnable ifLenderIsGone);
+
+    void release(BitSet shards);
+
+    /** Tells the owners of the shards that this node has lost where to borrow them. */
+    void handOver(BitSet loaded);
+  }
+
+  /** The load in progress. */
+  private final class Load {
+    final BitSet shards;
+
+    /** Those among its shards that this node has owned since it began. */
+    final BitSet owned;
+
+    final CompletableFuture<Void> done;
+    final long beganAtMillis = System.currentTimeMillis();
+
+    /** The look-ups that came before it began. */
+    List<Lookup> earlier;
+
+    int rounds;
+    int roundsWithoutProgress;
+    int segmentsLeft;
+    boolean smallOnesPass;
+    boolean hopeless;
+    volatile boolean lacksOnlyUnreadable;
+
+    Load(BitSet shards, BitSet owned, List<Lookup> earlier) {
+      this.shards = shards;
+      this.owned = owned;
+      this.earlier = earlier;
+      done = loader.load(shards, () -> lacksOnlyUnreadable = true);
+    }
+
+    boolean letsPass(Lookup lookup) {
+      if (lookup instanceof Doubting) {
+        boolean waits = lookup.isOneOfMany() && !lastLoadFailed && rounds < MOST_ROUNDS;
+        return hasAllThatIsReadable(lookup) || (hopeless && !waits);
+      }
+      return hopeless || (smallOnesPass && !lookup.isOneOfMany() && !lookup.needsCertainty());
+    }
+
+    boolean hasAllThatIsReadable(Lookup lookup) {
+      return hopeless && lacksOnlyUnreadable && shards.get(lookup.key().shard());
+    }
+
+    boolean mayReplace(Stored stored, Lookup lookup) {
+      return stored.storedAtMillis() < beganAtMillis && lookup.needsNewest(stored);
+    }
+  }
+
+  private final EventLoop loop;
+  private final Duration round;
+  private final Supplier<BitSet> owned;
+  private final Loader loader;
+  private final Lenders lenders;
+  private final Consumer<Lookup> next;
+  private final BitSet loaded = new BitSet();
+  private final List<Future<?>> catchUps = new ArrayList<>();
+  private List<Lookup> held = new ArrayList<>();
+  private @Nullable Load load;
+
+  /** For want of the store, and not just of some files. */
+  private boolean lastLoadFailed;
+
+  NamespaceGate(
+      EventLoop loop,
+      Duration round,
+      Supplier<BitSet> owned,
+      Loader loader,
+      Lenders lenders,
+      Consumer<Lookup> next) {
+    this.loop = loop;
+    this.round = round;
+    this.owned = owned;
+    this.loader = loader;
+    this.lenders = lenders;
+    this.next = next;
+  }
+
+  void pass(Lookup lookup) {
+    if (!tryPass(lookup)) {
+      held.add(lookup);
+      lookup.held();
+      if (load == null && held.size() == 1) {
+        loop.execute(this::startLoad);
+      }
+    }
+  }
+
+  private boolean tryPass(Lookup lookup) {
+    int shard = lookup.key().shard();
+    if (loaded.get(shard)) {
+      next.accept(lookup);
+    } else if (load != null && load.rounds > 0 && lenders.cover(shard)) {
+      next.accept(new Borrowing(lookup, load));
+    } else if (load != null && load.letsPass(lookup)) {
+      next.accept(new Unloaded(lookup, load));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void offered(Map<Integer, Peer> lendersByShard) {
+    lenders.accept(lendersByShard);
+    lenders.release(loaded);
+  }
+
+  void assignmentChanged() {
+    BitSet now = owned.get();
+    lenders.handOver(loaded);
+    loaded.and(now);
+    if (load != null) {
+      load.owned.and(now);
+    }
+    catchUpLater();
+  }
+
+  /** The index may lack answers of these shards, so they must be loaded again. */
+  void unload(BitSet shards) {
+    loaded.andNot(shards);
+    if (load != null) {
+      load.owned.andNot(shards);
+    }
+  }
+
+  private void startLoad() {
+    BitSet wanted = SegmentLoader.missing(owned.get(), loaded);
+    BitSet shards = (BitSet) wanted.clone();
+    held.forEach(lookup -> shards.set(lookup.key().shard()));
+    load = new Load(shards, wanted, held);
+    held = new ArrayList<>();
+    awaitRound(load);
+  }
+
+  private void awaitRound(Load current) {
+    current
+        .done
+        .copy()
+        .completeOnTimeout(null, round.toNanos(), TimeUnit.NANOSECONDS)
+        .whenCompleteAsync((_, _) -> endRound(current), loop);
+  }
+
+  private void endRound(Load current) {
+    int left = loader.segmentsLeft();
+    current.rounds++;
+    current.roundsWithoutProgress =
+        left == current.segmentsLeft ? current.roundsWithoutProgress + 1 : 0;
+    current.segmentsLeft = left;
+    current.smallOnesPass |=
+        left > SEGMENTS_IN_A_SHORT_LOAD || current.rounds >= MOST_ROUNDS_IF_SMALL;
+    if (current.done.isDone()) {
+      finish(current);
+      return;
+    }
+    current.hopeless =
+        current.roundsWithoutProgress >= MOST_ROUNDS_WITHOUT_PROGRESS
+            || current.rounds >= MOST_ROUNDS;
+    current.earlier = unpassed(current.earlier);
+    held = unpassed(held);
+    awaitRound(current);
+  }
+
+  private List<Lookup> unpassed(List<Lookup> lookups) {
+    List<Lookup> left = new ArrayList<>();
+    for (Lookup lookup : lookups) {
+      if (!tryPass(lookup)) {
+        left.add(lookup);
+      }
+    }
+    return left;
+  }
+
+  private void finish(Load current) {
+    load = null;
+    lastLoadFailed = current.done.isCompletedExceptionally() && !current.lacksOnlyUnreadable;
+    if (current.done.isCompletedExceptionally()) {
+      current.hopeless = true;
+      current.earlier.forEach(lookup -> next.accept(new Unloaded(lookup, current)));
+    } else {
+      loaded.or(current.owned);
+      lenders.release(loaded);
+      current.earlier.forEach(next);
+    }
+    List<Lookup> later = held;
+    held = new ArrayList<>();
+    later.forEach(this::pass);
+    catchUpLater();
+  }
+
+  void catchUpLater() {
+    close();
+    for (int seconds : CATCH_UP_SECONDS) {
+      catchUps.add(loop.schedule(this::catchUp, seconds, TimeUnit.SECONDS));
+    }
+  }
+
+  private void catchUp() {
+    if (!loaded.isEmpty()) {
+      loader.load((BitSet) loaded.clone());
+    }
+  }
+
+  /** Starts no more loads of its own accord. */
+  void close() {
+    catchUps.forEach(due -> due.cancel(false));
+    catchUps.clear();
+  }
+
+  /** Looks in an index that lacks some of the store's answers. */
+  private final class Unloaded extends ForwardingLookup {
+    private final Load pending;
+    private final boolean seesAllThatIsReadable;
+
+    Unloaded(Lookup lookup, Load pending) {
+      super(lookup);
+      this.pending = pending;
+      seesAllThatIsReadable = pending.hasAllThatIsReadable(lookup);
+    }
+
+    @Override
+    public void found(@Nullable Stored stored) {
+      if (stored == null || lookup.needsCertainty()) {
+        lookup.unknown();
+      } else if (seesAllThatIsReadable || !pending.mayReplace(stored, lookup)) {
+        lookup.found(stored);
+      } else if (lookup instanceof Doubting) {
+        lookup.unknown();
+      } else {
+        pass(new Doubting(lookup));
+      }
+    }
+  }
+
+  /** There is an answer, so it waits for the load to tell which is the newest, and does not pay. */
+  private static final class Doubting extends ForwardingLookup {
+    Doubting(Lookup lookup) {
+      super(lookup);
+    }
+
+    @Override
+    public void found(@Nullable Stored stored) {
+      lookup.found(stored);
+    }
+  }
+
+  /** Looks on this node's disk and on the lender's, and takes the newer answer. */
+  private final class Borrowing extends ForwardingLookup {
+    private final Load pending;
+
+    Borrowing(Lookup lookup, Load pending) {
+      super(lookup);
+      this.pending = pending;
+    }
+
+    @Override
+    public void found(@Nullable Stored own) {
+      if (own == null) {
+        lenders.borrow(lookup, () -> pass(lookup));
+      } else if (pending.mayReplace(own, lookup)) {
+        lenders.borrow(new Newer(lookup, own), () -> pass(lookup));
+      } else {
+        lookup.found(own);
+      }
+    }
+  }
+
+  private static final class Newer extends ForwardingLookup {
+    private final Stored own;
+
+    Newer(Lookup lookup, Stored own) {
+      super(lookup);
+      this.own = own;
+    }
+
+    @Override
+    public void found(@Nullable Stored theirs) {
+      lookup.found(theirs != null && theirs.storedAtMillis() > own.storedAtMillis() ? theirs : own);
+    }
+  }
+}

@@ -1,0 +1,478 @@
+package dev.lanternfish.calls.answers;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
+import com.google.common.primitives.Longs;
+import dev.lanternfish.calls.answers.AnswerStore.Contest;
+import dev.lanternfish.calls.answers.AnswerStore.Lookup;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other workers that buy answers for one namespace. A shard has two buyers after it has moved,
+ * while an asker routes around its owner, and when the model has two gateways. The store has their
+ * answers only a second later, and never their open requests.
+ *
+ * <p>So each worker tells the others in which shards it buys. A look-up in a shard that another has
+ * claimed asks that one too, takes the newest answer, and waits for a call that is under way there.
+ * A claim is forgotten once its maker has given it up and its answers are loaded from the store.
+ * This lives on the loop.
+ */
+final class PeerWriters implements Flusher.Flushable {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final long ASK_AGAIN_MILLIS = 100;
+  private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(120);
+  private static final long LONGEST_WAIT_IF_SMALL_NANOS = SECONDS.toNanos(20);
+  private static final long SHRINK_EVERY_NANOS = SECONDS.toNanos(1);
+  private static final int KEYS_PER_REQUEST = 128;
+
+  static final Method<Claim, Void> CLAIM =
+      new Method<>("answers.claim", Claim.class, Void.class, PATIENCE);
+  static final Method<Question, Reply> ASK =
+      new Method<>("answers.ask-rival", Question.class, Reply.class, PATIENCE);
+
+  /**
+   * @param number rises with each that its maker sends
+   */
+  record Claim(long namespace, long number, List<Long> shardBits) {
+    BitSet shards() {
+      return BitSet.valueOf(shardBits.stream().mapToLong(Long::longValue).toArray());
+    }
+  }
+
+  record Question(Claim claim, List<CallKey> keys) {}
+
+  /**
+   * @param pursued for each key, whether to wait for the rival's call
+   */
+  record Reply(Claim claim, List<@Nullable Stored> answers, List<Boolean> pursued) {}
+
+  /** This node's side of the namespace, under all of its gateways. */
+  interface Host {
+    BitSet ownedShards();
+
+    Replicas replicas();
+
+    /** The calls, on any namespace, that this node is looking up, has queued or has sent. */
+    Map<CallKey, ? extends AnswerStore.Pursuit> pursued();
+
+    /** When the last upload that left nothing behind began. */
+    long uploadedAtNanos();
+
+    /** What this node's disk has, with every earlier put. */
+    CompletableFuture<List<@Nullable Stored>> read(List<CallKey> keys);
+
+    /** Loads from the store, while look-ups go on. It fails if it could not load all. */
+    CompletableFuture<Void> load(BitSet shards);
+
+    /** Holds the look-ups in these shards until they are loaded anew. */
+    void unload(BitSet shards);
+  }
+
+  private static final class PeerWriter {
+    /** All that it has claimed, less what it has given up and this node has loaded since. */
+    final BitSet shards = new BitSet();
+
+    /** What it has given up and this node is loading. */
+    @Nullable BitSet settling;
+
+    long lastClaim;
+    List<Inquiry> unsent = new ArrayList<>();
+  }
+
+  private final long namespace;
+  private final Host host;
+  private final Detours rpc;
+  private final Membership membership;
+  private final EventLoop loop;
+  private final Flusher flusher;
+  private final OwnClaim own = new OwnClaim();
+  private final Set<Peer> told = new HashSet<>();
+  private final Map<Peer, PeerWriter> peerWriters = new HashMap<>();
+  private final Multimap<CallKey, Inquiry> inquiries = ArrayListMultimap.create();
+
+  /** The shards whose look-ups wait for the next roll call, and for the one in progress. */
+  private final BitSet uncalled = Segment.allShards();
+
+  private final BitSet called = new BitSet();
+  private final List<Inquiry> awaitingRollCall = new ArrayList<>();
+
+  /** The rivals that were lost since the last roll call began. */
+  private final Set<Peer> lost = new HashSet<>();
+
+  private long epoch;
+  private Contest contest = Contest.NONE;
+
+  private boolean greeted;
+  private long claims;
+  private long shrunkAtNanos = System.nanoTime();
+  private boolean untold;
+
+  PeerWriters(
+      long namespace,
+      Host host,
+      Detours rpc,
+      Membership membership,
+      EventLoop loop,
+      Flusher flusher) {
+    this.namespace = namespace;
+    this.host = host;
+    this.rpc = rpc;
+    this.membership = membership;
+    this.loop = loop;
+    this.flusher = flusher;
+  }
+
+  /** This node stores an answer in the shard, or may be about to buy one. */
+  void claim(int shard) {
+    long now = System.nanoTime();
+    if (own.use(shard, now)) {
+      own.add(shard, host.ownedShards(), now);
+      told.clear();
+      tellSoon();
+    }
+  }
+
+  /** Rises whenever a look-up that began earlier may have missed a lost worker's answers. */
+  long epoch() {
+    return epoch;
+  }
+
+  Contest contest() {
+    return contest;
+  }
+
+  /**
+   * Answers a look-up that has been made on this node.
+   *
+   * @param certain whether this node could tell what the store has
+   * @param epoch when the look-up began
+   * @param again repeats the look-up from its start
+   */
+  void complete(
+      Lookup lookup, @Nullable Stored found, boolean certain, long epoch, Runnable again) {
+    if (found == null || !lookup.accepts(found)) {
+      claim(lookup.key().shard());
+    }
+    start(new Inquiry(lookup, found, certain, epoch, again));
+  }
+
+  /**
+   * Learns the claims that were made before this node first used the namespace. They are sent to a
+   * new member too, but its first look-ups can overtake them.
+   */
+  void greet() {
+    if (!greeted) {
+      greeted = true;
+      callRoll();
+    }
+  }
+
+  private void callRoll() {
+    Set<Peer> workers = otherWorkers();
+    boolean afterLoss = !lost.isEmpty();
+    workers.removeAll(lost);
+    lost.clear();
+    called.or(uncalled);
+    uncalled.clear();
+    new RollCall(rpc, loop, ownClaim(), host.replicas(), this::heard)
+        .run(workers)
+        .thenAcceptAsync(
+            adopted -> {
+              epoch += afterLoss || adopted ? 1 : 0;
+              called.clear();
+              List<Inquiry> due = List.copyOf(awaitingRollCall);
+              awaitingRollCall.clear();
+              due.forEach(this::start);
+            },
+            loop);
+  }
+
+  RollCall.Presence answerRollCall(Peer from, Claim claim) {
+    heard(from, claim);
+    shrinkNowAndThen();
+    return new RollCall.Presence(ownClaim(), host.replicas().buyers());
+  }
+
+  Claim adopt(List<Peer> buyers) {
+    buyers.forEach(host.replicas()::adopt);
+    return ownClaim();
+  }
+
+  private boolean needsRollCall(int shard) {
+    return uncalled.get(shard) || called.get(shard);
+  }
+
+  private void start(Inquiry inquiry) {
+    Lookup lookup = inquiry.lookup;
+    int shard = lookup.key().shard();
+    if (needsRollCall(shard)) {
+      awaitingRollCall.add(inquiry);
+      if (called.isEmpty()) {
+        callRoll();
+      }
+    } else if (inquiry.epoch != epoch) {
+      inquiry.again.run();
+    } else if (contest.shards().get(shard)) {
+      inquiries.put(lookup.key(), inquiry);
+      inquiry.ask();
+    } else {
+      inquiry.answer();
+    }
+  }
+
+  void membersChanged() {
+    Set<Peer> workers = otherWorkers();
+    told.retainAll(workers);
+    List.copyOf(peerWriters.keySet()).stream()
+        .filter(peer -> !workers.contains(peer))
+        .forEach(this::lose);
+    tellSoon();
+  }
+
+  void heard(Peer from, Claim claim) {
+    PeerWriter peerWriter = peerWriters.computeIfAbsent(from, _ -> new PeerWriter());
+    peerWriter.lastClaim = Math.max(peerWriter.lastClaim, claim.number());
+    BitSet shards = claim.shards();
+    peerWriter.shards.or(shards);
+    recount();
+    if (peerWriter.settling != null) {
+      peerWriter.settling.andNot(shards);
+    }
+  }
+
+  CompletableFuture<Reply> reply(Peer from, Question question) {
+    heard(from, question.claim());
+    shrinkNowAndThen();
+    Claim claim = ownClaim();
+    List<Boolean> pursued = question.keys().stream().map(key -> keepsPursuing(key, from)).toList();
+    return host.read(question.keys()).thenApply(answers -> new Reply(claim, answers, pursued));
+  }
+
+  /** If two nodes ask each other about one key, a fixed one of them gives way and asks again. */
+  private boolean keepsPursuing(CallKey key, Peer asker) {
+    if (inquiries.containsKey(key) && asker.incarnation() > rpc.self().incarnation()) {
+      inquiries.get(key).forEach(inquiry -> inquiry.overtaken = true);
+      return false;
+    }
+    return host.pursued().get(key) instanceof AnswerStore.Pursuit call && call.isWorthAwaiting();
+  }
+
+  private void shrinkNowAndThen() {
+    long now = System.nanoTime();
+    if (now - shrunkAtNanos > SHRINK_EVERY_NANOS) {
+      shrunkAtNanos = now;
+      BitSet pursued = new BitSet();
+      host.pursued().keySet().forEach(key -> pursued.set(key.shard()));
+      own.shrink(host.ownedShards(), pursued, host.uploadedAtNanos());
+    }
+  }
+
+  private Claim ownClaim() {
+    return new Claim(namespace, ++claims, Longs.asList(own.shards().toLongArray()));
+  }
+
+  private Set<Peer> otherWorkers() {
+    return membership.members().stream()
+        .filter(member -> member.role() == Member.Role.WORKER)
+        .map(Member::peer)
+        .filter(peer -> !peer.equals(rpc.self()))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private void tellSoon() {
+    untold = true;
+    flusher.soon(this);
+  }
+
+  @Override
+  public void flush() {
+    if (untold && !own.shards().isEmpty()) {
+      Claim claim = ownClaim();
+      otherWorkers().stream().filter(told::add).forEach(peer -> rpc.call(peer, CLAIM, claim));
+    }
+    untold = false;
+    peerWriters.forEach(
+        (peer, peerWriter) -> {
+          List<Inquiry> due = peerWriter.unsent;
+          peerWriter.unsent = new ArrayList<>();
+          Lists.partition(due, KEYS_PER_REQUEST).forEach(some -> send(peer, peerWriter, some));
+        });
+  }
+
+  private void send(Peer peer, PeerWriter peerWriter, List<Inquiry> some) {
+    List<CallKey> keys = some.stream().map(inquiry -> inquiry.lookup.key()).toList();
+    rpc.call(peer, ASK, new Question(ownClaim(), keys))
+        .whenCompleteAsync(
+            (reply, failure) -> {
+              if (failure != null) {
+                if (peerWriter == peerWriters.get(peer)) {
+                  lose(peer);
+                }
+                some.forEach(Inquiry::lostPeerWriter);
+                return;
+              }
+              settle(peer, peerWriter, reply.claim());
+              for (int i = 0; i < some.size(); i++) {
+                some.get(i).replied(reply.answers().get(i), reply.pursued().get(i));
+              }
+            },
+            loop);
+  }
+
+  /** Stops asking about the shards that a rival has given up, once they are loaded. */
+  private void settle(Peer peer, PeerWriter peerWriter, Claim claim) {
+    boolean isLatest = claim.number() > peerWriter.lastClaim;
+    if (peerWriter != peerWriters.get(peer) || !isLatest) {
+      return;
+    }
+    heard(peer, claim);
+    BitSet givenUp = SegmentLoader.missing(peerWriter.shards, claim.shards());
+    if (peerWriter.settling != null || givenUp.isEmpty()) {
+      return;
+    }
+    peerWriter.settling = givenUp;
+    host.load((BitSet) givenUp.clone())
+        .whenCompleteAsync(
+            (_, failure) -> {
+              peerWriter.settling = null;
+              if (failure == null) {
+                peerWriter.shards.andNot(givenUp);
+                recount();
+              }
+            },
+            loop);
+  }
+
+  /** What it has uploaded is found in the store, and the rest among the replicas. */
+  private void lose(Peer peer) {
+    if (peerWriters.remove(peer) instanceof PeerWriter peerWriter) {
+      host.unload(peerWriter.shards);
+      if (!peerWriter.shards.isEmpty()) {
+        uncalled.or(peerWriter.shards);
+        lost.add(peer);
+      }
+      recount();
+      peerWriter.unsent.forEach(Inquiry::lostPeerWriter);
+    }
+  }
+
+  private void recount() {
+    BitSet contested = new BitSet();
+    peerWriters.values().forEach(peerWriter -> contested.or(peerWriter.shards));
+    if (!contested.equals(contest.shards())) {
+      contest = new Contest(contest.number() + 1, contested);
+    }
+  }
+
+  /** One look-up's rounds of questions to the rivals that claim its shard. */
+  private final class Inquiry {
+    private final Lookup lookup;
+    private final boolean certain;
+    private final long epoch;
+    private final Runnable again;
+    private @Nullable Stored newest;
+    private long firstWaitNanos;
+    private boolean waited;
+    private int awaited;
+    private boolean overtaken;
+    private boolean peerWriterLost;
+
+    Inquiry(Lookup lookup, @Nullable Stored found, boolean certain, long epoch, Runnable again) {
+      this.epoch = epoch;
+      this.lookup = lookup;
+      this.newest = found;
+      this.certain = certain;
+      this.again = again;
+    }
+
+    void ask() {
+      overtaken = false;
+      for (PeerWriter peerWriter : peerWriters.values()) {
+        if (peerWriter.shards.get(lookup.key().shard())) {
+          peerWriter.unsent.add(this);
+          awaited++;
+        }
+      }
+      if (awaited == 0) {
+        startOver();
+      } else {
+        flusher.soon(PeerWriters.this);
+      }
+    }
+
+    private void askAgain() {
+      if (epoch != PeerWriters.this.epoch || needsRollCall(lookup.key().shard())) {
+        startOver();
+      } else {
+        ask();
+      }
+    }
+
+    void lostPeerWriter() {
+      peerWriterLost = true;
+      replied(null, false);
+    }
+
+    void replied(@Nullable Stored theirs, boolean pursued) {
+      if (theirs != null && (newest == null || theirs.storedAtMillis() > newest.storedAtMillis())) {
+        newest = theirs;
+      }
+      overtaken |= pursued;
+      if (--awaited > 0) {
+        return;
+      }
+      if (peerWriterLost) {
+        startOver();
+      } else if (overtaken && (newest == null || !lookup.accepts(newest)) && mayWait()) {
+        lookup.held();
+        loop.schedule(this::askAgain, ASK_AGAIN_MILLIS, MILLISECONDS);
+      } else {
+        inquiries.remove(lookup.key(), this);
+        answer();
+      }
+    }
+
+    private boolean mayWait() {
+      long now = System.nanoTime();
+      firstWaitNanos = waited ? firstWaitNanos : now;
+      waited = true;
+      return !lookup.needsCertainty()
+          && now - firstWaitNanos
+              < (lookup.isOneOfMany() ? LONGEST_WAIT_NANOS : LONGEST_WAIT_IF_SMALL_NANOS);
+    }
+
+    private void startOver() {
+      inquiries.remove(lookup.key(), this);
+      again.run();
+    }
+
+    void answer() {
+      if (newest == null && !certain) {
+        lookup.unknown();
+      } else {
+        lookup.found(newest);
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.lanternfish.calls.request;
+
+import dev.lanternfish.calls.wire.Chain;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call site's need for the answer to one input. Sites that need the same answer share only
+ * that: each has a call of its own, so no site's failures count against another's row.
+ */
+public abstract class Call extends Chain.Element<Call> {
+  /** An open request, as each of its inputs knows it. */
+  public interface Carrier {
+    /** This input needs it no longer. It hangs up once none does. */
+    void release();
+  }
+
+  /**
+   * Word for later statements that an input has failed.
+   *
+   * @param exists whether an earlier run of any statement left it
+   */
+  public record FailureMark(boolean exists, Runnable leave) {}
+
+  public enum State {
+    /** Not submitted yet. */
+    NEW,
+    QUEUED,
+    /** A request for its input is open, whether this site's or another's. */
+    SENT,
+    /** It waits to be sent again. */
+    RESTING,
+    /** Its failure waits until the ledger has heard of it. */
+    FAILED,
+    DONE
+  }
+
+  final Prompt prompt;
+  State state = State.NEW;
+  long queuedAt;
+
+  /** When this site first sent it. */
+  Evidence.@Nullable Period askedIn;
+
+  Evidence.@Nullable Suspect suspect;
+
+  /** The most inputs in a request that carries it. Halved to corner a bad input. */
+  int groupLimit = Integer.MAX_VALUE;
+
+  /** Its packed answer, which waits for comparison. */
+  @Nullable SpotCheck spotCheck;
+
+  final OutputCap cap = new OutputCap();
+  RemoteModel.@Nullable Split split;
+  int ownRequests;
+  int lostConnections;
+  int hedges;
+
+  /** Its request was given up for being slow, so the next one counts as a hedge. */
+  boolean replacing;
+
+  /** A server had no room for it, perhaps only because of other open requests. */
+  boolean crowdedOut;
+
+  /** Until then it is taken to be failing for its size, like every request so long. */
+  long clearedUntil = Long.MIN_VALUE;
+
+  /** It has waited until requests so long were taken to pass a limit. */
+  boolean outwaitedItsSize;
+
+  /** It has left the head of the queue to be looked up again, and goes back there. */
+  boolean lookingAgain;
+
+  protected Call(Prompt prompt) {
+    this.prompt = prompt;
+  }
+
+  public final State state() {
+    return state;
+  }
+
+  public final Prompt prompt() {
+    return prompt;
+  }
+
+  protected abstract int textBytes();
+
+  protected abstract byte[] text();
+
+  /** Whether a row still waits for it. */
+  protected abstract boolean isWanted();
+
+  /** Whether a request for its input is open, or has just failed for good. */
+  protected abstract boolean isUnderWay();
+
+  /** Whether a reply has come, and waits to be checked. */
+  protected abstract boolean hasReply();
+
+  /** Whether another buyer may have bought its answer since it was looked up. */
+  protected abstract boolean isOvertaken();
+
+  /** Looks it up, and submits it again if there is still no answer. */
+  protected abstract void lookUpAgain();
+
+  /** When any site last sent its input. */
+  protected abstract long lastSentAt();
+
+  protected abstract void departed(Carrier request, long now);
+
+  /** Follows {@link #answered}, or whatever else became of the call. */
+  protected abstract void cameBack(Carrier request);
+
+  /** Even a call that is done passes its answer on, since it was paid for. */
+  protected abstract void answered(Result.Value value, String servedBy);
+
+  protected abstract void findFailureMark(Consumer<FailureMark> found);
+
+  protected abstract void failed(Result.Failure failure);
+
+  /** Its site has ended. */
+  protected abstract void abandoned();
+}

@@ -1,0 +1,185 @@
+package dev.lanternfish.calls.request;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.calls.send.Request;
+import dev.lanternfish.calls.send.TokenLoad;
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.calls.wire.Chain;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of one request. A probe has none, and a text that no row can be blamed for. */
+final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.Carrier {
+  /** The site that looks after it. */
+  interface Listener {
+    void sent(CallGroup group, long now);
+
+    void ended(CallGroup group, Outcome outcome, long now);
+
+    void lost(CallGroup group, String cause, long now);
+
+    void aborted(CallGroup group);
+
+    boolean isShutOut(long now);
+  }
+
+  final List<Call> calls;
+  final long textBytes;
+  final int fullCap;
+
+  /** Null unless it is a chat request of several rows. */
+  @Nullable PackCheck check;
+
+  /** Sets a probe's text apart from all others, so that no cache can answer it. */
+  long nonce;
+
+  long sentAt;
+  long number;
+  private final Prompt prompt;
+  private final TokenLoad load;
+  private final SiteTally.Purpose purpose;
+  private Evidence.@Nullable Period sentIn;
+  private Listener listener;
+  private @Nullable Handle handle;
+  private int needed;
+  private boolean inherited;
+
+  CallGroup(
+      List<Call> calls,
+      long textBytes,
+      Prompt prompt,
+      TokenLoad load,
+      int fullCap,
+      SiteTally.Purpose purpose,
+      Listener listener) {
+    this.calls = calls;
+    this.textBytes = textBytes;
+    this.prompt = prompt;
+    this.load = load;
+    this.fullCap = fullCap;
+    this.purpose = purpose;
+    this.listener = listener;
+  }
+
+  boolean isProbe() {
+    return calls.isEmpty();
+  }
+
+  /** Whether its calls are those of a statement that has ended. */
+  boolean isInherited() {
+    return inherited;
+  }
+
+  boolean hasLowerCap() {
+    return load.cap() < fullCap;
+  }
+
+  Evidence.Period sentIn() {
+    return requireNonNull(sentIn);
+  }
+
+  void number(long number, Evidence.Period period) {
+    this.number = number;
+    sentIn = period;
+  }
+
+  @Override
+  public Prompt prompt() {
+    return prompt;
+  }
+
+  @Override
+  public TokenLoad load() {
+    return load;
+  }
+
+  @Override
+  public SiteTally.Purpose purpose() {
+    return purpose;
+  }
+
+  @Override
+  public boolean isOptional() {
+    return !isProbe() && calls.getFirst().state == Call.State.SENT;
+  }
+
+  /** One that keeps losing its connection may be what breaks it. */
+  @Override
+  public boolean isIsolated() {
+    return !isProbe() && calls.getFirst().lostConnections >= 2;
+  }
+
+  @Override
+  public boolean isExclusive() {
+    return calls.size() == 1 && calls.getFirst().crowdedOut;
+  }
+
+  @Override
+  public boolean isShutOut(long now) {
+    return listener.isShutOut(now);
+  }
+
+  @Override
+  public List<byte[]> texts() {
+    List<byte[]> texts = new ArrayList<>(calls.size());
+    calls.forEach(call -> texts.add(call.text()));
+    return isProbe() ? List.of(ProbeText.of(nonce, textBytes)) : texts;
+  }
+
+  @Override
+  public void sent(Handle handle, long now) {
+    this.handle = handle;
+    sentAt = now;
+    needed = calls.size();
+    listener.sent(this, now);
+    for (Call call : calls) {
+      call.ownRequests++;
+      call.departed(this, now);
+    }
+  }
+
+  @Override
+  public void ended(Outcome outcome, long now) {
+    end(() -> listener.ended(this, outcome, now));
+  }
+
+  @Override
+  public void lost(String cause, long now) {
+    end(() -> listener.lost(this, cause, now));
+  }
+
+  @Override
+  public void release() {
+    if (--needed == 0) {
+      abort();
+    }
+  }
+
+  void abort() {
+    if (handle != null) {
+      handle.abort();
+      end(() -> listener.aborted(this));
+    }
+  }
+
+  void passTo(Listener heir, Account account, SiteTally site) {
+    listener = heir;
+    inherited = true;
+    requireNonNull(handle).passTo(account, site);
+  }
+
+  /** Last to first, so that calls which go back to the head of their queues keep their order. */
+  private void end(Runnable verdict) {
+    handle = null;
+    calls.forEach(call -> call.ownRequests--);
+    verdict.run();
+    for (int i = calls.size() - 1; i >= 0; i--) {
+      calls.get(i).cameBack(this);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.lanternfish.calls.request;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The words that each of some answers shares with each of some texts. A word weighs more the fewer
+ * texts have it, so an answer scores highest with the text that it is about.
+ */
+final class Overlap {
+  private static final int SHORTEST_NUMBER = 3;
+
+  private static final class Word {
+    final BitSet inAnswers = new BitSet();
+    final BitSet inTexts = new BitSet();
+    boolean number;
+  }
+
+  private interface WordReader {
+    void read(int hash, boolean number);
+  }
+
+  private final double[][] scores;
+  private final BitSet withStrayNumbers = new BitSet();
+
+  /** All are UTF-8. */
+  Overlap(List<byte[]> answers, List<byte[]> texts) {
+    Map<Integer, Word> words = new HashMap<>();
+    for (int i = 0; i < answers.size(); i++) {
+      int answer = i;
+      split(
+          answers.get(i),
+          (hash, number) -> {
+            Word word = words.computeIfAbsent(hash, _ -> new Word());
+            word.inAnswers.set(answer);
+            word.number = number;
+          });
+    }
+    for (int i = 0; i < texts.size(); i++) {
+      int text = i;
+      split(
+          texts.get(i),
+          (hash, _) -> {
+            if (words.get(hash) instanceof Word word) {
+              word.inTexts.set(text);
+            }
+          });
+    }
+    scores = new double[answers.size()][texts.size()];
+    words.values().forEach(word -> score(word, texts.size()));
+  }
+
+  double score(int answer, int text) {
+    return scores[answer][text];
+  }
+
+  /**
+   * Where each answer is meant for the text at its position: those that would fit better if two
+   * were exchanged, or that hold a number which only other texts have.
+   */
+  BitSet suspects() {
+    BitSet suspects = (BitSet) withStrayNumbers.clone();
+    for (int i = 0; i < scores.length; i++) {
+      for (int j = 0; j < i; j++) {
+        if (scores[i][j] + scores[j][i] > scores[i][i] + scores[j][j] + 1e-9) {
+          suspects.set(i);
+          suspects.set(j);
+        }
+      }
+    }
+    return suspects;
+  }
+
+  private void score(Word word, int texts) {
+    if (word.inTexts.isEmpty()) {
+      return;
+    }
+    double weight = Math.log((texts + 1.0) / word.inTexts.cardinality());
+    BitSet answers = word.inAnswers;
+    for (int answer = answers.nextSetBit(0); answer >= 0; answer = answers.nextSetBit(answer + 1)) {
+      for (int text = word.inTexts.nextSetBit(0);
+          text >= 0;
+          text = word.inTexts.nextSetBit(text + 1)) {
+        scores[answer][text] += weight * weight;
+      }
+      if (word.number && !word.inTexts.get(answer)) {
+        withStrayNumbers.set(answer);
+      }
+    }
+  }
+
+  /** A word is a run of ASCII letters and digits, or of two characters beyond ASCII. */
+  private static void split(byte[] text, WordReader reader) {
+    int hash = 0;
+    int length = 0;
+    int digits = 0;
+    int wideCharacters = 0;
+    for (int i = 0; i <= text.length; i++) {
+      int unit = i < text.length ? text[i] : ' ';
+      boolean digit = unit >= '0' && unit <= '9';
+      boolean letter = unit < 0 || ((unit | 0x20) >= 'a' && (unit | 0x20) <= 'z');
+      // Scripts of three bytes a character mostly have no spaces.
+      boolean wide = (unit & 0xF0) == 0xE0;
+      if (length > 0 && (!(digit || letter) || (wide && wideCharacters == 2))) {
+        reader.read(hash, digits == length && digits >= SHORTEST_NUMBER);
+        hash = 0;
+        length = 0;
+        digits = 0;
+        wideCharacters = 0;
+      }
+      if (digit || letter) {
+        hash = hash * 16_777_619 + (unit < 0 ? unit : unit | 0x20);
+        length++;
+        digits += digit ? 1 : 0;
+        wideCharacters += wide ? 1 : 0;
+      }
+    }
+  }
+}

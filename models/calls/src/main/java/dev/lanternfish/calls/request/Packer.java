@@ -1,0 +1,112 @@
+package dev.lanternfish.calls.request;
+
+import dev.lanternfish.calls.send.Sender;
+import dev.lanternfish.calls.send.TokenLoad;
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.provider.Prompt;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Chooses the calls that go together in one of a site's requests. */
+final class Packer {
+  private static final int EMBEDDING_REQUEST_BYTES = 128 << 10;
+  private static final int PACK_BYTES = 32 << 10;
+
+  /** A batch takes at most this part of the tokens that a worker has for a minute. */
+  private static final int GROUPS_PER_MINUTE = 4;
+
+  private final Model model;
+  private final RemoteModel remote;
+  private final TokenUse tokens;
+  private final CheckedPacks packs;
+  private final Account account;
+  private final Sender sender;
+  private final CallGroup.Listener listener;
+
+  Packer(
+      Model model,
+      RemoteModel remote,
+      TokenUse tokens,
+      CheckedPacks packs,
+      Account account,
+      Sender sender,
+      CallGroup.Listener listener) {
+    this.model = model;
+    this.remote = remote;
+    this.tokens = tokens;
+    this.packs = packs;
+    this.account = account;
+    this.sender = sender;
+    this.listener = listener;
+  }
+
+  /** The most calls in a request. */
+  int groupLimit() {
+    return remote.groupLimit(model);
+  }
+
+  /**
+   * @param bytes how long its text must be at least
+   */
+  CallGroup probe(Prompt prompt, int bytes, boolean atFullCap) {
+    int length = Math.max(bytes, ProbeText.USUAL_BYTES);
+    int fullCap = prompt.fullCap(1, length);
+    TokenLoad load =
+        tokens
+            .load(prompt, 1, length, false)
+            .cappedAt(atFullCap ? fullCap : prompt.leastCap(length));
+    return new CallGroup(
+        List.of(), length, prompt, load, fullCap, SiteTally.Purpose.RETRY, listener);
+  }
+
+  /** The first of the calls, and as many of the next as fit with it. */
+  CallGroup pack(Collection<Call> waiting, SiteTally.Purpose purpose, long heaviest) {
+    Call first = waiting.iterator().next();
+    int limit =
+        Math.min(Math.min(groupLimit(), first.groupLimit), packs.limit(first, waiting.size()));
+    if (limit == 1) {
+      return group(List.of(first), first.prompt, first.textBytes(), purpose);
+    }
+    List<Call> calls = new ArrayList<>(Math.min(limit, waiting.size()));
+    long bytes = 0;
+    for (Call next : waiting) {
+      if (calls.size() == limit
+          || (next != first && !fits(first, next, calls.size() + 1, bytes, heaviest))) {
+        break;
+      }
+      calls.add(next);
+      bytes += next.textBytes();
+    }
+    CallGroup group = group(calls, first.prompt, bytes, purpose);
+    group.check = calls.size() > 1 ? packs.check(first.prompt) : null;
+    return group;
+  }
+
+  private boolean fits(Call first, Call next, int rows, long bytesBefore, long heaviest) {
+    long bytes = bytesBefore + next.textBytes();
+    return bytes <= (model.kind() == Model.Kind.EMBEDDING ? EMBEDDING_REQUEST_BYTES : PACK_BYTES)
+        && next.groupLimit == first.groupLimit
+        && next.cap.mayBeLearned() == first.cap.mayBeLearned()
+        && (next.prompt == first.prompt || next.prompt.question().equals(first.prompt.question()))
+        && sender.weight(tokens.load(first.prompt, rows, bytes, mayCut(first)))
+            <= heaviest / GROUPS_PER_MINUTE;
+  }
+
+  private CallGroup group(List<Call> calls, Prompt prompt, long bytes, SiteTally.Purpose purpose) {
+    Call first = calls.getFirst();
+    TokenLoad load = tokens.load(prompt, calls.size(), bytes, mayCut(first));
+    int fullCap = prompt.fullCap(calls.size(), bytes);
+    if (calls.size() == 1) {
+      load = load.cappedAt(first.cap.within(prompt.leastCap(bytes), fullCap));
+    }
+    return new CallGroup(calls, bytes, prompt, load, fullCap, purpose, listener);
+  }
+
+  /** Under a LIMIT every request counts, so none is risked on a small cap. */
+  private boolean mayCut(Call call) {
+    return call.cap.mayBeLearned() && !account.isUnderLimit();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.lanternfish.calls.request;
+
+import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.Providers;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Provider;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** What this owner has learned about one model behind one gateway. It outlives statements. */
+public final class RemoteModel {
+  private static final int REMEMBERED_QUESTIONS = 100;
+  private static final double NEWEST = 1.0 / 16;
+  private static final int SPLITS_TO_LEARN = 3;
+
+  final RefusalRun refusals = new RefusalRun();
+  private final Provider provider = Providers.create();
+  private final Map<ModelFunction, Habits> habits = new EnumMap<>(ModelFunction.class);
+  private final Map<List<Object>, PackCheck> packChecks =
+      CacheBuilder.newBuilder()
+          .maximumSize(REMEMBERED_QUESTIONS)
+          .<List<Object>, PackCheck>build()
+          .asMap();
+  private final Map<List<Object>, SizeLimit> sizeLimits =
+      CacheBuilder.newBuilder()
+          .maximumSize(REMEMBERED_QUESTIONS)
+          .<List<Object>, SizeLimit>build()
+          .asMap();
+  private int embeddingInputs = 256;
+  private int largestAnswered;
+  private int tooLarge;
+
+  /** Running means for one function, from which a new call site starts. */
+  static final class Habits {
+    /** Reported prompt tokens over nominal ones. */
+    double density = 1;
+
+    double outputPerRow = Double.NaN;
+    private SizeLimit lastSizeLimit = new SizeLimit();
+
+    private double logNanos;
+
+    void took(long nanos) {
+      double log = Math.log1p((double) nanos);
+      logNanos = logNanos == 0 ? log : logNanos + (log - logNanos) * NEWEST;
+    }
+
+    /** Zero until a request has been timed. */
+    long usualNanos() {
+      return (long) Math.expm1(logNanos);
+    }
+  }
+
+  Prompt prompt(Model model, Question question) {
+    return provider.prompt(model, question);
+  }
+
+  Habits habits(ModelFunction function) {
+    return habits.computeIfAbsent(function, _ -> new Habits());
+  }
+
+  /** Whether a text fits depends on the rest of its request, so each question has its own. */
+  SizeLimit sizeLimit(Prompt prompt) {
+    Model model = prompt.model();
+    Habits function = habits(prompt.question().function());
+    function.lastSizeLimit =
+        sizeLimits.computeIfAbsent(
+            List.of(model.maxOutputTokens(), model.parameters(), prompt.question()),
+            _ -> function.lastSizeLimit.forAnotherQuestion());
+    return function.lastSizeLimit;
+  }
+
+  /** The check of the largest size that has not been rejected. */
+  PackCheck packCheck(Model model, Question question) {
+    return packChecks.compute(
+        List.of(model.cacheGeneration(), model.packRows(), model.parameters(), question),
+        (_, check) ->
+            check == null
+                ? new PackCheck(model.packRows())
+                : check.isRejected() ? new PackCheck(check.size / 2) : check);
+  }
+
+  int groupLimit(Model model) {
+    return model.kind() == Model.Kind.EMBEDDING ? embeddingInputs : Math.max(1, model.packRows());
+  }
+
+  /** A batch that was refused for no stated reason, until its inputs are answered in parts. */
+  final class Split {
+    private final int size;
+    private int unanswered;
+
+    Split(int size) {
+      this.size = size;
+      unanswered = size;
+    }
+
+    /** If none of them was bad, and no batch so large has worked, it was too large. */
+    void answered() {
+      if (--unanswered == 0 && size > largestAnswered && ++tooLarge >= SPLITS_TO_LEARN) {
+        tooLarge = 0;
+        refusedInputs(size, 0);
+      }
+    }
+  }
+
+  void answeredInputs(int count) {
+    largestAnswered = Math.max(largestAnswered, count);
+  }
+
+  /** {@code stated} is the limit that the gateway named, or 0. */
+  void refusedInputs(int count, int stated) {
+    embeddingInputs =
+        Math.clamp(stated > 0 && stated < count ? stated : count / 2, 1, embeddingInputs);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.lanternfish.calls.route;
+
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Frames;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.calls.wire.Parts;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.net.Link;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Rpc;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's links to the owners, kept in step with the deals. */
+final class OwnerLinks {
+  private static final Duration CHECK_EVERY = Duration.ofMillis(500);
+  private static final Method<String, Void> HELLO =
+      new Method<>("calls.hello", String.class, Void.class, CHECK_EVERY);
+
+  private final Rpc rpc;
+  private final Membership membership;
+  private final Loop loop;
+  private final Flusher flusher;
+  private final Parts parts;
+  private final Routes routes;
+  private final Map<Peer, OwnerLink> links = new LinkedHashMap<>();
+  private final Set<Runnable> retries = new LinkedHashSet<>();
+  private boolean strays;
+
+  OwnerLinks(Rpc rpc, Membership membership, Loop loop, Flusher flusher, Parts parts) {
+    this.parts = parts;
+    this.rpc = rpc;
+    this.membership = membership;
+    this.loop = loop;
+    this.flusher = flusher;
+    routes = new Routes(membership, loop::nanos);
+    rpc.handle(HELLO, (_, _) -> CompletableFuture.runAsync(() -> {}, loop));
+    loop.repeat(this::check, CHECK_EVERY.toNanos());
+  }
+
+  @Nullable OwnerLink linkFor(Gateway gateway, int shard) {
+    Optional<ShardAssignment> assignment = routes.assignment(gateway.name());
+    return assignment.isEmpty()
+        ? null
+        : links.computeIfAbsent(assignment.get().owner(shard), this::connect);
+  }
+
+  /** Whether a working leader deals the gateway to none of its workers. */
+  boolean seemsDropped(Gateway gateway) {
+    return membership.assignment(gateway.name()).isEmpty()
+        && !membership.activeWorkers().isEmpty()
+        && membership.leader().isPresent();
+  }
+
+  /** Runs the task once, when the deals change or soon anyway. */
+  void retryLater(Runnable task) {
+    retries.add(task);
+  }
+
+  void receive(Link from, List<Frame> frames) {
+    if (links.get(from.peer()) instanceof OwnerLink link && link.link == from) {
+      frames.forEach(frame -> link.receive((Frame.ToAsker) frame));
+    }
+  }
+
+  void assignmentsChanged() {
+    routes.forget();
+    strays = true;
+    reroute();
+  }
+
+  private OwnerLink connect(Peer owner) {
+    OwnerLink link = new OwnerLink(rpc.link(owner, Frames.TOPIC), loop, flusher, parts);
+    link.link.closed().thenRunAsync(() -> lost(owner, link), loop);
+    return link;
+  }
+
+  private void lost(Peer owner, OwnerLink link) {
+    links.remove(owner, link);
+    List<Lane> lanes = link.lanes();
+    if (!lanes.isEmpty()) {
+      routes.avoid(owner);
+    }
+    lanes.forEach(lane -> lane.client.lost(lane));
+  }
+
+  private void check() {
+    List.copyOf(links.values()).forEach(OwnerLink::check);
+    routes.avoided().forEach(this::forgiveIfItAnswers);
+    if (routes.forgive()) {
+      assignmentsChanged();
+    } else {
+      reroute();
+    }
+  }
+
+  /** The fault may have been this node's own, and while routes differ, calls are not shared. */
+  private void forgiveIfItAnswers(Peer owner) {
+    rpc.call(owner, HELLO, "")
+        .thenRunAsync(
+            () -> {
+              if (routes.forgive(owner)) {
+                assignmentsChanged();
+              }
+            },
+            loop);
+  }
+
+  /** A stray whose request is open stays, and is recalled again in case that request fails. */
+  private void reroute() {
+    List<Runnable> due = List.copyOf(retries);
+    retries.clear();
+    due.forEach(Runnable::run);
+    if (strays) {
+      strays = false;
+      for (OwnerLink link : List.copyOf(links.values())) {
+        for (Lane lane : link.lanes()) {
+          strays |= lane.recallStrays();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package dev.lanternfish.calls.spending;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.CallStats;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/** One node's counts for one call site of a statement, and the ledger's latest word on it. */
+public final class SiteTally {
+  /** Why a request is sent. */
+  public enum Purpose {
+    FIRST,
+    RETRY,
+    HEDGE
+  }
+
+  private final CallSite site;
+  private final LongAdder sharedCalls = new LongAdder();
+  private final LongAdder cacheHits = new LongAdder();
+  private long calls;
+  private long retries;
+  private long hedges;
+  private long inputTokens;
+  private long outputTokens;
+  private double cost;
+  private int packsCutTo;
+  private long proxyAnswers;
+  private long[] answersByLatency = {};
+  private long usualMillis;
+  private long hedgesDue;
+  private long hedgesWon;
+  private long hedgesLost;
+  private Supplier<Health> health = () -> Health.IDLE;
+  private final Map<Object, Health.Trouble> stalls = new LinkedHashMap<>();
+  private Reports.SiteGrant grant = Reports.SiteGrant.NONE;
+  private long failedRowsHeard;
+  private int open;
+  private long replies;
+  private long tokensBeyondCaps;
+
+  SiteTally(CallSite site) {
+    this.site = site;
+  }
+
+  /** Counts a row's answer. The only method that other threads than the loop may call. */
+  public void answered(Frame.Source source) {
+    switch (source) {
+      case PAID -> {}
+      case SHARED -> sharedCalls.increment();
+      case CACHED -> cacheHits.increment();
+    }
+  }
+
+  public void answeredByProxy(int rows) {
+    proxyAnswers += rows;
+  }
+
+  public void watch(Supplier<Health> health) {
+    this.health = health;
+  }
+
+  /** An asker on this node cannot get its calls to an owner. It fails a query by itself. */
+  public void stalled(Object asker, String gateway, String cause) {
+    stalls.put(asker, new Health.Trouble(Health.Kind.THROTTLED, gateway, cause, 0));
+  }
+
+  public void movesOn(Object asker) {
+    stalls.remove(asker);
+  }
+
+  public void took(long nanos) {
+    int step = Latency.stepOf(nanos);
+    if (step >= answersByLatency.length) {
+      answersByLatency = Arrays.copyOf(answersByLatency, step + 1);
+    }
+    answersByLatency[step]++;
+  }
+
+  /** What the question took for earlier statements here, for a site that has timed nothing. */
+  public void usuallyTakes(long nanos) {
+    usualMillis = TimeUnit.NANOSECONDS.toMillis(nanos);
+  }
+
+  /** Notes a reply, whose hidden reasoning some models bill beyond the cap. */
+  public void replied(long tokensBeyondCap) {
+    replies++;
+    tokensBeyondCaps += Math.max(0, tokensBeyondCap);
+  }
+
+  /** The mean, since the largest would let one long thought stop a statement that fits. */
+  public long excessTokens() {
+    return replies == 0 ? 0 : Math.ceilDiv(tokensBeyondCaps, replies);
+  }
+
+  /**
+   * How many requests are open of which too little tells what they will be billed. Replies that
+   * reason least come first, so it takes two to vouch for one more.
+   */
+  long unproven() {
+    return Math.max(0, open - replies / 2);
+  }
+
+  void reserved() {
+    open++;
+  }
+
+  public void packsCutTo(int rows) {
+    packsCutTo = packsCutTo == 0 ? rows : Math.min(packsCutTo, rows);
+  }
+
+  public void hedgeEnded(boolean won) {
+    hedgesWon += won ? 1 : 0;
+    hedgesLost += won ? 0 : 1;
+  }
+
+  /** Zero while the ledger allows no hedging. */
+  public long hedgeAfterNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(grant.hedges().afterMillis());
+  }
+
+  public boolean hedgesLose() {
+    return Reports.Races.areLosing(hedgesWon, hedgesLost);
+  }
+
+  public long hedgesLeft() {
+    return grant.hedges().allowed() - hedges;
+  }
+
+  public void wantHedges(int due) {
+    hedgesDue = due;
+  }
+
+  /** Whether the ledger wants to know if the question works at all. */
+  public boolean isInDoubt() {
+    return grant.inDoubt();
+  }
+
+  /** How many of the site's failed rows the ledger has counted, and seen no harm in. */
+  public long failedRowsHeard() {
+    return failedRowsHeard;
+  }
+
+  long hedgesDue() {
+    return hedgesDue;
+  }
+
+  void sent(Purpose purpose) {
+    calls++;
+    switch (purpose) {
+      case FIRST -> {}
+      case RETRY -> retries++;
+      case HEDGE -> useHedge();
+    }
+  }
+
+  /** Counts a hedge, whether this node sends it or another does, for which it is a first call. */
+  public void useHedge() {
+    checkState(hedgesLeft() > 0, "a hedge was not granted");
+    hedges++;
+    hedgesDue = Math.max(0, hedgesDue - 1);
+  }
+
+  void add(Bill bill) {
+    open--;
+    inputTokens += bill.inputTokens();
+    outputTokens += bill.outputTokens();
+    cost += bill.cost();
+  }
+
+  Amount spent() {
+    return new Amount(calls, inputTokens + outputTokens, cost);
+  }
+
+  void granted(Reports.Site reported, Reports.SiteGrant grant) {
+    this.grant = grant;
+    if (!grant.inDoubt()) {
+      failedRowsHeard = reported.health().failedRows();
+    }
+  }
+
+  Reports.Site report() {
+    Map<Integer, Long> latencies = new HashMap<>();
+    for (int step = 0; step < answersByLatency.length; step++) {
+      if (answersByLatency[step] > 0) {
+        latencies.put(step, answersByLatency[step]);
+      }
+    }
+    CallStats stats =
+        new CallStats(
+            calls,
+            retries,
+            hedges,
+            sharedCalls.sum(),
+            cacheHits.sum(),
+            inputTokens,
+            outputTokens,
+            cost,
+            packsCutTo,
+            proxyAnswers);
+    return new Reports.Site(
+        site.id(),
+        site.model().name(),
+        site.function().sqlName(),
+        stats,
+        new Reports.Times(latencies, usualMillis),
+        new Reports.Races(hedges + hedgesDue, hedgesWon, hedgesLost),
+        health.get().orStalled(Iterables.getFirst(stalls.values(), null)));
+  }
+}

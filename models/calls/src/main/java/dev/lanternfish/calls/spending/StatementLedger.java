@@ -1,0 +1,209 @@
+package dev.lanternfish.calls.spending;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.statement.StatementContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One statement's accounts on all nodes, as its coordinator last heard of them. */
+final class StatementLedger {
+  /**
+   * An owner that waits for anything reports at least every 600 ms, so a silent one is gone or
+   * idle.
+   */
+  private static final long SILENCE = SECONDS.toNanos(3);
+
+  /** A shorter wait for permits is only the quota's pace. */
+  private static final long QUIET = SECONDS.toNanos(5);
+
+  /** One of an account's call sites. */
+  private record Holder(long account, int position) {}
+
+  private final class SiteBook {
+    final Map<Holder, Reports.Site> shares = new LinkedHashMap<>();
+    final HedgeBook hedges = new HedgeBook(maxHedgesPerSite);
+    final SiteJudge judge = new SiteJudge(statement.job());
+  }
+
+  private record Heard(long sequence, long at) {}
+
+  private final StatementContext statement;
+  private final DailySpending daily;
+  private final BudgetBook budget;
+  private final long maxHedgesPerSite;
+  private final Map<String, Latency> latencies;
+  private final Map<Long, Heard> heard = new HashMap<>();
+  private final Map<Integer, SiteBook> sites = new TreeMap<>();
+  private final Set<String> nodes = new LinkedHashSet<>();
+  private Reports.@Nullable Failure failure;
+  private long calls;
+  private long lastCallAt;
+  private long smallUpTo;
+
+  /** {@code latencies} outlives the ledger: one row alone has no median of its own. */
+  StatementLedger(
+      StatementContext statement,
+      long maxHedgesPerSite,
+      DailySpending daily,
+      Map<String, Latency> latencies) {
+    this.daily = daily;
+    this.statement = statement;
+    this.maxHedgesPerSite = maxHedgesPerSite;
+    this.latencies = latencies;
+    budget = new BudgetBook(statement, daily);
+  }
+
+  void isSmallUpTo(long calls) {
+    smallUpTo = calls;
+  }
+
+  void tookPart(String node) {
+    nodes.add(node);
+  }
+
+  List<String> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  /** False for a report that a newer one has overtaken. */
+  boolean record(long sequence, Reports.Report report, long now) {
+    if (heard.get(report.account()) instanceof Heard last && last.sequence() > sequence) {
+      return false;
+    }
+    lastCallAt = heard.isEmpty() ? now : lastCallAt;
+    heard.put(report.account(), new Heard(sequence, now));
+    for (int position = 0; position < report.sites().size(); position++) {
+      Reports.Site site = report.sites().get(position);
+      Reports.Site before = book(site).shares.put(new Holder(report.account(), position), site);
+      CallStats more = before == null ? site.stats() : site.stats().minus(before.stats());
+      if (!more.equals(CallStats.ZERO)) {
+        calls += more.calls();
+        lastCallAt = more.calls() > 0 ? now : lastCallAt;
+        daily.add(statement, site.model(), more);
+      }
+    }
+    return true;
+  }
+
+  /** Answers a report that was just recorded. */
+  Reports.Grant grant(String worker, Reports.Report report, int workers, long now) {
+    tookPart(worker);
+    List<Reports.SiteGrant> granted = new ArrayList<>();
+    for (Reports.Site site : report.sites()) {
+      SiteBook book = book(site);
+      judge(book, worker, site, workers, now);
+      Reports.Hedges hedges =
+          statement.models().hedging()
+              ? book.hedges.grant(
+                  new Holder(report.account(), granted.size()),
+                  site.races().wanted(),
+                  book.shares.values(),
+                  remembered(site.kind()))
+              : Reports.Hedges.NONE;
+      granted.add(new Reports.SiteGrant(hedges, book.judge.isInDoubt()));
+    }
+    Amount ceiling = budget.grant(report.account(), report.claim(), now);
+    if (failure == null && budget.refusal(now) instanceof String refusal) {
+      failure = new Reports.Failure(SqlState.CONFIGURATION_LIMIT_EXCEEDED, refusal);
+    }
+    return new Reports.Grant(
+        ceiling,
+        granted,
+        maxHedgesPerSite < Long.MAX_VALUE,
+        budget.stake(),
+        calls < smallUpTo,
+        failure);
+  }
+
+  private void judge(SiteBook book, String worker, Reports.Site site, int workers, long now) {
+    List<Health> all = new ArrayList<>();
+    List<Health> live = new ArrayList<>();
+    book.shares.forEach(
+        (holder, share) -> {
+          Health health = share.health();
+          all.add(health);
+          if (!health.isPending()
+              || now - requireNonNull(heard.get(holder.account())).at() < SILENCE) {
+            live.add(health);
+          }
+        });
+    String verdict = book.judge.judge(worker, site.health(), all, live, workers, now);
+    if (failure == null && verdict != null) {
+      failure = new Reports.Failure(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, verdict);
+    }
+  }
+
+  Map<Integer, CallStats> bySite() {
+    Map<Integer, CallStats> stats = new TreeMap<>();
+    sites.forEach(
+        (id, book) ->
+            book.shares.values().forEach(s -> stats.merge(id, s.stats(), CallStats::plus)));
+    return stats;
+  }
+
+  Bottleneck pace(long now) {
+    return sites.values().stream()
+        .flatMap(book -> book.shares.entrySet().stream())
+        .filter(share -> now - requireNonNull(heard.get(share.getKey().account())).at() < SILENCE)
+        .map(share -> share.getValue().health().pace())
+        .max(Comparator.naturalOrder())
+        .orElse(Bottleneck.NO_CALLS);
+  }
+
+  Optional<String> objection() {
+    return sites.values().stream()
+        .map(book -> book.shares.values())
+        .filter(shares -> shares.stream().allMatch(share -> share.stats().cacheHits() == 0))
+        .map(shares -> shares.stream().map(Reports.Site::health).toList())
+        .flatMap(healths -> SiteJudge.judgeAtEnd(healths).stream())
+        .findFirst();
+  }
+
+  Optional<String> waitingFor(long now) {
+    boolean waitsForPermits = now - lastCallAt > QUIET && pace(now) == Bottleneck.QUOTA;
+    return sites.values().stream()
+        .flatMap(book -> book.judge.waitingFor().stream())
+        .findFirst()
+        .or(
+            () ->
+                Optional.ofNullable(
+                    waitsForPermits ? "its gateway's quota has no room for a request" : null));
+  }
+
+  /** Takes an account's last report. */
+  void settle(long sequence, Reports.Report report, long now) {
+    record(sequence, report, now);
+    budget.settle(report.account(), report.claim(), now);
+  }
+
+  void close() {
+    budget.close();
+    daily.release(statement);
+    for (SiteBook book : sites.values()) {
+      String kind = book.shares.values().iterator().next().kind();
+      HedgeBook.remember(book.shares.values(), remembered(kind))
+          .ifPresent(latency -> latencies.put(kind, latency));
+    }
+  }
+
+  private SiteBook book(Reports.Site site) {
+    return sites.computeIfAbsent(site.id(), _ -> new SiteBook());
+  }
+
+  private Optional<Latency> remembered(String kind) {
+    return Optional.ofNullable(latencies.get(kind));
+  }
+}

@@ -1,0 +1,132 @@
+package dev.lanternfish.exec.call;
+
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Chunking;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.type.Layout;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.plan.Ask;
+import dev.lanternfish.proxy.ProxyCache;
+import io.airlift.slice.Slice;
+import io.airlift.slice.SliceUtf8;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One ask, compiled: which rows need it and with what arguments, and its columns of answers. */
+final class CompiledQuestion {
+  private final CallSite site;
+  private final int column;
+  private final Selector arguments;
+  private final List<SqlType> types;
+  private final AnswerRoom room;
+  private final @Nullable Guesser guesser;
+  private long answered;
+
+  /**
+   * @param column where its answer goes in the wide row; the reason for a failure is next
+   */
+  CompiledQuestion(
+      Ask ask, int column, int columns, StatementContext statement, ProxyCache proxies) {
+    this.site = ask.site();
+    this.column = column;
+    this.arguments = new Selector(ask.guard(), ask.arguments(), columns, statement);
+    this.types = ask.arguments().stream().map(Expr::type).toList();
+    this.room = new AnswerRoom(site);
+    this.guesser = site.proxy() instanceof String key ? new Guesser(site, proxies.load(key)) : null;
+  }
+
+  /** Done once rows can be asked about. */
+  CompletableFuture<?> ready() {
+    return guesser == null ? Operator.NOT_BLOCKED : guesser.loaded();
+  }
+
+  /** The learned proxy's answer, if there is one and it is sure. */
+  @Nullable Answer guess(List<Object> values) {
+    return guesser == null ? null : guesser.guess(values);
+  }
+
+  CallSite site() {
+    return site;
+  }
+
+  long answered() {
+    return answered;
+  }
+
+  AnswerRoom room() {
+    return room;
+  }
+
+  /** For each row its arguments, which share no memory with the page, or null for no call. */
+  List<@Nullable List<Object>> argumentsOf(Page wide) {
+    int rows = wide.getPositionCount();
+    List<@Nullable List<Object>> byRow = new ArrayList<>(Collections.nCopies(rows, null));
+    Selector.Selected guarded = arguments.select(wide);
+    int[] positions = guarded.positions();
+    Block[] blocks =
+        IntStream.range(0, types.size()).mapToObj(guarded.values()::getBlock).toArray(Block[]::new);
+    @Nullable Object[] previous = new Object[blocks.length];
+    for (int row = 0; row < positions.length; row++) {
+      @Nullable Object[] values = new Object[blocks.length];
+      boolean complete = true;
+      for (int i = 0; i < blocks.length; i++) {
+        boolean repeats = row > 0 && blocks[i] instanceof RunLengthEncodedBlock;
+        values[i] = repeats ? previous[i] : read(i, blocks[i], row);
+        complete &= values[i] != null;
+      }
+      previous = values;
+      if (complete && !(site.function().skipsBlankText() && isBlank(values[0]))) {
+        byRow.set(positions[row], Arrays.asList(values));
+      }
+    }
+    return byRow;
+  }
+
+  private static boolean isBlank(@Nullable Object text) {
+    return text instanceof List<?> group
+        ? Chunking.areAllBlank(group)
+        : text instanceof Slice bytes && SliceUtf8.leftTrim(bytes).length() == 0;
+  }
+
+  private @Nullable Object read(int argument, Block block, int position) {
+    SqlType type = types.get(argument);
+    return argument == 0 && type.layout() == Layout.BYTES && !block.isNull(position)
+        ? type.blockType().getSlice(block, position).copy()
+        : Values.read(type, block, position);
+  }
+
+  /** Sets this ask's two columns of a wide page. A row that made no call has a null answer. */
+  void fill(Block[] wide, List<@Nullable Answer> answers) {
+    List<@Nullable Object> values = new ArrayList<>(answers.size());
+    List<@Nullable String> reasons = new ArrayList<>(answers.size());
+    for (Answer answer : answers) {
+      Object value = answer instanceof Answer.Value found ? found.value() : null;
+      if (value != null) {
+        room.observe(AnswerRoom.sizeOf(value));
+      }
+      answered += answer == null ? 0 : 1;
+      values.add(value);
+      String mark = guesser != null && guesser.gave(answer) ? CallSite.FROM_PROXY : null;
+      reasons.add(answer instanceof Answer.RowFailure failure ? describe(failure) : mark);
+    }
+    wide[column] = Values.block(site.function().resultType(), values);
+    wide[column + 1] = Values.block(SqlType.TEXT, reasons);
+  }
+
+  static String describe(Answer.RowFailure failure) {
+    return failure.reason().name().toLowerCase(Locale.ROOT) + ": " + failure.message();
+  }
+}

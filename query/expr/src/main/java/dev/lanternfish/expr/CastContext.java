@@ -1,8 +1,0 @@
-package dev.lanternfish.expr;
-
-/** Where a cast happens. Each context allows all that the ones before it do. */
-public enum CastContext {
-  IMPLICIT,
-  ASSIGNMENT,
-  EXPLICIT
-}

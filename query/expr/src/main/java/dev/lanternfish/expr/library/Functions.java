@@ -1,0 +1,119 @@
+package dev.lanternfish.expr.library;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.aggregate.AggregateFunction;
+import dev.lanternfish.expr.function.Declaration;
+import dev.lanternfish.expr.function.FunctionKind;
+import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.function.Overload;
+import dev.lanternfish.expr.function.Resolved;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.function.SetFunction;
+import dev.lanternfish.expr.function.Signature;
+import dev.lanternfish.expr.type.CastContext;
+import dev.lanternfish.expr.type.Casts;
+import dev.lanternfish.expr.vector.Vector;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The built-in functions and operators, under PostgreSQL's names and its rules for overloads. */
+public final class Functions {
+  private Functions() {}
+
+  /** Chooses among the overloads of a name, or fails with 42883 or 42725. */
+  public static Signature resolve(String name, List<SqlType> argumentTypes) {
+    return Builtins.LIBRARY.resolve(name, argumentTypes).signature();
+  }
+
+  /** Every function and operator that can be called. */
+  public static List<Declaration> declarations() {
+    return Builtins.LIBRARY.declarations();
+  }
+
+  public static Optional<FunctionKind> kindOf(String name) {
+    return Builtins.LIBRARY.overloads(name).stream().findFirst().map(Overload::kind);
+  }
+
+  /**
+   * From its arguments, the rows of a set-returning function, made as they are asked for. Values
+   * are in their {@link Values} form.
+   */
+  public static BiFunction<List<Vector>, Integer, Iterator<? extends List<?>>> rows(
+      String name, List<SqlType> types, StatementContext context) {
+    Resolved resolved = Builtins.LIBRARY.resolve(name, types);
+    SqlType result = resolved.signature().result();
+    return (arguments, row) ->
+        rows(resolved, new Row(new Kernel.Batch(arguments, row + 1, result, context), row));
+  }
+
+  private static Iterator<? extends List<?>> rows(Resolved resolved, Row arguments) {
+    for (int i = 0; resolved.signature().strict() && i < arguments.count(); i++) {
+      boolean[] nulls = arguments.batch().argument(i).nulls();
+      if (nulls != null && nulls[arguments.position()]) {
+        return Collections.emptyIterator();
+      }
+    }
+    Iterator<?> rows = resolved.as(SetFunction.class).apply(arguments).iterator();
+    return Iterators.transform(
+        rows,
+        row ->
+            resolved.signature().columns().size() == 1
+                ? Collections.singletonList(row)
+                : (List<?>) requireNonNull(row));
+  }
+
+  /**
+   * The type that carries an aggregate's partial result, or null if it must see all of a group at
+   * once.
+   */
+  public static @Nullable SqlType aggregateStateType(String name, List<SqlType> argumentTypes) {
+    return switch (aggregate(name, argumentTypes).partial()) {
+      case RESULT -> resolve(name, argumentTypes).result();
+      case BYTES -> SqlType.BYTEA;
+      case NONE -> null;
+    };
+  }
+
+  public static AggregateFunction aggregate(String name, List<SqlType> argumentTypes) {
+    List<SqlType> declared = new ArrayList<>(argumentTypes);
+    if (kindOf(name).equals(Optional.of(FunctionKind.ORDERED_SET))) {
+      // A plan has the sorted value first, and a declaration has it last.
+      Collections.rotate(declared, -1);
+    }
+    return Builtins.LIBRARY.resolve(name, declared).as(AggregateFunction.class);
+  }
+
+  /** A call of a scalar function or operator, with the casts that its arguments need. */
+  public static Expr call(String name, List<Expr> arguments) {
+    Signature signature = resolve(name, types(arguments));
+    List<Expr> cast = new ArrayList<>();
+    for (int i = 0; i < arguments.size(); i++) {
+      cast.add(Casts.coerce(arguments.get(i), signature.parameters().get(i), CastContext.IMPLICIT));
+    }
+    return new Expr.Call(name, List.copyOf(cast), signature.result());
+  }
+
+  /** Whether evaluating the expression twice on one row can give two results. */
+  public static boolean isVolatile(Expr expr) {
+    return (expr instanceof Expr.Call call && signature(call).isVolatile())
+        || expr.arguments().stream().anyMatch(Functions::isVolatile);
+  }
+
+  public static List<SqlType> types(List<Expr> expressions) {
+    return expressions.stream().map(Expr::type).toList();
+  }
+
+  private static Signature signature(Expr.Call call) {
+    return resolve(call.function(), types(call.arguments()));
+  }
+}

@@ -1,0 +1,158 @@
+package dev.lanternfish.planner.cost;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.PageProcessor;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Runs conditions and expressions on a sample of a table. That sees what statistics cannot: skew,
+ * conditions that go together, and texts that repeat. It takes up to a few seconds.
+ */
+public record SampledStatistics(StatisticsSource source, StatementContext context) {
+  private static final int MOST_EXAMPLES = 4000;
+  private static final long MOST_EXAMPLE_BYTES = 8 << 20;
+
+  /** The values whose hashes are lowest, once mixed. */
+  private static final class Examples {
+    private record Example(List<?> values, long bytes) {}
+
+    private final NavigableMap<Integer, Example> kept = new TreeMap<>();
+    private int highest = Integer.MAX_VALUE;
+    private long keptBytes;
+
+    void offer(List<?> values, int hash, long bytes) {
+      int rank = Hashing.murmur3_32_fixed().hashInt(hash).asInt();
+      if (rank < highest && kept.putIfAbsent(rank, new Example(values, bytes)) == null) {
+        keptBytes += bytes;
+      }
+      while (kept.size() > MOST_EXAMPLES || keptBytes > MOST_EXAMPLE_BYTES) {
+        highest = kept.lastKey();
+        keptBytes -= kept.pollLastEntry().getValue().bytes;
+      }
+    }
+
+    List<List<?>> values() {
+      return kept.values().stream().<List<?>>map(Example::values).toList();
+    }
+  }
+
+  /**
+   * The sampled rows that passed.
+   *
+   * @param weight how many of the table's rows each stands for
+   * @param values a hash of each one's values
+   * @param examples some of the different values, drawn evenly
+   */
+  public record Tally(
+      double weight, Multiset<Integer> values, double bytesPerRow, List<List<?>> examples) {
+    double shareNotIn(Tally other) {
+      return (double) values.stream().filter(value -> !other.values.contains(value)).count()
+          / Math.max(1, values.size());
+    }
+
+    /** A sample that found nothing may just have missed it. */
+    public double rows() {
+      return values.isEmpty() ? (weight - 1) / 2 : values.size() * weight;
+    }
+
+    /**
+     * The different values in a share of the rows. Beyond the sample, new ones are taken to go on
+     * coming as fast as at its end, which errs high.
+     */
+    public double distinct(double share) {
+      double samples = share * weight;
+      return values.isEmpty()
+          ? rows() * share
+          : values.entrySet().stream()
+              .mapToInt(Multiset.Entry::getCount)
+              .mapToDouble(
+                  count -> count == 1 ? samples : 1 - Math.pow(Math.max(0, 1 - samples), count))
+              .sum();
+    }
+  }
+
+  /**
+   * Empty unless the relation only filters, extends or sorts a scan, and the terms need no model.
+   */
+  public Optional<Tally> tally(Rel rel, Term condition, List<Term> values) {
+    return switch (rel) {
+      case Rel.Sort sort -> tally(sort.input(), condition, values);
+      case Rel.Barrier barrier
+          when Terms.cannotFail(condition) && values.stream().allMatch(Terms::cannotFail) ->
+          tally(barrier.input(), condition, values);
+      case Rel.Filter filter ->
+          tally(filter.input(), Logic.and(List.of(filter.condition(), condition)), values);
+      case Rel.Compute compute when Rels.terms(compute).stream().allMatch(Terms::canInline) -> {
+        Map<Variable, Term> definitions = Terms.definitions(compute.assignments());
+        yield tally(
+            compute.input(),
+            Terms.substitute(condition, definitions),
+            values.stream().map(value -> Terms.substitute(value, definitions)).toList());
+      }
+      case Rel.Scan scan when !(scan.source() instanceof ScanSource.Coordinator) ->
+          ofScan(scan, condition, values);
+      default -> Optional.empty();
+    };
+  }
+
+  private Optional<Tally> ofScan(Rel.Scan scan, Term condition, List<Term> values) {
+    List<Term> terms = Stream.concat(Stream.of(condition), values.stream()).toList();
+    List<Variable> columns = List.copyOf(Terms.variables(terms));
+    if (!scan.variables().containsAll(columns) || terms.stream().anyMatch(Terms::isVolatile)) {
+      return Optional.empty();
+    }
+    Multiset<Integer> hashes = HashMultiset.create();
+    long[] bytes = {0};
+    Examples examples = new Examples();
+    try {
+      PageProcessor processor =
+          new PageProcessor(
+              Terms.toExpr(condition, columns),
+              values.stream().map(value -> Terms.toExpr(value, columns)).toList(),
+              context);
+      double weight =
+          source.sample(
+              Rels.toScan(scan, columns, condition),
+              page -> {
+                for (List<?> row : Values.rows(Terms.types(values), processor.process(page))) {
+                  if (row.stream().allMatch(Objects::nonNull)) {
+                    int hash = row.hashCode();
+                    long size = row.stream().mapToLong(value -> value.toString().length()).sum();
+                    hashes.add(hash);
+                    bytes[0] += size;
+                    examples.offer(row, hash, size);
+                  }
+                }
+              });
+      return Double.isNaN(weight)
+          ? Optional.empty()
+          : Optional.of(
+              new Tally(
+                  weight,
+                  hashes,
+                  (double) bytes[0] / Math.max(1, hashes.size()),
+                  examples.values()));
+    } catch (SqlException e) {
+      // The statement itself may never reach the row that failed.
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.lanternfish.sql;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.syntax.QualifiedName;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one statement may know about the catalog and its session, as of one snapshot. */
+public interface BinderCatalog {
+  /** The table or view of that name, by the search path if the name has no schema. */
+  Optional<Relation> relation(QualifiedName name);
+
+  /** A table as it was committed at a time, with the columns that it had then. */
+  default Relation asOf(Relation table, Instant time) {
+    throw hasNoHistory(table.name());
+  }
+
+  static SqlException hasNoHistory(QualifiedName name) {
+    return new SqlException(
+        SqlState.WRONG_OBJECT_TYPE,
+        "FOR SYSTEM_TIME AS OF needs a table in the store, and \"" + name + "\" is not one");
+  }
+
+  /** Fails with 42501 unless the user holds the privilege. */
+  void checkPrivilege(Relation relation, Privilege privilege);
+
+  /** As for SELECT, though it reads only the rows that the statement writes. */
+  default void checkReturning(Relation.Table table) {
+    checkPrivilege(table, Privilege.SELECT);
+  }
+
+  /** Whether the statement's own user, and not a view's owner, may read all rows of a table. */
+  boolean isOpenToUser(Relation.Table table);
+
+  /** The catalog in which a view's query is bound, which has the privileges of the view's owner. */
+  BinderCatalog insideView(Relation.View view);
+
+  /**
+   * The named model, or with null the default one of that kind. Fails if there is none, or if the
+   * user may not use it. The binder checks the kind of a named model.
+   */
+  Model model(@Nullable String name, Model.Kind kind);
+
+  /**
+   * The rows of {@code read_parquet}, {@code read_csv}, {@code read_json} or {@code read_iceberg}.
+   * Fails if the user may not read server-side files.
+   *
+   * @param format the function's name after {@code read_}
+   * @param options its named arguments, as text
+   */
+  ScanSource files(String format, String path, Map<String, String> options);
+
+  /** The same as a table. Inside a view it has the columns that it had when the view was made. */
+  default Relation.Table fileTable(String format, String path, Map<String, String> options) {
+    ScanSource source = files(format, path, options);
+    return new Relation.Table(
+        new QualifiedName(null, path),
+        source.columns().stream().map(ColumnDefinition::of).toList(),
+        source);
+  }
+
+  /**
+   * A function that depends on the session or the catalog, such as {@code version} or {@code
+   * format_type}. It takes precedence over a built-in of the same name. The keywords CURRENT_USER,
+   * SESSION_USER, CURRENT_SCHEMA and CURRENT_CATALOG arrive as {@code current_user}, {@code
+   * session_user}, {@code current_schema} and {@code current_database}. A cast of text to {@code
+   * regclass} arrives as {@code regclassin(text)}, which returns oid, and a cast of a number to it
+   * as {@code regclassout(oid)}, which returns text; likewise for the other {@code reg} types.
+   */
+  Optional<CatalogFunction> function(String name, int argumentCount);
+
+  /** The functions of that name that users made, in the order of the search path. */
+  default List<UserFunction> userFunctions(QualifiedName name) {
+    return List.of();
+  }
+
+  /** Whether a function that fits a call better may take it from one earlier on the search path. */
+  default boolean mayOutrank(UserFunction later, UserFunction earlier) {
+    return true;
+  }
+
+  /**
+   * The catalog in which a function's body is bound, with the privileges of the statement's user.
+   * Fails with 42501 unless they may call it.
+   */
+  default BinderCatalog insideFunction(UserFunction function) {
+    return this;
+  }
+
+  /** What the expression of a {@link CatalogFunction.Inlined} sees. */
+  default BinderCatalog insideCatalogFunction(String name) {
+    return this;
+  }
+}

@@ -1,0 +1,66 @@
+package dev.lanternfish.catalog;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Who owns an object, and what each other role may do with it. */
+public record Access(String owner, Map<String, Set<Privilege>> grants) {
+  /** The role that every user belongs to. */
+  public static final String PUBLIC = "public";
+
+  public static final Set<Privilege> ON_RELATIONS =
+      Sets.immutableEnumSet(EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE));
+  public static final Set<Privilege> ON_SCHEMAS =
+      Sets.immutableEnumSet(Privilege.USAGE, Privilege.CREATE);
+
+  public static final Set<Privilege> ON_FUNCTIONS = Sets.immutableEnumSet(Privilege.EXECUTE);
+
+  public static Access ownedBy(String owner) {
+    return new Access(owner, Map.of());
+  }
+
+  public Access withOwner(String newOwner) {
+    return new Access(newOwner, grants).with(newOwner, Set.of());
+  }
+
+  public Access grant(String role, Set<Privilege> privileges) {
+    return role.equals(owner) ? this : with(role, Sets.union(of(role), privileges));
+  }
+
+  public Access revoke(String role, Set<Privilege> privileges) {
+    return with(role, Sets.difference(of(role), privileges));
+  }
+
+  /** Without a role that no longer exists, so that a later one of its name gets nothing. */
+  public Access without(String role, String heir) {
+    return (owner.equals(role) ? withOwner(heir) : this).with(role, Set.of());
+  }
+
+  public Set<Privilege> of(String role) {
+    return grants.getOrDefault(role, Set.of());
+  }
+
+  /** The grants, after one that gives the owner all that is possible. */
+  public Map<String, Set<Privilege>> withOwnersGrant(Set<Privilege> possible) {
+    Map<String, Set<Privilege>> all = new LinkedHashMap<>(Map.of(owner, possible));
+    grants.forEach(all::putIfAbsent);
+    return all;
+  }
+
+  public boolean mentions(String role) {
+    return owner.equals(role) || grants.containsKey(role);
+  }
+
+  private Access with(String role, Set<Privilege> privileges) {
+    Map<String, Set<Privilege>> changed = new TreeMap<>(grants);
+    changed.put(role, new TreeSet<>(privileges));
+    changed.values().removeIf(Set::isEmpty);
+    return new Access(owner, changed);
+  }
+}

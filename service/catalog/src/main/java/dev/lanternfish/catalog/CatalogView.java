@@ -1,0 +1,148 @@
+package dev.lanternfish.catalog;
+
+import dev.lanternfish.sql.statement.FunctionName;
+import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.ConflictException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Typed access to a catalog snapshot, and to the changes that an {@link Edit} has made to it. */
+public final class CatalogView {
+  private final CatalogSnapshot base;
+  private Change change = Change.NONE;
+  private @Nullable CatalogSnapshot changed;
+
+  public CatalogView(CatalogSnapshot base) {
+    this.base = base;
+  }
+
+  public <T> Optional<T> get(Keyspace<T> space, String name) {
+    return current().get(space.key(name), space.type());
+  }
+
+  public <T> T require(Keyspace<T> space, String name) {
+    return get(space, name).orElseThrow(() -> space.missing(name));
+  }
+
+  public boolean contains(Keyspace<?> space, String name) {
+    return current().contains(space.key(name));
+  }
+
+  public boolean isEmpty(Keyspace<?> space) {
+    return !current().containsAny(space.key(""));
+  }
+
+  public <T> List<T> list(Keyspace<T> space) {
+    return List.copyOf(current().list(space.key(""), space.type()).values());
+  }
+
+  /** The entries whose names are a {@link Keyspace#path} in this group. */
+  public <T> List<T> list(Keyspace<T> space, String group) {
+    return List.copyOf(current().list(space.key(Keyspace.path(group, "")), space.type()).values());
+  }
+
+  /** The functions of a schema that are called by this name. */
+  public List<RelationEntry> overloads(QualifiedName name) {
+    return current()
+        .list(Keyspace.RELATIONS.key(RelationEntry.key(name) + "("), RelationEntry.class)
+        .values()
+        .stream()
+        .filter(
+            entry ->
+                entry.routine().isPresent()
+                    && FunctionName.plain(entry.qualifiedName()).equals(name))
+        .toList();
+  }
+
+  /** The views that read a relation, directly or through other views. */
+  public List<RelationEntry> dependents(RelationEntry relation) {
+    List<RelationEntry> others = new ArrayList<>(list(Keyspace.RELATIONS));
+    List<RelationEntry> found = new ArrayList<>(List.of(relation));
+    for (int i = 0; i < found.size(); i++) {
+      QualifiedName read = found.get(i).qualifiedName();
+      List<RelationEntry> readers = others.stream().filter(view -> view.dependsOn(read)).toList();
+      others.removeAll(readers);
+      found.addAll(readers);
+    }
+    return found.subList(1, found.size());
+  }
+
+  public <T> void create(Keyspace<T> space, String name, T entry) {
+    if (contains(space, name)) {
+      throw space.duplicate(name);
+    }
+    put(space, name, entry);
+  }
+
+  public <T> void update(Keyspace<T> space, String name, UnaryOperator<T> update) {
+    put(space, name, update.apply(require(space, name)));
+  }
+
+  public <T> void put(Keyspace<T> space, String name, T entry) {
+    add(Change.NONE.put(space.key(name), entry));
+  }
+
+  public void remove(Keyspace<?> space, String name) {
+    if (!contains(space, name)) {
+      throw space.missing(name);
+    }
+    add(Change.NONE.delete(space.key(name)));
+  }
+
+  /** Passes over the names that do not exist. */
+  public void removeAll(Keyspace<?> space, Collection<String> names) {
+    CatalogSnapshot before = current();
+    Change removals = Change.NONE;
+    for (String name : names) {
+      if (before.contains(space.key(name))) {
+        removals = removals.delete(space.key(name));
+      }
+    }
+    add(removals);
+  }
+
+  /** Adds a change of keys that another module defines. */
+  public void add(Change more) {
+    change = change.and(more);
+    changed = null;
+  }
+
+  /** Adds a change that another module makes of the catalog as it now stands. */
+  public void apply(Function<CatalogSnapshot, Change> step) {
+    add(step.apply(current()));
+  }
+
+  /** The relation as it stands now, unless another transaction has dropped or renamed it. */
+  public RelationEntry latest(RelationEntry seen) {
+    return get(Keyspace.RELATIONS, seen.key())
+        .filter(found -> found.oid() == seen.oid())
+        .orElseThrow(
+            () ->
+                new ConflictException(
+                    "another transaction dropped or renamed %s \"%s\""
+                        .formatted(seen.kind(), seen.name())));
+  }
+
+  /** That of the commit which last wrote an entry. */
+  long version(Keyspace<?> space, String name) {
+    return base.version(space.key(name));
+  }
+
+  Change change() {
+    return change;
+  }
+
+  private CatalogSnapshot current() {
+    if (changed == null) {
+      changed = base.with(change);
+    }
+    return changed;
+  }
+}

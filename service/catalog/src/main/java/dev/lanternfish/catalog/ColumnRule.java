@@ -1,0 +1,58 @@
+package dev.lanternfish.catalog;
+
+import com.google.common.collect.Sets;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The only models that a column's values may be sent to. It is kept under the column's first id, so
+ * it follows renames and changes of type, and binds older snapshots too.
+ *
+ * @param relation the oid of the column's table
+ * @param origin the column that it was set on, for messages
+ */
+public record ColumnRule(String columnId, int relation, String origin, Set<String> models) {
+  public static final Keyspace<ColumnRule> KEYSPACE = Keyspace.of("column-rule", ColumnRule.class);
+
+  /** A column that got a new id with a new type. */
+  record Retyped(String columnId, int relation, String firstId) {
+    static final Keyspace<Retyped> KEYSPACE = Keyspace.of("retyped-column", Retyped.class);
+  }
+
+  public static String firstId(CatalogView catalog, String columnId) {
+    return catalog.get(Retyped.KEYSPACE, columnId).map(Retyped::firstId).orElse(columnId);
+  }
+
+  public static void noteNewId(CatalogView catalog, int relation, String firstId, String newId) {
+    catalog.put(Retyped.KEYSPACE, newId, new Retyped(newId, relation, firstId));
+  }
+
+  /** What is left once a column also holds values that are under another rule. */
+  public ColumnRule and(ColumnRule other) {
+    return other.models.containsAll(models)
+        ? this
+        : new ColumnRule(
+            columnId,
+            relation,
+            other.origin,
+            new TreeSet<>(Sets.intersection(models, other.models)));
+  }
+
+  public ColumnRule on(String otherColumnId, int otherRelation) {
+    return new ColumnRule(otherColumnId, otherRelation, origin, models);
+  }
+
+  /** Removes the rules of the tables that nothing can read any more. */
+  static void forgetUnused(CatalogView catalog) {
+    Set<Integer> readable = new HashSet<>();
+    catalog.list(Keyspace.RELATIONS).forEach(relation -> readable.add(relation.oid()));
+    catalog.list(DroppedRelation.KEYSPACE).forEach(relation -> readable.add(relation.oid()));
+    catalog.list(KEYSPACE).stream()
+        .filter(rule -> !readable.contains(rule.relation))
+        .forEach(rule -> catalog.remove(KEYSPACE, rule.columnId));
+    catalog.list(Retyped.KEYSPACE).stream()
+        .filter(column -> !readable.contains(column.relation))
+        .forEach(column -> catalog.remove(Retyped.KEYSPACE, column.columnId));
+  }
+}

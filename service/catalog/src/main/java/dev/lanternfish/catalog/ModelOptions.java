@@ -1,0 +1,164 @@
+package dev.lanternfish.catalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import dev.lanternfish.catalog.settings.Options;
+import dev.lanternfish.catalog.settings.Quantities;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.Providers;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Turns the options of CREATE MODEL into a model. */
+final class ModelOptions {
+  private static final Duration DEFAULT_CACHE_TTL = Duration.ofDays(30);
+  private static final int MAX_PACK_ROWS = 100;
+  private static final int MAX_TEMPERATURE = 2;
+  private static final List<String> CHAT_ONLY =
+      List.of(
+          "temperature",
+          "max_output_tokens",
+          "pack_rows",
+          "structured_output",
+          "system_message",
+          "reuse_answers");
+
+  private ModelOptions() {}
+
+  /**
+   * These options are off by default. Only the first has a measured gain, or a journal entry.
+   *
+   * <ul>
+   *   <li>{@code pack_rows} gives up to that many times the rows on a quota of requests. With 16,
+   *       and a proxy, a job made 0.025 calls a row. It is off, since a model can swap the answers
+   *       in a pack. Turn it on for short texts where requests are the limit. See
+   *       journal/checked-packing.md and docs/internals/benchmarks.md.
+   *   <li>{@code fallback_gateway} keeps work going in an outage. It is off, since it needs a
+   *       second gateway that serves the same model. Set it where there is one.
+   *   <li>{@code share_answers = 'user'} hides from each user what others have asked. It is off,
+   *       since each then pays for the same answer. Turn it on where that is secret.
+   *   <li>{@code structured_output = 'prompt'} reaches a model that mishandles schemas. It is off,
+   *       since more answers then miss their shape. Turn it on for such a model.
+   *   <li>{@code parameters} and {@code max_output_tokens} pass a provider's own options and
+   *       replace the functions' caps. They are off, since those suit most models. Set them for one
+   *       that needs more, or whose answers are cut off.
+   *   <li>A {@code temperature} above 0 gives each row a random answer of its own. It is off, since
+   *       no answer is then reused. Raise it where answers should vary.
+   * </ul>
+   */
+  static Model parse(ModelEntry entry, CatalogView catalog) {
+    var given = new Options("model", entry.options());
+    Function<String, Gateway> gateways = name -> catalog.require(Keyspace.GATEWAYS, name);
+    Gateway gateway = given.required("gateway", gateways);
+    Model.Kind kind = constant(given, "kind", Model.Kind.CHAT);
+    Double temperature =
+        given
+            .optional("temperature", ModelOptions::temperature)
+            .orElse(Optional.of(0.0))
+            .orElse(null);
+    var model =
+        new Model(
+            entry.name(),
+            gateway,
+            given.optional("fallback_gateway", gateways).orElse(null),
+            kind,
+            given.optional("name", ModelOptions::remoteName).orElse(entry.name()),
+            prices(given),
+            temperature,
+            given.optional("parameters", ModelOptions::parameters).orElse(Model.NO_PARAMETERS),
+            given.optional("max_output_tokens", upTo(Integer.MAX_VALUE)).orElse(0),
+            given.optional("pack_rows", upTo(MAX_PACK_ROWS)).orElse(1),
+            constant(given, "structured_output", Model.StructuredOutput.SCHEMA),
+            given.optional("system_message", Quantities::flag).orElse(true),
+            given
+                .optional("reuse_answers", Quantities::flag)
+                .orElse(temperature == null || temperature == 0),
+            constant(given, "share_answers", Model.Sharing.ALL),
+            given
+                .optional("cache_ttl", value -> Quantities.duration(value, ChronoUnit.SECONDS))
+                .orElse(DEFAULT_CACHE_TTL),
+            entry.cacheGeneration(),
+            null,
+            entry.origin());
+    given.rejectUnknown();
+    for (String option : CHAT_ONLY) {
+      if (kind == Model.Kind.EMBEDDING && entry.options().containsKey(option)) {
+        throw invalid("the option \"" + option + "\" does not apply to an embedding model");
+      }
+    }
+    if (gateway.equals(model.fallback())) {
+      throw invalid("a model's fallback_gateway must differ from its gateway");
+    }
+    return model;
+  }
+
+  private static Model.Prices prices(Options given) {
+    Optional<Double> input = given.optional("input_price", Quantities::amount);
+    Optional<Double> output = given.optional("output_price", Quantities::amount);
+    return new Model.Prices(
+        input.orElse(0.0),
+        given.optional("cached_input_price", Quantities::amount).or(() -> input).orElse(0.0),
+        output.orElse(0.0),
+        input.isPresent() || output.isPresent());
+  }
+
+  private static <E extends Enum<E>> E constant(Options given, String name, E otherwise) {
+    return given
+        .optional(name, value -> Quantities.constant(value, otherwise.getDeclaringClass()))
+        .orElse(otherwise);
+  }
+
+  private static String remoteName(String value) {
+    checkArgument(!value.isBlank(), "expected the gateway's name for the model");
+    return value;
+  }
+
+  private static Optional<Double> temperature(String value) {
+    if (value.equalsIgnoreCase("unset")) {
+      return Optional.empty();
+    }
+    double temperature = Quantities.amount(value);
+    checkArgument(
+        temperature <= MAX_TEMPERATURE,
+        "expected a number from 0 to %s, or 'unset'",
+        MAX_TEMPERATURE);
+    return Optional.of(temperature);
+  }
+
+  /** In one spelling, since the parameters are part of each answer's key. */
+  private static String parameters(String value) {
+    try {
+      JsonNode fields =
+          Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(value);
+      checkArgument(fields.isObject(), "expected a JSON object");
+      for (String field : (Iterable<String>) fields::fieldNames) {
+        checkArgument(!Providers.create().reserves(field), "requests set \"%s\" themselves", field);
+      }
+      return Json.MAPPER
+          .writer()
+          .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+          .writeValueAsString(fields);
+    } catch (JsonProcessingException _) {
+      throw new IllegalArgumentException("expected a JSON object");
+    }
+  }
+
+  private static Function<String, Integer> upTo(int max) {
+    return value -> (int) Quantities.integer(value, 1, max);
+  }
+
+  private static SqlException invalid(String message) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}

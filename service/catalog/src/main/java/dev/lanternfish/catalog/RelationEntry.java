@@ -1,0 +1,267 @@
+package dev.lanternfish.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.sql.UserCall;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.FunctionDefinition;
+import dev.lanternfish.sql.statement.FunctionName;
+import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.TableName;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table, a view, or a function, whose name is its signature.
+ *
+ * @param oid stays the same through a rename, and differs in a new relation of the same name
+ * @param comments by column name, with the relation's own under the empty name
+ */
+public record RelationEntry(
+    int oid, String schema, String name, Access access, Body body, Map<String, String> comments) {
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Stored.class, name = "stored"),
+    @JsonSubTypes.Type(value = External.class, name = "external"),
+    @JsonSubTypes.Type(value = View.class, name = "view"),
+    @JsonSubTypes.Type(value = Routine.class, name = "function")
+  })
+  public sealed interface Body {}
+
+  /**
+   * An Iceberg table in our store, whose columns and files the tables module keeps.
+   *
+   * @param truncations tells a job that the table has been emptied since its snapshot
+   */
+  public record Stored(@Nullable Materialized view, long truncations) implements Body {
+    public Stored(@Nullable Materialized view) {
+      this(view, 0);
+    }
+  }
+
+  /**
+   * What makes a stored table a materialized view.
+   *
+   * @param answers the generation, of any model, that has its answers
+   * @param pieces the store's key for those of its last refresh
+   * @param unfilled whether that was WITH NO DATA, which earlier releases did not record
+   * @param asker whose name is in the keys of its answers: that of its first refresh with data
+   */
+  public record Materialized(
+      View query, long answers, @Nullable String pieces, boolean unfilled, @Nullable String asker) {
+    public Materialized refreshed(String key, boolean withData, String by) {
+      return new Materialized(query, answers, key, !withData, withData ? by : asker);
+    }
+
+    Materialized withQuery(View changed) {
+      return new Materialized(changed, answers, pieces, unfilled, asker);
+    }
+  }
+
+  /**
+   * An Iceberg table that another engine writes.
+   *
+   * @param columns as they were when it was defined
+   */
+  public record External(String location, List<Column> columns) implements Body {}
+
+  /**
+   * @param columnNames as written in CREATE VIEW
+   * @param columns as they were when it was made
+   */
+  public record View(
+      String sql, List<String> columnNames, List<Column> columns, List<Dependency> dependencies)
+      implements Body {
+    /** Built-in tables and files have no entry, and are left out. */
+    public List<RelationEntry> reads(CatalogView catalog) {
+      return dependencies.stream()
+          .map(Dependency::target)
+          .distinct()
+          .flatMap(name -> catalog.get(Keyspace.RELATIONS, key(name)).stream())
+          .toList();
+    }
+
+    /** Whether these have the types of its columns, and the names of those that it left unnamed. */
+    public boolean hasColumns(List<Column> given) {
+      return Lists.transform(given, Column::type).equals(Lists.transform(columns, Column::type))
+          && given
+              .subList(columnNames.size(), given.size())
+              .equals(columns.subList(columnNames.size(), columns.size()));
+    }
+
+    /** Whether it calls users' functions, and does not know where. */
+    public boolean lacksCalls() {
+      return dependencies.stream().anyMatch(on -> on.isFunction() && on.calls().isEmpty());
+    }
+
+    public View withCalls(ListMultimap<QualifiedName, UserCall> calls) {
+      return withDependencies(
+          dependencies.stream().map(on -> on.withCalls(calls.get(on.written()))).toList());
+    }
+
+    public View withDependencies(List<Dependency> changed) {
+      return new View(sql, columnNames, columns, changed);
+    }
+
+    /** With a change to what it knows of one relation. */
+    public View following(QualifiedName relation, UnaryOperator<Dependency> change) {
+      return withDependencies(
+          dependencies.stream()
+              .map(on -> on.target().equals(relation) ? change.apply(on) : on)
+              .toList());
+    }
+  }
+
+  /**
+   * A function.
+   *
+   * @param query its body, with what the names in it meant
+   */
+  public record Routine(
+      View query,
+      List<ColumnDefinition> parameters,
+      SqlType result,
+      boolean strict,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unstable)
+      implements Body {
+    public FunctionDefinition definition() {
+      return new FunctionDefinition(parameters, result, strict, unstable, query.sql());
+    }
+  }
+
+  public static SqlException missing(QualifiedName name) {
+    return FunctionName.isSignature(name.name())
+        ? new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist")
+        : Keyspace.RELATIONS.missing(name.toString());
+  }
+
+  public static String key(QualifiedName name) {
+    return Keyspace.path(requireNonNull(name.schema()), name.name());
+  }
+
+  public String key() {
+    return key(qualifiedName());
+  }
+
+  public QualifiedName qualifiedName() {
+    return new QualifiedName(schema, name);
+  }
+
+  public String kind() {
+    return switch (body) {
+      case Stored stored -> stored.view() == null ? "table" : "materialized view";
+      case External _ -> "table";
+      case View _ -> "view";
+      case Routine _ -> "function";
+    };
+  }
+
+  public Optional<Routine> routine() {
+    return Optional.ofNullable(body instanceof Routine routine ? routine : null);
+  }
+
+  public Optional<Materialized> materialized() {
+    return Optional.ofNullable(body instanceof Stored stored ? stored.view() : null);
+  }
+
+  /** Whether it is a materialized view that cannot be read until it is refreshed. */
+  public boolean awaitsRefresh() {
+    return materialized().filter(Materialized::unfilled).isPresent();
+  }
+
+  /** That of a function, or a view of either kind. */
+  public Optional<View> query() {
+    return body instanceof View view
+        ? Optional.of(view)
+        : materialized().map(Materialized::query).or(() -> routine().map(Routine::query));
+  }
+
+  public RelationEntry withQuery(View query) {
+    return withBody(
+        materialized()
+            .<Body>map(view -> new Stored(view.withQuery(query)))
+            .or(
+                () ->
+                    routine()
+                        .map(
+                            old ->
+                                new Routine(
+                                    query,
+                                    old.parameters(),
+                                    old.result(),
+                                    old.strict(),
+                                    old.unstable())))
+            .orElse(query));
+  }
+
+  /** Only a refresh changes the rows and columns of a materialized view. */
+  public void refuseIfMaterialized() {
+    if (materialized().isPresent()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"" + name + "\"");
+    }
+  }
+
+  public boolean temporary() {
+    return schema.startsWith(SchemaEntry.TEMPORARY_PREFIX);
+  }
+
+  public boolean dependsOn(QualifiedName relation) {
+    return query().orElse(null) instanceof View view
+        && view.dependencies().stream().anyMatch(used -> used.target().equals(relation));
+  }
+
+  /** Whether this is a view that uses the column now at a position of a table in our store. */
+  public boolean dependsOn(QualifiedName table, int position) {
+    return query().orElse(null) instanceof View view
+        && view.dependencies().stream()
+            .anyMatch(used -> used.target().equals(table) && used.uses(position));
+  }
+
+  /** The name of what must be a table in our store. */
+  public TableName tableName() {
+    return switch (body) {
+      case Stored _ -> new TableName(schema, name);
+      case External _ -> throw SqlException.unsupported("changing the external table " + name);
+      case View _, Routine _ ->
+          throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
+    };
+  }
+
+  public RelationEntry truncated() {
+    return body instanceof Stored(Materialized view, long count)
+        ? withBody(new Stored(view, count + 1))
+        : this;
+  }
+
+  public RelationEntry withName(String newName) {
+    return new RelationEntry(oid, schema, newName, access, body, comments);
+  }
+
+  public RelationEntry withAccess(Access changed) {
+    return new RelationEntry(oid, schema, name, changed, body, comments);
+  }
+
+  public RelationEntry withBody(Body changed) {
+    return new RelationEntry(oid, schema, name, access, changed, comments);
+  }
+
+  public RelationEntry withComment(String column, @Nullable String text) {
+    Map<String, String> changed = new TreeMap<>(comments);
+    changed.compute(column, (_, _) -> text);
+    return new RelationEntry(oid, schema, name, access, body, changed);
+  }
+}

@@ -1,0 +1,244 @@
+package dev.lanternfish.catalog;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.syntax.QualifiedName;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something that a statement needs its user to be allowed. It names its object and not the grant
+ * that met it, so it can be checked again on each newer catalog.
+ */
+public sealed interface RequiredPrivilege {
+  /** Fails with 42501 unless the user meets the need in this catalog. */
+  void check(CatalogView catalog, Principal user);
+
+  default boolean isMet(CatalogView catalog, Principal user) {
+    try {
+      check(catalog, user);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /**
+   * @param action completes "only an administrator may"
+   */
+  record Administrator(String action) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      user.requireAdministrator(action);
+    }
+  }
+
+  /** To let others at what one owns. */
+  record Sharing() implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (!mayShare(catalog, user)) {
+        user.requireAdministrator("share data, while users_may_share is off");
+      }
+    }
+  }
+
+  /** To fill a table from others. One who may not share must not widen who can read the rows. */
+  record Copy(RelationEntry target, List<RequiredPrivilege> reads) implements RequiredPrivilege {
+    /** Empty if the statement, which has these needs, reads no other relation. */
+    public static Optional<RequiredPrivilege> into(
+        RelationEntry target, Collection<RequiredPrivilege> needs) {
+      List<RequiredPrivilege> reads =
+          needs.stream()
+              .filter(
+                  need ->
+                      need instanceof InView
+                          || (need instanceof OnRelation on
+                              && on.privilege() == Privilege.SELECT
+                              && on.relation().oid() != target.oid()))
+              .flatMap(need -> Stream.concat(Stream.of(need), schemaOf(need).stream()))
+              .toList();
+      return reads.isEmpty() ? Optional.empty() : Optional.of(new Copy(target, reads));
+    }
+
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (mayShare(catalog, user)) {
+        return;
+      }
+      Stream.concat(Stream.of(DroppedRelation.lastAccess(catalog, target)), lendingViews(catalog))
+          .flatMap(access -> access.withOwnersGrant(Access.ON_RELATIONS).entrySet().stream())
+          .filter(
+              grant ->
+                  grant.getValue().contains(Privilege.SELECT)
+                      && !mayReadAll(catalog, grant.getKey()))
+          .forEach(
+              grant ->
+                  user.requireAdministrator(
+                      "fill %s with rows that its reader %s may not read, while users_may_share is off"
+                          .formatted(target.name(), grant.getKey())));
+    }
+
+    private static Optional<RequiredPrivilege> schemaOf(RequiredPrivilege read) {
+      return switch (read) {
+        case OnRelation on -> Optional.of(new OnSchema(on.relation().schema(), Privilege.USAGE));
+        case InView in -> schemaOf(in.need()).map(schema -> new InView(in.view(), schema));
+        default -> Optional.empty();
+      };
+    }
+
+    /** The views of the target whose readers need no privilege on it. */
+    private Stream<Access> lendingViews(CatalogView catalog) {
+      return catalog.dependents(target).stream()
+          .filter(view -> view.body() instanceof RelationEntry.View)
+          .map(RelationEntry::access)
+          .filter(access -> mayShare(catalog, Principal.of(catalog, access.owner())));
+    }
+
+    /** A role that has since been dropped is left with what everyone has. */
+    private boolean mayReadAll(CatalogView catalog, String role) {
+      Principal reader =
+          catalog.contains(Keyspace.ROLES, role) ? Principal.of(catalog, role) : Principal.EVERYONE;
+      return reads.stream().allMatch(read -> read.isMet(catalog, reader));
+    }
+  }
+
+  private static boolean mayShare(CatalogView catalog, Principal user) {
+    return user.administrator() || !ClusterSetting.USERS_MAY_SHARE.get(catalog).equals("off");
+  }
+
+  /** To act as a role. An administrator may act as any. */
+  record Membership(String role, String action) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (!user.roles().contains(role)) {
+        user.requireAdministrator(action);
+      }
+    }
+  }
+
+  /**
+   * @param privilege null for ownership, as in the other records
+   */
+  record OnRelation(RelationEntry relation, @Nullable Privilege privilege)
+      implements RequiredPrivilege {
+    /** Whether the relation's rows pass through the statement. */
+    public boolean readsRows() {
+      return privilege == Privilege.SELECT
+          || privilege == Privilege.UPDATE
+          || privilege == Privilege.DELETE;
+    }
+
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      Access access = DroppedRelation.lastAccess(catalog, relation);
+      user.require(privilege, access, relation.kind(), relation.name());
+    }
+  }
+
+  /**
+   * To own every function of a name. An overload that fits better would take over the calls of
+   * another's function, with their callers' privileges.
+   */
+  record OnOverloads(QualifiedName name) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      catalog.overloads(name).forEach(other -> new OnRelation(other, null).check(catalog, user));
+    }
+  }
+
+  /** A schema that does not exist needs nothing: naming it fails by itself. */
+  record OnSchema(String name, @Nullable Privilege privilege) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      catalog
+          .get(Keyspace.SCHEMAS, name)
+          .ifPresent(schema -> user.require(privilege, schema.access(), "schema", name));
+    }
+  }
+
+  record OnModel(String name, @Nullable Privilege privilege) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      catalog
+          .get(Keyspace.MODELS, name)
+          .ifPresent(model -> user.require(privilege, model.access(), "model", name));
+    }
+  }
+
+  /** Fails with 42704, since the answers of a dropped model would be paid for and not kept. */
+  record ModelExists(String name) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (!catalog.contains(Keyspace.MODELS, name)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT, "model \"" + name + "\" was dropped while in use");
+      }
+    }
+  }
+
+  /** A text whose answer has been erased would be asked about again, and could get another. */
+  record AnswersKept(String model, long firstGeneration, long generation)
+      implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (catalog.get(Keyspace.MODELS, model).orElse(null) instanceof ModelEntry now
+          && now.cacheGeneration() != generation) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            now.origin().generation() == firstGeneration
+                ? "the stored answers of model \"" + model + "\" were cleared while in use"
+                : "model \"" + model + "\" was dropped and created again while in use");
+      }
+    }
+  }
+
+  /** To send a column's values to a model. */
+  record SendColumn(String columnId, String model) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (catalog.get(ColumnRule.KEYSPACE, columnId).orElse(null) instanceof ColumnRule rule
+          && !rule.models().contains(model)) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "column %s may not be sent to model \"%s\": it permits %s"
+                .formatted(
+                    rule.origin(),
+                    model,
+                    rule.models().isEmpty() ? "none" : String.join(", ", rule.models())));
+      }
+    }
+  }
+
+  /**
+   * What the query of a view needs, and so its owner. Only one who may share lends it to the
+   * reader.
+   */
+  record InView(RelationEntry view, RequiredPrivilege need) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      new Lent(DroppedRelation.lastAccess(catalog, view).owner(), need).check(catalog, user);
+    }
+
+    /** With the owner that the statement saw, whoever owns the view in a later catalog. */
+    public RequiredPrivilege forOwnerAsSeen() {
+      return new Lent(view.access().owner(), need);
+    }
+  }
+
+  /** What a role needs on the user's behalf. */
+  record Lent(String role, RequiredPrivilege need) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      Principal owner = Principal.of(catalog, role);
+      need.check(catalog, owner);
+      if (!mayShare(catalog, owner)) {
+        need.check(catalog, user);
+      }
+    }
+  }
+}

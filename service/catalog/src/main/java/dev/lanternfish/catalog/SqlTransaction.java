@@ -1,0 +1,297 @@
+package dev.lanternfish.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.Tables;
+import dev.lanternfish.tables.Transaction;
+import dev.lanternfish.tables.spi.WrittenFile;
+import io.trino.spi.Page;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a transaction has staged, and what must happen once that commits. For one thread. */
+public final class SqlTransaction implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SqlTransaction.class);
+
+  /** A point to roll back to. */
+  public record Mark(Transaction.Savepoint savepoint, boolean changed, int followUps, int needs) {}
+
+  /** Runs the upload of held rows, and may stop waiting for it. */
+  public interface Uploader {
+    List<WrittenFile> run(Supplier<List<WrittenFile>> upload);
+  }
+
+  private record UserNeed(String user, RequiredPrivilege need) {}
+
+  private final Transaction staged;
+  private final List<LongConsumer> followUps = new ArrayList<>();
+
+  /** What the running statement needs. The commit needs it too, once the statement writes. */
+  private final Set<UserNeed> statementNeeds = new LinkedHashSet<>();
+
+  private final SequencedSet<UserNeed> commitNeeds = new LinkedHashSet<>();
+  private final Storage storage;
+  private final Map<String, RelationEntry> shown = new HashMap<>();
+  private final Map<TableName, Table> shownTables = new HashMap<>();
+  private final Map<TableName, Integer> namedColumns = new HashMap<>();
+  private @Nullable Transaction earlier;
+  private @Nullable HeldRows held;
+  private boolean changed;
+
+  public SqlTransaction(Transaction staged, Storage storage) {
+    this.staged = staged;
+    this.storage = storage;
+  }
+
+  /** The catalog with this transaction's own changes. */
+  public CatalogView catalog() {
+    var catalog = new CatalogView(staged.catalog());
+    shown.forEach((key, relation) -> catalog.put(Keyspace.RELATIONS, key, relation));
+    return catalog;
+  }
+
+  /** Takes over a transaction on an earlier snapshot, from which {@link #show} takes relations. */
+  public void readEarlierFrom(SqlTransaction other) {
+    earlier = other.staged;
+  }
+
+  /** Lets statements read a relation as the earlier snapshot defines it, in place of any other. */
+  public void show(RelationEntry relation) {
+    shown.put(relation.key(), relation);
+  }
+
+  /** The same, for a table with these rows. */
+  public void show(RelationEntry relation, Table rows) {
+    show(relation);
+    shownTables.put(relation.tableName(), rows);
+  }
+
+  /** Hides from statements' names the columns that a table has gained since an earlier version. */
+  public void hideColumnsAddedTo(Table first) {
+    namedColumns.put(first.name(), first.columns().size());
+  }
+
+  /** How many of a table's first columns can be named, unless all can. */
+  public Optional<Integer> namedColumns(RelationEntry table) {
+    return Optional.ofNullable(namedColumns.get(table.tableName()));
+  }
+
+  /** A newer catalog with this transaction's own definitions, for checking privileges. */
+  public CatalogView definitionsOn(CatalogSnapshot newer) {
+    return new CatalogView(staged.definitionsOn(newer));
+  }
+
+  public void startStatement() {
+    statementNeeds.clear();
+  }
+
+  public void need(String user, RequiredPrivilege need) {
+    statementNeeds.add(new UserNeed(user, need));
+  }
+
+  /** See {@link Transaction#require}. */
+  public void require(Consumer<CatalogView> condition) {
+    staged.require(newer -> condition.accept(new CatalogView(newer)));
+  }
+
+  /** See {@link Transaction#noteRead}. */
+  public void noteRead(TableName table) {
+    if (!shownTables.containsKey(table)) {
+      staged.noteRead(table);
+    }
+  }
+
+  /** See {@link Transaction#relyOnAbsence}. */
+  public void relyOnAbsence(TableName table, List<Set<Integer>> keys) {
+    staged.relyOnAbsence(table, keys);
+  }
+
+  public long catalogVersion() {
+    return staged.catalog().version();
+  }
+
+  /** See {@link Transaction#refresh}. */
+  public void refresh(CatalogSnapshot newest) {
+    staged.refresh(newest);
+  }
+
+  public Table table(RelationEntry relation) {
+    return Optional.ofNullable(shownTables.get(relation.tableName()))
+        .or(() -> staged.table(relation.tableName()))
+        .orElseThrow(() -> Keyspace.RELATIONS.missing(relation.name()));
+  }
+
+  public Table tableAsOf(RelationEntry relation, Instant time) {
+    TableName name = relation.tableName();
+    return (shownTables.containsKey(name) ? requireNonNull(earlier) : staged).tableAsOf(name, time);
+  }
+
+  /** See {@link Transaction#latest}. */
+  public Optional<Table> latest(TableName name) {
+    return staged.latest(name);
+  }
+
+  /** See {@link Transaction#hold}. */
+  public Tables.Hold holdFiles() {
+    return staged.hold();
+  }
+
+  /** Something about a table, for a list of all tables, which a damaged one must not break. */
+  public <T> Optional<T> describe(RelationEntry relation, Function<Table, T> property) {
+    try {
+      return Optional.of(property.apply(table(relation)));
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED && e.state() != SqlState.UNDEFINED_FILE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** See {@link Transaction#pin}. */
+  public Change pin(String job) {
+    if (earlier != null) {
+      staged.pinPastOf(earlier);
+    }
+    return staged.pin(job);
+  }
+
+  /** See {@link Transaction#addPastToPin}. */
+  public Change addPastToPin(String job, CatalogSnapshot catalog) {
+    return staged.addPastToPin(job, catalog);
+  }
+
+  /** The way to stage changes to tables. */
+  public Transaction changeTables() {
+    writeHeldRows();
+    beginChange();
+    return staged;
+  }
+
+  public void change(Edit edit) {
+    changeTables().update(edit::changeOf);
+  }
+
+  /** Appends rows that no statement can read until {@link #writeHeldRows} is called. */
+  public void hold(Table table, Page rows) {
+    beginChange();
+    if (held == null || !held.accepts(table)) {
+      writeHeldRows();
+      held = new HeldRows(table);
+    }
+    held.add(rows);
+  }
+
+  public long heldBytes() {
+    return held == null ? 0 : held.bytes();
+  }
+
+  /** Returns whether there were any. */
+  public boolean writeHeldRows() {
+    return writeHeldRows(Supplier::get);
+  }
+
+  public boolean writeHeldRows(Uploader uploader) {
+    HeldRows rows = held;
+    held = null;
+    if (rows != null) {
+      rows.write(staged, storage, uploader);
+    }
+    return rows != null;
+  }
+
+  /** Unlike {@link #hasChanges}, it is false after statements that found nothing to do. */
+  public boolean differsFromSnapshot() {
+    return held != null || !staged.catalog().equals(staged.catalog().committed());
+  }
+
+  public boolean hasChanges() {
+    return changed;
+  }
+
+  /** The action gets the version of the catalog that holds the commit. */
+  public void afterCommit(LongConsumer action) {
+    followUps.add(action);
+  }
+
+  public Mark mark() {
+    writeHeldRows();
+    return new Mark(staged.savepoint(), changed, followUps.size(), commitNeeds.size());
+  }
+
+  public void rollbackTo(Mark mark) {
+    held = null;
+    staged.rollbackTo(mark.savepoint());
+    changed = mark.changed();
+    while (commitNeeds.size() > mark.needs()) {
+      commitNeeds.removeLast();
+    }
+    followUps.subList(mark.followUps(), followUps.size()).clear();
+  }
+
+  /**
+   * Commits everything in one catalog entry. Once that has happened nothing is thrown, since a
+   * client takes an error to mean that nothing changed.
+   *
+   * @param last runs on the newest catalog just before the entry is written, and throws to refuse
+   * @return warnings about the follow-ups that failed
+   */
+  public List<Notice> commit(Edit last) {
+    if (!changed) {
+      return List.of();
+    }
+    writeHeldRows();
+    long version = staged.commit(last::changeOf).version();
+    List<Notice> warnings = new ArrayList<>();
+    for (LongConsumer followUp : followUps) {
+      try {
+        followUp.accept(version);
+      } catch (RuntimeException e) {
+        LOG.warn("A step after the commit of catalog version {} failed", version, e);
+        warnings.add(
+            Notice.warning(
+                SqlState.WARNING, "committed, but " + SqlException.from(e).getMessage()));
+      }
+    }
+    return warnings;
+  }
+
+  @Override
+  public void close() {
+    staged.close();
+    if (earlier != null) {
+      earlier.close();
+    }
+  }
+
+  private void beginChange() {
+    changed = true;
+    for (UserNeed each : statementNeeds) {
+      if (commitNeeds.add(each)) {
+        require(catalog -> each.need().check(catalog, Principal.of(catalog, each.user())));
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Settings and options, and the parsing of their values. */
+package dev.lanternfish.catalog.settings;

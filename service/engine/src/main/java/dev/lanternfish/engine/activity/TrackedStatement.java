@@ -1,0 +1,407 @@
+package dev.lanternfish.engine.activity;
+
+import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One statement from its start to its end: the way to cancel it, and its figures. Thread-safe. */
+public final class TrackedStatement {
+  private static final double ALMOST_DONE = 0.99;
+  private static final int MAX_TEXT_LENGTH = 20_000;
+  private static final DateTimeFormatter ID_TIME =
+      DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_").withZone(ZoneOffset.UTC);
+
+  /** One plan that the statement has run. Its execution is let go once its figures are final. */
+  private record Run(PlannedQuery plan, Supplier<ExecutionStats> stats, Purpose purpose) {
+    boolean aside() {
+      return purpose.isAside();
+    }
+  }
+
+  private final String id;
+  private final String user;
+  private final @Nullable String job;
+  private final String sql;
+  private final CallStats spentBefore;
+  private final Instant started = Instant.now();
+  private final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
+  private final List<Run> runs = new CopyOnWriteArrayList<>();
+  private final Set<RequiredPrivilege> needs = ConcurrentHashMap.newKeySet();
+  private final Set<RequiredPrivilege> watched = ConcurrentHashMap.newKeySet();
+  private final List<String> remarks = new CopyOnWriteArrayList<>();
+  private volatile @Nullable Execution running;
+  private volatile @Nullable Supplier<Progress> awaited;
+  private volatile long rows;
+  private volatile boolean acted;
+  private volatile CompletableFuture<Boolean> recordKept = CompletableFuture.completedFuture(true);
+  private volatile @Nullable String waitingFor;
+  private Progress shown;
+  private long shownNanos = System.nanoTime();
+  private volatile @Nullable Failure failure;
+  private volatile @Nullable Instant ended;
+
+  /**
+   * @param before where the earlier runs of a job got to
+   */
+  public TrackedStatement(
+      String id, String user, @Nullable String job, String sql, Progress before) {
+    this.id = id;
+    this.user = user;
+    this.job = job;
+    this.sql = cut(sql);
+    this.spentBefore = before.calls();
+    this.shown = before;
+  }
+
+  public TrackedStatement(String user, String sql) {
+    this(newId(), user, null, sql, Progress.NONE);
+  }
+
+  public static String newId() {
+    return ID_TIME.format(Instant.now())
+        + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 12);
+  }
+
+  public static SqlException cancelledByUser() {
+    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public String user() {
+    return user;
+  }
+
+  public @Nullable String job() {
+    return job;
+  }
+
+  public boolean isJob() {
+    return job != null;
+  }
+
+  /** Notes something that the statement uses. */
+  public void need(RequiredPrivilege need) {
+    needs.add(need);
+  }
+
+  /** Notes what its user must stay allowed for as long as the statement runs. */
+  public void watch(RequiredPrivilege need) {
+    watched.add(need);
+  }
+
+  /** Notes that it does something which needs no commit, such as writing a file. */
+  public void noteAction() {
+    acted = true;
+  }
+
+  boolean hasActed() {
+    return acted;
+  }
+
+  void recordIsKeptBy(CompletableFuture<Boolean> commit) {
+    recordKept = commit;
+  }
+
+  CompletableFuture<Boolean> recordKept() {
+    return recordKept;
+  }
+
+  boolean isCancelled() {
+    return cancelled.isDone();
+  }
+
+  public Set<RequiredPrivilege> needs() {
+    return Collections.unmodifiableSet(needs);
+  }
+
+  /** Cancels the statement if its user no longer has all that it needs. */
+  public void cancelUnlessAllowed(Supplier<CatalogSnapshot> newest) {
+    // Copied first, so that the catalog is never older than the one that allowed a need.
+    List<RequiredPrivilege> known = List.copyOf(watched);
+    var catalog = new CatalogView(newest.get());
+    try {
+      Principal principal = Principal.of(catalog, user);
+      known.forEach(need -> need.check(catalog, principal));
+    } catch (SqlException refusal) {
+      cancel(refusal);
+    }
+  }
+
+  public void cancel(SqlException reason) {
+    cancelled.complete(reason);
+    Execution execution = running;
+    if (execution != null) {
+      execution.cancel(cancelled.join());
+    }
+  }
+
+  /** Cancels the statement after a time, unless that is zero or the timer is cancelled first. */
+  public Future<?> cancelAfter(Duration timeout) {
+    var timer = new CompletableFuture<SqlException>();
+    if (timeout.isPositive()) {
+      timer.completeOnTimeout(
+          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"),
+          timeout.toMillis(),
+          TimeUnit.MILLISECONDS);
+      timer.thenAccept(this::cancel);
+    }
+    return timer;
+  }
+
+  public void checkNotCancelled() {
+    if (cancelled.isDone()) {
+      throw cancelled.join();
+    }
+  }
+
+  /** Waits for a result, but throws as soon as the statement is cancelled. */
+  public <T> T await(CompletableFuture<T> result) {
+    CompletableFuture.anyOf(result.exceptionally(_ -> null), cancelled).join();
+    checkNotCancelled();
+    if (result.isCompletedExceptionally()) {
+      throw SqlException.from(result.exceptionNow());
+    }
+    return result.join();
+  }
+
+  /** Sleeps, but throws as soon as the statement is cancelled. */
+  public void pause(Duration time) {
+    try {
+      throw Uninterruptibles.getUninterruptibly(cancelled, time);
+    } catch (TimeoutException | ExecutionException _) {
+      // It was not cancelled.
+    }
+  }
+
+  /** Follows an execution until {@link #detach}. */
+  public void attach(PlannedQuery plan, Execution execution, Purpose purpose) {
+    runs.add(new Run(plan, execution::stats, purpose));
+    running = execution;
+    waitingFor = null;
+    if (cancelled.isDone()) {
+      execution.cancel(cancelled.join());
+    }
+  }
+
+  /** Closes the attached execution and keeps its figures. */
+  public void detach() {
+    Execution execution = running;
+    if (execution != null) {
+      running = null;
+      execution.close();
+      ExecutionStats last = execution.stats();
+      runs.set(
+          runs.size() - 1, new Run(runs.getLast().plan(), () -> last, runs.getLast().purpose()));
+      runs.removeIf(run -> run.purpose().kind() == Purpose.Kind.LOOK_UP);
+    }
+  }
+
+  /** Makes this statement's notices report another's progress, as WAIT FOR JOB does. */
+  public void reportProgressOf(Supplier<Progress> other) {
+    awaited = other;
+  }
+
+  /** Passes a cancel on to another statement and reports its progress, as FETCH does. */
+  public void standFor(TrackedStatement other) {
+    passCancelTo(other);
+    reportProgressOf(other::progress);
+  }
+
+  public void passCancelTo(TrackedStatement other) {
+    cancelled.thenAccept(other::cancel);
+  }
+
+  public Notice progressNotice() {
+    Supplier<Progress> other = awaited;
+    return (other == null ? progress() : other.get()).notice();
+  }
+
+  public void countRows(long more) {
+    rows = rows + more;
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  /** Returns false if it had already ended. */
+  synchronized boolean end(@Nullable SqlException error) {
+    if (ended != null) {
+      return false;
+    }
+    detach();
+    failure = error == null ? null : Failure.of(error);
+    ended = Instant.now();
+    over.complete(null);
+    return true;
+  }
+
+  /** Takes a quick action, which runs at once if it has ended already. */
+  public void whenEnded(Runnable action) {
+    var _ = over.thenRun(action);
+  }
+
+  /** Says why a job is not advancing, until it starts another plan. */
+  public void waitFor(String reason) {
+    waitingFor = reason;
+  }
+
+  /** It never goes back. */
+  public Progress progress() {
+    Progress latest = measure();
+    synchronized (runs) {
+      long now = System.nanoTime();
+      shown = latest.after(shown, Duration.ofNanos(ended == null ? now - shownNanos : 0));
+      shownNanos = now;
+      return ended != null && failure == null ? shown.completed(rows) : shown;
+    }
+  }
+
+  private Progress measure() {
+    String waiting = waitingFor;
+    double fraction = 0;
+    long rowsDone = 0;
+    long estimatedCalls = 0;
+    CallStats calls = spentBefore;
+    Map<Answer.Reason, Long> failedRows = Map.of();
+    for (Run run : runs) {
+      ExecutionStats stats = run.stats().get();
+      calls = calls.plus(stats.calls());
+      waiting = stats.waitingFor().orElse(waiting);
+      if (run.aside()) {
+        continue;
+      }
+      fraction = Math.min(stats.progress(), ALMOST_DONE);
+      rowsDone = stats.rowsDone();
+      failedRows = run.plan().plan().callSites().isEmpty() ? failedRows : stats.failedRows();
+      estimatedCalls = Math.max(estimatedCalls, run.plan().estimatedCalls());
+    }
+    return new Progress(fraction, rowsDone, estimatedCalls, calls, failedRows, 0, waiting);
+  }
+
+  /** What each call site has used, leaving out the earlier runs of a job. */
+  public List<QueryInfo.SiteUsage> sites() {
+    // A proxy's samples count as their call site's.
+    Map<Object, QueryInfo.SiteUsage> sites = new LinkedHashMap<>();
+    for (Run run : runs.stream().sorted(Comparator.comparing(Run::aside)).toList()) {
+      Map<Integer, CallStats> used = run.stats().get().callsBySite();
+      for (CallSite site : run.plan().plan().callSites()) {
+        ProxyUse.Holder proxy = run.purpose().proxies().get(site.id());
+        sites.merge(
+            proxy == null ? sites.size() : proxy,
+            new QueryInfo.SiteUsage(
+                sites.size(),
+                site.function().sqlName(),
+                site.model().name(),
+                used.getOrDefault(site.id(), CallStats.ZERO),
+                proxy == null ? ProxyUse.NONE : proxy.get()),
+            QueryInfo.SiteUsage::plus);
+      }
+    }
+    return List.copyOf(sites.values());
+  }
+
+  /** The lines of the plans that have run, with their real figures so far. */
+  public List<String> analyzedPlan() {
+    List<String> lines = new ArrayList<>();
+    for (Run run : runs) {
+      if (!run.aside()) {
+        ExecutionStats stats = run.stats().get();
+        lines.addAll(run.plan().explainAnalyze(stats.rowsByNode(), stats.callsBySite()));
+      }
+    }
+    lines.addAll(remarks);
+    return lines;
+  }
+
+  /** Adds a line to the analyzed plan. */
+  public void remark(String remark) {
+    remarks.add(remark);
+  }
+
+  public List<String> remarks() {
+    return List.copyOf(remarks);
+  }
+
+  QueryInfo info(String coordinator, boolean withPlan) {
+    Execution execution = running;
+    ExecutionStats stats = execution == null ? null : execution.stats();
+    return new QueryInfo(
+        id,
+        coordinator,
+        user,
+        job,
+        sql,
+        state(stats != null && stats.queued()),
+        started,
+        ended,
+        rows,
+        progress(),
+        stats == null ? 0 : stats.bufferedBytes(),
+        sites(),
+        failure,
+        withPlan ? cut(String.join("\n", analyzedPlan())) : null);
+  }
+
+  private QueryInfo.State state(boolean queued) {
+    if (ended == null && !cancelled.isDone()) {
+      return queued ? QueryInfo.State.QUEUED : QueryInfo.State.RUNNING;
+    }
+    Failure error = ended == null ? Failure.of(cancelled.join()) : failure;
+    if (error == null) {
+      return QueryInfo.State.FINISHED;
+    }
+    return error.state() == SqlState.QUERY_CANCELED
+        ? QueryInfo.State.CANCELLED
+        : QueryInfo.State.FAILED;
+  }
+
+  /** Bounds a text that is kept after the statement has ended. */
+  static String cut(String text) {
+    return Ascii.truncate(text, MAX_TEXT_LENGTH, "...");
+  }
+
+  /** Lets a cancel stop this thread's work on the statement, until the result is closed. */
+  public CancellationCheck cancellation() {
+    return CancellationCheck.begin(cancelled);
+  }
+}

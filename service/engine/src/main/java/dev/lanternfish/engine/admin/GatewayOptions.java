@@ -1,0 +1,166 @@
+package dev.lanternfish.engine.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import dev.lanternfish.catalog.settings.Options;
+import dev.lanternfish.catalog.settings.Quantities;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Quota;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns the options of CREATE GATEWAY into a gateway, and back. */
+public final class GatewayOptions {
+  private static final Duration MAX_ROUND_TRIP = Duration.ofMillis(500);
+  private static final long MAX_RATE = 1_000_000_000_000L;
+  private static final Map<String, Gateway.Http> HTTP_VERSIONS =
+      Map.of("auto", Gateway.Http.AUTO, "1.1", Gateway.Http.HTTP_1_1, "2", Gateway.Http.HTTP_2);
+
+  private GatewayOptions() {}
+
+  /**
+   * These options are off by default.
+   *
+   * <ul>
+   *   <li>{@code requests_per_second} and {@code requests_per_minute} keep the cluster within a
+   *       quota with no 429s, using 98.8% of it at a round trip of 5 to 10 ms. Only the
+   *       administrator knows the quota, so set them whenever the gateway has one. See
+   *       journal/quota-scheme.md.
+   *   <li>{@code tokens_per_minute} does so for tokens, and is off and to be set for the same
+   *       reason. A {@code token_counting} of 'usage' used 95% of such a limit, where the default
+   *       used 86%. The default counts most, so change it only to the gateway's own rule. See
+   *       journal/token-limits.md.
+   *   <li>{@code max_in_flight} keeps a server with fixed slots from queueing. It is off, since it
+   *       caps the rate: 512 slots gave 1,485 requests a second. Set it for vLLM or llama.cpp. See
+   *       journal/hedging.md and journal/quota-scheme.md.
+   *   <li>{@code min_round_trip} raised the use of a quota 80 ms away from 91.3% to 98.8%. It is
+   *       off, since too high a figure can pass the quota. Set it for a distant gateway. See
+   *       journal/gateway-client.md and journal/moving-shares.md.
+   *   <li>{@code http = '2'} on a plain URL saves a connection for each open request. It is off,
+   *       since many servers do not take it. Turn it on for one that does.
+   *   <li>{@code ca_file} and {@code headers_env} reach a gateway that has a private certificate or
+   *       wants more headers. Most need neither, so set them only for one that does. The gains of
+   *       these last three were not measured, and they have no journal entry.
+   * </ul>
+   */
+  static Gateway parse(String name, Map<String, String> options) {
+    var given = new Options("gateway", options);
+    var gateway =
+        new Gateway(
+            name,
+            given.required("url", GatewayOptions::url),
+            new Quota(
+                limit(given, "requests_per_second"),
+                limit(given, "requests_per_minute"),
+                limit(given, "tokens_per_minute"),
+                limit(given, "max_in_flight"),
+                given
+                    .optional(
+                        "token_counting",
+                        value -> Quantities.constant(value, Quota.TokenCounting.class))
+                    .orElse(Quota.TokenCounting.PROMPT_PLUS_CAP),
+                given.optional("min_round_trip", GatewayOptions::roundTrip).orElse(Duration.ZERO)),
+            given.optional("api_key_env", GatewayOptions::variableName).orElse(null),
+            given.optional("timeout", GatewayOptions::timeout).orElse(Gateway.DEFAULT_TIMEOUT),
+            given
+                .optional(
+                    "http",
+                    value -> HTTP_VERSIONS.get(Quantities.choice(value, "auto", "1.1", "2")))
+                .orElse(Gateway.Http.AUTO),
+            given.optional("api_key_file", GatewayOptions::file).orElse(null),
+            given.optional("headers_env", GatewayOptions::variableNames).orElse(List.of()),
+            given.optional("ca_file", GatewayOptions::file).orElse(null));
+    given.rejectUnknown();
+    if (gateway.apiKeyEnv() != null && gateway.apiKeyFile() != null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a gateway takes api_key_env or api_key_file, not both");
+    }
+    return gateway;
+  }
+
+  static Map<String, String> of(Gateway gateway) {
+    Map<String, String> options = new LinkedHashMap<>();
+    options.put("url", gateway.url().toString());
+    Quota quota = gateway.quota();
+    putLimit(options, "requests_per_second", quota.requestsPerSecond());
+    putLimit(options, "requests_per_minute", quota.requestsPerMinute());
+    putLimit(options, "tokens_per_minute", quota.tokensPerMinute());
+    putLimit(options, "max_in_flight", quota.maxInFlight());
+    options.put("token_counting", Quantities.print(quota.tokenCounting()));
+    options.put("min_round_trip", Quantities.print(quota.minRoundTrip()));
+    options.compute("api_key_env", (_, _) -> gateway.apiKeyEnv());
+    options.compute("api_key_file", (_, _) -> gateway.apiKeyFile());
+    options.compute("ca_file", (_, _) -> gateway.caFile());
+    if (!gateway.headersEnv().isEmpty()) {
+      options.put("headers_env", String.join(", ", gateway.headersEnv()));
+    }
+    options.put("timeout", Quantities.print(gateway.timeout()));
+    Maps.filterValues(HTTP_VERSIONS, gateway.http()::equals)
+        .forEach((version, _) -> options.put("http", version));
+    return options;
+  }
+
+  private static long limit(Options given, String name) {
+    return given.optional(name, value -> Quantities.integer(value, 1, MAX_RATE)).orElse(Quota.NONE);
+  }
+
+  private static void putLimit(Map<String, String> options, String name, long limit) {
+    if (limit != Quota.NONE) {
+      options.put(name, Long.toString(limit));
+    }
+  }
+
+  private static URI url(String value) {
+    String expected = "expected a URL such as https://host/v1";
+    try {
+      var url = new URI(value);
+      checkArgument(url.getHost() != null && url.getPort() <= 65_535, expected);
+      checkArgument("http".equals(url.getScheme()) || "https".equals(url.getScheme()), expected);
+      checkArgument(url.getUserInfo() == null, "a URL may hold no key: use api_key_env");
+      return url;
+    } catch (URISyntaxException _) {
+      throw new IllegalArgumentException(expected);
+    }
+  }
+
+  private static String variableName(String value) {
+    checkArgument(
+        value.matches("[A-Za-z_]\\w*"), "expected the name of an environment variable, not a key");
+    return value;
+  }
+
+  private static List<String> variableNames(String value) {
+    return Splitter.on(',')
+        .trimResults()
+        .splitToStream(value)
+        .map(GatewayOptions::variableName)
+        .toList();
+  }
+
+  private static String file(String value) {
+    checkArgument(value.startsWith("/"), "expected the absolute path of a file on each worker");
+    return value;
+  }
+
+  private static Duration roundTrip(String value) {
+    Duration trip = Quantities.duration(value, ChronoUnit.MILLIS);
+    checkArgument(trip.compareTo(MAX_ROUND_TRIP) <= 0, "expected at most 500ms");
+    return trip;
+  }
+
+  private static Duration timeout(String value) {
+    Duration timeout = Quantities.duration(value, ChronoUnit.SECONDS);
+    checkArgument(timeout.isPositive(), "expected more than 0");
+    return timeout;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.lanternfish.engine.admin;
+
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.DefaultPrivileges;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.SchemaEntry;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.sql.statement.AccessStatement;
+import dev.lanternfish.sql.statement.AccessStatement.Grant;
+import dev.lanternfish.sql.statement.AccessStatement.Revoke;
+import dev.lanternfish.sql.statement.AccessStatement.Securable;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+
+/** Grants and revokes privileges. */
+final class Grants {
+  private final StatementScope scope;
+
+  Grants(StatementScope scope) {
+    this.scope = scope;
+  }
+
+  void grant(Grant grant) {
+    change(grant.on(), grant.grantees(), (on, role) -> on.grant(role, grant.privileges()));
+  }
+
+  void revoke(Revoke revoke) {
+    change(revoke.on(), revoke.grantees(), (on, role) -> on.revoke(role, revoke.privileges()));
+  }
+
+  void alterDefaults(AccessStatement.AlterDefaultPrivileges alter) {
+    List<String> creators = alter.creators().isEmpty() ? List.of(scope.user()) : alter.creators();
+    List<String> schemas =
+        alter.schemas().isEmpty() ? List.of(DefaultPrivileges.EVERYWHERE) : alter.schemas();
+    for (String grantee : alter.grantees()) {
+      requireGrantee(grantee);
+      UnaryOperator<Access> update =
+          access ->
+              alter.grant()
+                  ? access.grant(grantee, alter.privileges())
+                  : access.revoke(grantee, alter.privileges());
+      scope.change(
+          catalog -> {
+            alter.schemas().forEach(schema -> catalog.require(Keyspace.SCHEMAS, schema));
+            for (String creator : creators) {
+              catalog.require(Keyspace.ROLES, creator);
+              schemas.forEach(schema -> DefaultPrivileges.change(catalog, creator, schema, update));
+            }
+          });
+    }
+  }
+
+  private void requireGrantee(String grantee) {
+    if (!grantee.equals(Access.PUBLIC)) {
+      scope.change(catalog -> catalog.require(Keyspace.ROLES, grantee));
+    }
+  }
+
+  private void change(
+      Securable on, List<String> grantees, BiFunction<Access, String, Access> change) {
+
+    for (String grantee : grantees) {
+      requireGrantee(grantee);
+      UnaryOperator<Access> update = access -> change.apply(access, grantee);
+      switch (on) {
+        case Securable.Tables tables ->
+            tables.names().forEach(name -> changeRelation(scope.names().require(name), update));
+        case Securable.AllTablesInSchemas all ->
+            scope
+                .names()
+                .tablesIn(all.schemas())
+                .forEach(relation -> changeRelation(relation, update));
+        case Securable.Functions functions ->
+            functions
+                .signatures()
+                .forEach(name -> changeRelation(scope.names().require(name), update));
+        case Securable.AllFunctionsInSchemas all ->
+            scope
+                .names()
+                .functionsIn(all.schemas())
+                .forEach(function -> changeRelation(function, update));
+        case Securable.Models models -> models.names().forEach(name -> changeModel(name, update));
+        case Securable.Schemas schemas ->
+            schemas.names().forEach(name -> changeSchema(name, update));
+      }
+    }
+  }
+
+  private void changeRelation(RelationEntry relation, UnaryOperator<Access> update) {
+    scope.changeRelation(relation, old -> old.withAccess(update.apply(old.access())));
+  }
+
+  private void changeModel(String name, UnaryOperator<Access> update) {
+    scope.change(
+        catalog ->
+            catalog.update(
+                Keyspace.MODELS, name, old -> old.withAccess(update.apply(old.access()))));
+  }
+
+  private void changeSchema(String name, UnaryOperator<Access> update) {
+    scope.change(
+        catalog ->
+            catalog.update(
+                Keyspace.SCHEMAS, name, old -> new SchemaEntry(name, update.apply(old.access()))));
+  }
+}

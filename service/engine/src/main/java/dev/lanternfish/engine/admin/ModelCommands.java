@@ -1,0 +1,308 @@
+package dev.lanternfish.engine.admin;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ModelEntry;
+import dev.lanternfish.catalog.settings.Quantities;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.AnswerIdentity;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.engine.ddl.Dependents;
+import dev.lanternfish.engine.job.JobOwners;
+import dev.lanternfish.engine.proxy.ProxyStore;
+import dev.lanternfish.engine.query.Erasures;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StagedGenerations;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.ViewFiles;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.sql.statement.ModelStatement;
+import dev.lanternfish.sql.statement.ModelStatement.AlterGateway;
+import dev.lanternfish.sql.statement.ModelStatement.AlterModel;
+import dev.lanternfish.sql.statement.ModelStatement.ClearModelCache;
+import dev.lanternfish.sql.statement.ModelStatement.CreateGateway;
+import dev.lanternfish.sql.statement.ModelStatement.CreateModel;
+import dev.lanternfish.sql.statement.ModelStatement.DropGateway;
+import dev.lanternfish.sql.statement.ModelStatement.DropModel;
+import dev.lanternfish.sql.statement.ModelStatement.SetDefaultModel;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+
+/** Defines gateways and models. */
+public final class ModelCommands {
+  private static final Duration QUOTA_WAIT = Duration.ofSeconds(90);
+
+  private final StatementScope scope;
+
+  public ModelCommands(StatementScope scope) {
+    this.scope = scope;
+  }
+
+  /** Returns the command's tag. */
+  public String run(ModelStatement statement) {
+
+    return switch (statement) {
+      case CreateGateway create -> createGateway(create);
+      case AlterGateway alter -> alterGateway(alter);
+      case DropGateway drop -> dropGateway(drop);
+      case CreateModel create -> createModel(create);
+      case AlterModel alter -> alterModel(alter);
+      case SetDefaultModel set -> setDefault(set);
+      case DropModel drop -> dropModel(drop);
+      case ClearModelCache clear -> clearCache(clear);
+    };
+  }
+
+  private String createGateway(CreateGateway create) {
+    Gateway gateway =
+        GatewayOptions.parse(create.name(), create.options()).placedAt(System.currentTimeMillis());
+    if (!scope.skipsExisting(create.ifNotExists(), Keyspace.GATEWAYS, create.name())) {
+      changeGateway(catalog -> catalog.create(Keyspace.GATEWAYS, create.name(), gateway));
+      noteRisksOfUrl(gateway);
+    }
+    return "CREATE GATEWAY";
+  }
+
+  private String alterGateway(AlterGateway alter) {
+    Gateway before = scope.catalog().require(Keyspace.GATEWAYS, alter.name());
+    changeGateway(
+        catalog -> catalog.update(Keyspace.GATEWAYS, alter.name(), old -> altered(old, alter)));
+    Gateway after = scope.catalog().require(Keyspace.GATEWAYS, alter.name());
+    if (!after.url().equals(before.url())) {
+      notice("stored answers are kept; if the new URL serves other models, CLEAR MODEL CACHE");
+      noteRisksOfUrl(after);
+    }
+    return "ALTER GATEWAY";
+  }
+
+  /** A round trip was vouched for on one route only. */
+  private static Gateway altered(Gateway old, AlterGateway alter) {
+    Map<String, String> options = merge(GatewayOptions.of(old), alter.options(), alter.reset());
+    if (!old.url().toString().equals(options.get("url"))
+        && !alter.options().containsKey("min_round_trip")) {
+      options.remove("min_round_trip");
+    }
+    Gateway altered = GatewayOptions.parse(old.name(), options);
+    return altered.placedAt(
+        altered.url().equals(old.url())
+            ? old.placedAtMillis()
+            : Math.max(old.placedAtMillis() + 1, System.currentTimeMillis()));
+  }
+
+  private void noteRisksOfUrl(Gateway gateway) {
+    if (gateway.url().getScheme().equals("http") && !isLoopback(gateway.url().getHost())) {
+      notice(
+          "the URL is plain http://, so the API key and the rows' texts cross the network unencrypted: use https://");
+    }
+    for (Gateway other : scope.catalog().list(Keyspace.GATEWAYS)) {
+      if (!other.name().equals(gateway.name()) && other.url().equals(gateway.url())) {
+        notice(
+            "gateway \"%s\" has the same URL, where the two quotas add up".formatted(other.name()));
+      }
+    }
+  }
+
+  /** By its spelling alone, since the workers resolve names. */
+  private static boolean isLoopback(String host) {
+    return InetAddresses.isUriInetAddress(host)
+        ? InetAddresses.forUriString(host).isLoopbackAddress()
+        : host.equalsIgnoreCase("localhost");
+  }
+
+  private void notice(String message) {
+    scope.caller().notice(Notice.of(message));
+  }
+
+  private void changeGateway(Edit edit) {
+    scope.change(edit);
+    scope.transaction().afterCommit(this::awaitQuotas);
+  }
+
+  private void awaitQuotas(long catalogVersion) {
+    try {
+      Uninterruptibles.getUninterruptibly(
+          scope.services().cluster().quotasInForce(catalogVersion), QUOTA_WAIT);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new SqlException(
+          SqlState.SYSTEM_ERROR, "the cluster has not confirmed that the new quota binds", e);
+    }
+  }
+
+  private String dropGateway(DropGateway drop) {
+    if (!scope.skipsMissing(drop.ifExists(), Keyspace.GATEWAYS, drop.name())) {
+      scope.change(
+          catalog -> {
+            for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
+              if (drop.name().equals(model.options().get("gateway"))
+                  || drop.name().equals(model.options().get("fallback_gateway"))) {
+                throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop gateway %s because model %s uses it"
+                        .formatted(drop.name(), model.name()));
+              }
+            }
+            catalog.remove(Keyspace.GATEWAYS, drop.name());
+          });
+    }
+    return "DROP GATEWAY";
+  }
+
+  private String createModel(CreateModel create) {
+    if (!scope.skipsExisting(create.ifNotExists(), Keyspace.MODELS, create.name())) {
+      long generation = newGeneration();
+      var model =
+          new ModelEntry(
+              create.name(),
+              create.options(),
+              false,
+              generation,
+              Model.Origin.ofNew(generation),
+              Access.ownedBy(scope.user()));
+      scope.change(
+          catalog -> {
+            StagedGenerations.requireNotErased(catalog, generation);
+            catalog.create(Keyspace.MODELS, create.name(), defaultIfFirst(model, catalog));
+          });
+    }
+    return "CREATE MODEL";
+  }
+
+  private static ModelEntry defaultIfFirst(ModelEntry model, CatalogView catalog) {
+    return model.withDefault(ModelEntry.ofKind(catalog, model.resolve(catalog).kind()).isEmpty());
+  }
+
+  private String alterModel(AlterModel alter) {
+    Model before = model(alter.name());
+    scope.change(
+        catalog ->
+            catalog.update(
+                Keyspace.MODELS,
+                alter.name(),
+                old -> {
+                  ModelEntry changed =
+                      old.withOptions(merge(old.options(), alter.options(), alter.reset()));
+                  return changed.resolve(catalog).kind() == old.resolve(catalog).kind()
+                      ? changed
+                      : defaultIfFirst(changed, catalog);
+                }));
+    notice(
+        sharesAnswers(before, model(alter.name()))
+            ? "stored answers are kept"
+            : "the model starts afresh: its stored answers no longer apply");
+    return "ALTER MODEL";
+  }
+
+  private static boolean sharesAnswers(Model before, Model after) {
+    Question any = ModelFunction.COMPLETE.question(List.of());
+    return Arrays.equals(AnswerIdentity.of(before, any), AnswerIdentity.of(after, any))
+        && before.kind() == after.kind()
+        && before.reuseAnswers() == after.reuseAnswers()
+        && before.sharing() == after.sharing();
+  }
+
+  private String setDefault(SetDefaultModel set) {
+    scope.change(
+        catalog -> {
+          Model.Kind kind = catalog.require(Keyspace.MODELS, set.name()).resolve(catalog).kind();
+          for (ModelEntry model : ModelEntry.ofKind(catalog, kind)) {
+            catalog.put(
+                Keyspace.MODELS, model.name(), model.withDefault(model.name().equals(set.name())));
+          }
+        });
+    return "ALTER MODEL";
+  }
+
+  private String dropModel(DropModel drop) {
+    if (!scope.skipsMissing(drop.ifExists(), Keyspace.MODELS, drop.name())) {
+      ModelEntry entry = scope.catalog().require(Keyspace.MODELS, drop.name());
+      Model.Kind kind = entry.resolve(scope.catalog()).kind();
+      scope.change(
+          catalog -> {
+            Dependents.requireNone(
+                Dependents.ofModel(catalog, drop.name()),
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "drop model " + drop.name());
+            ModelEntry dropped = catalog.require(Keyspace.MODELS, drop.name());
+            Erasures.add(catalog, dropped.resolve(catalog));
+            ViewFiles.keptByViews(dropped, catalog).forEach(kept -> Erasures.add(catalog, kept));
+            catalog.remove(Keyspace.MODELS, drop.name());
+          });
+      eraseAfterCommit(drop.name()::equals);
+      if (entry.defaultOfKind() && !ModelEntry.ofKind(scope.catalog(), kind).isEmpty()) {
+        notice(
+            "there is no default %s model now; choose one with ALTER MODEL ... SET DEFAULT"
+                .formatted(Quantities.print(kind)));
+      }
+    }
+    return "DROP MODEL";
+  }
+
+  private Model model(String name) {
+    return scope.catalog().require(Keyspace.MODELS, name).resolve(scope.catalog());
+  }
+
+  private String clearCache(ClearModelCache clear) {
+    List<ModelEntry> models =
+        clear.model() == null
+            ? scope.catalog().list(Keyspace.MODELS)
+            : List.of(scope.catalog().require(Keyspace.MODELS, clear.model()));
+    for (ModelEntry model : models) {
+      long generation = newGeneration();
+      scope.change(
+          catalog -> {
+            StagedGenerations.requireNotErased(catalog, generation);
+            ModelEntry old = catalog.require(Keyspace.MODELS, model.name());
+            Erasures.add(catalog, old.resolve(catalog));
+            catalog.put(Keyspace.MODELS, model.name(), old.withCacheGeneration(generation));
+          });
+    }
+    scope.change(
+        catalog -> ViewFiles.startNewViewsAfresh(catalog, JobOwners.viewsBeingMade(catalog)));
+    eraseAfterCommit(name -> clear.model() == null || name.equals(clear.model()));
+    return "CLEAR MODEL CACHE";
+  }
+
+  private void eraseAfterCommit(Predicate<String> models) {
+    Services services = scope.services();
+    ProxyStore proxies = new ProxyStore(services.storage().store());
+    // Not in the commit, whose later steps may still give a model one of those generations.
+    scope.transaction().afterCommit(_ -> StagedGenerations.retire(services.catalog(), models));
+    scope
+        .transaction()
+        .afterCommit(_ -> Erasures.finish(services.catalog(), services::eraseAnswers));
+    scope.transaction().afterCommit(_ -> proxies.collect(services.catalog()));
+  }
+
+  /** Random, so that a model never finds the answers of a dropped one with its name. */
+  private static long newGeneration() {
+    return ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+  }
+
+  private static Map<String, String> merge(
+      Map<String, String> old, Map<String, String> set, List<String> reset) {
+    Map<String, String> merged = new LinkedHashMap<>(old);
+    for (String name : reset) {
+      if (merged.remove(name) == null) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE, "the option \"" + name + "\" is not set");
+      }
+    }
+    merged.putAll(set);
+    return merged;
+  }
+}

@@ -1,2 +1,0 @@
-/** The engine's entries in the catalog, and transactions over them. */
-package dev.lanternfish.engine.catalog;

@@ -1,0 +1,173 @@
+package dev.lanternfish.engine.copy;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.engine.ddl.RelationCommands;
+import dev.lanternfish.engine.ddl.TableAlterations;
+import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.query.Result;
+import dev.lanternfish.engine.query.RowStream;
+import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.write.Writes;
+import dev.lanternfish.pgwire.BinaryCopy;
+import dev.lanternfish.pgwire.Client;
+import dev.lanternfish.pgwire.Format;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.copy.CopyFormat;
+import dev.lanternfish.tables.schema.TableColumn;
+import dev.lanternfish.tables.spi.PageSource;
+import io.trino.spi.Page;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** COPY, from and to the client or a file on the server. */
+public final class Copies {
+  private static final String INPUT = "COPY input";
+
+  /** Writes a query's rows, and returns their count. */
+  private interface Encoding {
+    long write(List<Column> columns, Iterator<Page> pages, OutputStream out) throws IOException;
+  }
+
+  private final StatementScope scope;
+  private final Client client;
+
+  public Copies(StatementScope scope, Client client) {
+    this.scope = scope;
+    this.client = client;
+  }
+
+  /** Returns the command's tag. */
+  public String from(UtilityStatement.CopyFrom copy) {
+    if (isParquet(copy.options(), copy.path())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY does not load Parquet; use INSERT INTO ... SELECT * FROM read_parquet(...)");
+    }
+    scope.names().require(copy.table()).refuseIfMaterialized();
+    Table table = scope.transaction().table(scope.names().require(copy.table()));
+    List<TableColumn> targets = columns(table, copy.columns());
+    List<Column> columns = targets.stream().map(TableColumn::column).toList();
+    Optional<CopyFormat> text = textFormat(copy.options());
+    BoundStatement.Append load =
+        new Queries(scope)
+            .binder()
+            .bindLoad(StatementCatalog.stored(table), new ScanSource.Coordinator(INPUT, columns));
+    try (InputStream input =
+            open(copy.path(), columns.size(), text.isPresent() ? Format.TEXT : Format.BINARY);
+        PageSource reader = text.map(format -> format.reader(input, targets)).orElse(null)) {
+      Iterator<Page> pages =
+          reader == null ? BinaryCopy.read(columns, input) : rows(reader).iterator();
+      long rows = new Writes(scope).append(table, load.query(), Map.of(INPUT, pages));
+      // An end-of-data marker may come before the end of the stream, which can still be a failure.
+      input.transferTo(OutputStream.nullOutputStream());
+      text.ifPresent(
+          format ->
+              format.rejected().report().forEach(line -> scope.caller().notice(Notice.of(line))));
+      return tag(rows);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Returns the command's tag. */
+  public String to(UtilityStatement.CopyTo copy) {
+    boolean parquet = isParquet(copy.options(), copy.path());
+    Optional<CopyFormat> text = parquet ? Optional.empty() : textFormat(copy.options());
+    Encoding encoding =
+        parquet
+            ? DecimalExport::write
+            : text.isPresent() ? new CopyLines(text.get())::write : BinaryCopy::write;
+
+    Result.Rows rows = new Queries(scope).select(copy.query(), Long.MAX_VALUE);
+    try {
+      if (copy.path() == null) {
+        // Left open on a failure, so that the client does not take part of the rows for all.
+        OutputStream out =
+            client.copyOut(rows.columns().size(), text.isPresent() ? Format.TEXT : Format.BINARY);
+        long count = encoding.write(rows.columns(), rows.stream().iterator(), out);
+        out.close();
+        return tag(count);
+      }
+      scope.tracked().noteAction();
+      try (ObjectStore.Upload out = scope.services().storage().writeFile(copy.path())) {
+        long count = encoding.write(rows.columns(), rows.stream().iterator(), out);
+        out.finish();
+        return tag(count);
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  private InputStream open(@Nullable String path, int columns, Format format) {
+    if (path == null) {
+      return client.copyIn(columns, format);
+    }
+
+    return new BufferedInputStream(scope.services().storage().readFile(path));
+  }
+
+  private static RowStream rows(PageSource reader) {
+    return () -> {
+      var next = reader.next();
+      return next == null ? null : next.getPage();
+    };
+  }
+
+  private static List<TableColumn> columns(Table table, List<String> names) {
+    if (names.isEmpty()) {
+      return table.columns();
+    }
+    RelationCommands.requireDistinct(names);
+    return names.stream().map(name -> TableAlterations.column(table, name)).toList();
+  }
+
+  /** With no format given, the file's name decides. */
+  private static boolean isParquet(Map<String, String> options, @Nullable String path) {
+    boolean named = path != null && path.toLowerCase(Locale.ROOT).endsWith(".parquet");
+    if (!options.getOrDefault("format", named ? "parquet" : "").equalsIgnoreCase("parquet")) {
+      return false;
+    }
+    if (!Set.of("format").containsAll(options.keySet())) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "COPY's parquet format takes no other option");
+    }
+    return true;
+  }
+
+  /** Empty for the binary format, which has no options. */
+  private Optional<CopyFormat> textFormat(Map<String, String> options) {
+    if (!"binary".equalsIgnoreCase(options.get("format"))) {
+      return Optional.of(CopyFormat.of(options, scope.caller().settings().timeZone()));
+    }
+    if (options.size() > 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "COPY's binary format takes no other option");
+    }
+    return Optional.empty();
+  }
+
+  private String tag(long rows) {
+    scope.tracked().countRows(rows);
+    return "COPY " + rows;
+  }
+
+  private static SqlException failure(IOException e) {
+    return new SqlException(SqlState.IO_ERROR, "COPY failed: " + e.getMessage(), e);
+  }
+}

@@ -1,0 +1,2 @@
+/** COPY, to and from clients and files. */
+package dev.lanternfish.engine.copy;

@@ -1,0 +1,53 @@
+package dev.lanternfish.engine.explain;
+
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.query.ColumnRules;
+import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.query.Result;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.write.MaterializedViews;
+import dev.lanternfish.engine.write.Writes;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.UtilityStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** EXPLAIN, and EXPLAIN ANALYZE. */
+public final class Explains {
+  public static final List<Column> COLUMNS = List.of(new Column("QUERY PLAN", SqlType.TEXT));
+
+  private Explains() {}
+
+  public static Result.Rows run(StatementScope scope, UtilityStatement.Explain explain) {
+    List<String> lines =
+        explain.analyze() ? analyze(scope, explain.statement()) : plan(scope, explain.statement());
+    return Result.Rows.of(COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");
+  }
+
+  private static List<String> plan(StatementScope scope, DataStatement statement) {
+    if (statement instanceof DataStatement.Materializing view) {
+      return MaterializedViews.explain(scope, view);
+    }
+    BoundStatement bound = new Queries(scope).binder().bind(statement, scope.parameters());
+    new ColumnRules(scope, bound).require();
+    return new Writes(scope).explain(bound);
+  }
+
+  private static List<String> analyze(StatementScope scope, DataStatement statement) {
+    long start = System.nanoTime();
+    Result result =
+        statement instanceof DataStatement.Query query
+            ? new Queries(scope).select(query, Long.MAX_VALUE)
+            : new Writes(scope).run(statement);
+    long rows =
+        result instanceof Result.Rows made ? made.stream().discard() : scope.tracked().rows();
+    List<String> lines = new ArrayList<>(scope.tracked().analyzedPlan());
+    lines.add("Rows: " + rows);
+    lines.add(
+        String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - start) / 1e6));
+    return lines;
+  }
+}

@@ -1,0 +1,2 @@
+/** EXPLAIN of queries and writes. */
+package dev.lanternfish.engine.explain;

@@ -1,0 +1,237 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Settings;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.scheduler.Submitter;
+import dev.lanternfish.scheduler.piece.PieceLog;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one statement works with.
+ *
+ * @param refresh that of the materialized view whose query the statement is
+ */
+public record StatementScope(
+    Services services,
+    Caller caller,
+    TrackedStatement tracked,
+    List<Expr.Constant> parameters,
+    @Nullable Refresh refresh) {
+  public StatementScope(
+      Services services, Caller caller, TrackedStatement tracked, List<Expr.Constant> parameters) {
+    this(services, caller, tracked, parameters, null);
+  }
+
+  Optional<RelationEntry> refreshing() {
+    return Optional.ofNullable(refresh).map(Refresh::entry);
+  }
+
+  /** For whom its plans run. */
+  Submitter submitter() {
+    return refresh == null ? caller : refresh;
+  }
+
+  public String user() {
+    return caller.user();
+  }
+
+  /** The value of {@code current_user}: the user or, in a refresh, the view's owner. */
+  public String currentUser() {
+    return refreshing().map(view -> view.access().owner()).orElseGet(this::user);
+  }
+
+  /** That of {@link #currentUser}, so a view stores no more of the catalogs than its owner sees. */
+  public Principal principal() {
+    return Principal.of(caller.definitions(), currentUser());
+  }
+
+  /**
+   * Fails with 42501 unless the newest catalog allows this. It is checked again while the statement
+   * runs, at each fetch, and at the commit if the statement writes.
+   */
+  public void require(RequiredPrivilege need) {
+    CatalogView definitions = caller.definitions();
+    Principal principal = caller.principal();
+    if (!need.isMet(definitions, principal)) {
+      // For the record of the refusal.
+      tracked.need(need);
+      need.check(definitions, principal);
+    }
+    transaction().need(user(), need);
+    requireWhileRunning(need);
+  }
+
+  /** Once the statement is bound, so that all that it reads is known. */
+  public void requireCopyInto(RelationEntry target) {
+    RequiredPrivilege.Copy.into(target, tracked.needs())
+        .map(this::forCurrentUser)
+        .ifPresent(this::require);
+  }
+
+  /** In a refresh, the need becomes that of the view's owner. */
+  RequiredPrivilege forCurrentUser(RequiredPrivilege need) {
+    return refreshing()
+        .<RequiredPrivilege>map(view -> new RequiredPrivilege.InView(view, need))
+        .orElse(need);
+  }
+
+  /** Cancels the statement once this is no longer met. Its commit does not need it. */
+  void requireWhileRunning(RequiredPrivilege need) {
+    tracked.need(need);
+    if (!transaction().hasChanges()) {
+      tracked.watch(need);
+      return;
+    }
+    // What rests on the transaction's own changes cannot be checked from outside it. It may have
+    // given a view another owner, though, and what that one needs can be.
+    var committed = new CatalogView(services.catalog().cached());
+    Principal principal = Principal.of(committed, user());
+    Stream.of(
+            need, need instanceof RequiredPrivilege.InView inView ? inView.forOwnerAsSeen() : need)
+        .filter(each -> each.isMet(committed, principal))
+        .forEach(tracked::watch);
+  }
+
+  /** Names relations in the statement's record that it needed no privilege for. */
+  public void noteChanged(List<RelationEntry> relations) {
+    relations.forEach(relation -> tracked.need(new RequiredPrivilege.OnRelation(relation, null)));
+  }
+
+  public SqlTransaction transaction() {
+    return caller.work();
+  }
+
+  public CatalogView catalog() {
+    return transaction().catalog();
+  }
+
+  SystemCatalog system() {
+    return services.system();
+  }
+
+  public Names names() {
+    return new Names(this);
+  }
+
+  public void change(Edit edit) {
+    transaction().change(edit);
+  }
+
+  public void changeRelation(RelationEntry relation, UnaryOperator<RelationEntry> update) {
+    change(
+        catalog ->
+            catalog.put(
+                Keyspace.RELATIONS, relation.key(), update.apply(catalog.latest(relation))));
+  }
+
+  /** Tells the client how the statement runs, and keeps that with its plan. */
+  void remark(String remark) {
+    tracked.remark(remark);
+    caller.notice(Notice.of(remark));
+  }
+
+  /** Whether IF NOT EXISTS applies, in which case the client is told. */
+  public boolean skipsExisting(boolean ifNotExists, Keyspace<?> space, String name) {
+    return skips(ifNotExists && catalog().contains(space, name), () -> space.duplicate(name));
+  }
+
+  /** Whether IF EXISTS applies, in which case the client is told. */
+  public boolean skipsMissing(boolean ifExists, Keyspace<?> space, String name) {
+    return skips(ifExists && !catalog().contains(space, name), () -> space.missing(name));
+  }
+
+  /** Returns the condition, and if it holds, turns the error into a notice. */
+  public boolean skips(boolean condition, Supplier<SqlException> error) {
+    if (condition) {
+      caller.notice(Notice.of(error.get().getMessage() + ", skipping"));
+    }
+    return condition;
+  }
+
+  /** What the nodes are told about the statement, with the budgets that it has left. */
+  public StatementContext context() {
+    return context(caller.settings().models().cache());
+  }
+
+  StatementContext context(ModelSettings.Cache cache) {
+    Settings settings = caller.settings();
+    ModelSettings models = settings.models();
+    return new StatementContext(
+        tracked.id(),
+        services.coordinators().self().name(),
+        user(),
+        tracked.isJob(),
+        caller.now(),
+        settings.timeZone(),
+        new ModelSettings(
+            models.errorPolicy(),
+            cache,
+            models.hedging(),
+            models.subBatch(),
+            remaining(models.budget()),
+            caller.pieces().map(PieceLog::resumes).orElse(0),
+            mayReadAllRows(),
+            RoleEntry.saltOf(caller.definitions(), user()),
+            refreshing()
+                .flatMap(RelationEntry::materialized)
+                .map(RelationEntry.Materialized::asker)
+                .filter(first -> !first.equals(ownAsker()))
+                .orElse(null)));
+  }
+
+  public String ownAsker() {
+    return StatementContext.askerOf(user(), RoleEntry.saltOf(caller.definitions(), user()));
+  }
+
+  /**
+   * Whether the user could read all that the statement reads for them, in views or to change it.
+   */
+  private boolean mayReadAllRows() {
+    return tracked.needs().stream().allMatch(this::mayRead);
+  }
+
+  private boolean mayRead(RequiredPrivilege need) {
+    return switch (need) {
+      case RequiredPrivilege.InView(var _, RequiredPrivilege.OnRelation inner)
+          when inner.readsRows() ->
+          mayRead(inner);
+      case RequiredPrivilege.InView(var _, RequiredPrivilege inner) ->
+          inner.isMet(caller.definitions(), caller.principal());
+      case RequiredPrivilege.OnRelation on when on.readsRows() ->
+          caller.principal().mayRead(caller.definitions(), on.relation());
+      default -> true;
+    };
+  }
+
+  private ModelSettings.Budget remaining(ModelSettings.Budget budget) {
+    CallStats spent = tracked.progress().calls();
+    double cost = budget.cost() - spent.cost();
+    return new ModelSettings.Budget(
+        remaining(budget.calls(), spent.calls()),
+        remaining(budget.tokens(), spent.inputTokens() + spent.outputTokens()),
+        Math.max(0, cost));
+  }
+
+  private static long remaining(long limit, long spent) {
+    return limit == Long.MAX_VALUE ? limit : Math.max(0, limit - spent);
+  }
+}

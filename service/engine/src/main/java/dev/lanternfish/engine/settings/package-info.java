@@ -1,2 +1,0 @@
-/** Settings and options, and the parsing of their values. */
-package dev.lanternfish.engine.settings;

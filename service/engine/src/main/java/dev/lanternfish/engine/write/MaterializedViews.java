@@ -1,0 +1,63 @@
+package dev.lanternfish.engine.write;
+
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.engine.ddl.RelationCommands;
+import dev.lanternfish.engine.ddl.ViewCommands;
+import dev.lanternfish.engine.query.Refresh;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.ViewFiles;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.syntax.QualifiedName;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds or creates the view that a statement refreshes. */
+public final class MaterializedViews {
+  private MaterializedViews() {}
+
+  /** Empty for a CREATE that is skipped. */
+  static Optional<Refresh> refreshOf(StatementScope scope, DataStatement.Materializing statement) {
+    return switch (statement) {
+      case DataStatement.Refresh refresh -> {
+        RelationEntry view = scope.names().require(refresh.name());
+        scope.require(new RequiredPrivilege.OnRelation(view, null));
+        yield Optional.of(new Refresh(scope, view));
+      }
+      case DataStatement.CreateMaterializedView create ->
+          create(scope, create).map(view -> new Refresh(scope, view));
+    };
+  }
+
+  public static List<String> explain(StatementScope scope, DataStatement.Materializing statement) {
+    SqlTransaction.Mark before = scope.transaction().mark();
+    List<String> lines = refreshOf(scope, statement).map(Refresh::explain).orElse(List.of());
+    scope.transaction().rollbackTo(before);
+    return lines;
+  }
+
+  private static Optional<RelationEntry> create(
+      StatementScope scope, DataStatement.CreateMaterializedView create) {
+    QualifiedName name = scope.names().forCreation(create.name(), false);
+    var relations = new RelationCommands(scope);
+    if (relations.skipsExisting(create.ifNotExists(), name)) {
+      return Optional.empty();
+    }
+    RelationEntry.View query = new ViewCommands(scope).define(create.query(), create.columnNames());
+    if (query.reads(scope.catalog()).stream().anyMatch(RelationEntry::temporary)) {
+      throw SqlException.unsupported("a materialized view of temporary tables or views");
+    }
+    var files = new ViewFiles(scope.services());
+    long answers = files.claimAnswers(name, scope.caller().now(), scope.catalog());
+    String asker = files.earlierAsker(name, scope.ownAsker());
+    relations.createStored(
+        name,
+        new RelationEntry.Stored(new RelationEntry.Materialized(query, answers, null, true, asker)),
+        query.columns().stream().map(ColumnDefinition::of).toList(),
+        create.options());
+    return Optional.of(scope.names().require(name));
+  }
+}

@@ -1,0 +1,56 @@
+package dev.lanternfish.engine.write;
+
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.Transaction;
+import dev.lanternfish.tables.schema.TableColumn;
+import dev.lanternfish.tables.spi.WrittenFile;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tables that a write needs on its way, among its target's files. Closing rolls them back, but
+ * their files can be read until the transaction ends.
+ */
+final class ScratchTables implements AutoCloseable {
+  /** No schema can have this name. */
+  private static final String SCHEMA = "";
+
+  private final SqlTransaction work;
+  private final SqlTransaction.Mark before;
+  private final Transaction staged;
+  private final Table target;
+
+  ScratchTables(StatementScope scope, Table target) {
+    work = scope.transaction();
+    before = work.mark();
+    staged = work.changeTables();
+    this.target = target;
+  }
+
+  Table create(String name, List<Column> columns) {
+    return staged.createScratch(target, new TableName(SCHEMA, name), TableColumn.of(columns));
+  }
+
+  /** Returns the number of rows. */
+  long append(StatementScope scope, Table table, Query query) {
+    List<WrittenFile> files = new Queries(scope).write(query, table, Map.of());
+    staged.append(table.name(), files);
+    return files.stream().mapToLong(WrittenFile::rows).sum();
+  }
+
+  /** The table with all that has been appended. */
+  Table current(Table table) {
+    return staged.table(table.name()).orElseThrow();
+  }
+
+  @Override
+  public void close() {
+    work.rollbackTo(before);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.lanternfish.tables.backup;
+
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Migration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * What the layers above tables keep in a store.
+ *
+ * @param folders those to copy besides the tables. A file in one may be replaced by another at any
+ *     time, provided that the other is written first
+ * @param isOurs whether a key in those folders is named as Lanternfish names its files
+ * @param knownTo whether a catalog can reach a key in those folders. A backup lists them after it
+ *     has read the catalog, and nothing would erase the others from a restored store
+ * @param series gives a key and those of the files that may replace it one name
+ * @param check reads a file of those folders, and throws if it is damaged
+ * @param upgrade makes a catalog of format 1 one of format 2
+ */
+public record BackupLayout(
+    List<String> folders,
+    Predicate<String> isOurs,
+    Function<CatalogSnapshot, Predicate<String>> knownTo,
+    UnaryOperator<String> series,
+    BiConsumer<ObjectStore, ObjectStore.Listed> check,
+    Migration upgrade) {}

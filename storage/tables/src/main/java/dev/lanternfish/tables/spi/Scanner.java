@@ -1,0 +1,17 @@
+package dev.lanternfish.tables.spi;
+
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.TableStatistics;
+import java.util.List;
+
+/** Carries out the scans of one kind of source. */
+public interface Scanner {
+  /** Divides a scan, leaving out what its filter rules out. */
+  List<Split> splits(Scan scan);
+
+  /** Reads the scan's columns of one of its splits. */
+  PageSource open(Scan scan, Split split);
+
+  /** Estimates for the files that the scan's filter leaves. */
+  TableStatistics statistics(Scan scan);
+}

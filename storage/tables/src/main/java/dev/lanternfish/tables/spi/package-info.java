@@ -1,0 +1,2 @@
+/** What every format implements to be scanned or written. */
+package dev.lanternfish.tables.spi;

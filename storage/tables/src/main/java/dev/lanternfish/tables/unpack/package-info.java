@@ -1,0 +1,2 @@
+/** Turns compressed files, archives and workbooks into streams of text. */
+package dev.lanternfish.tables.unpack;
