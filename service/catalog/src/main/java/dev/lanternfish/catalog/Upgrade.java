@@ -7,12 +7,19 @@ import dev.lanternfish.tables.Tables;
 import java.util.List;
 
 /**
- * The steps from format 1 to format 2, which are committed as one entry. A step reads old entries
- * as {@code ObjectNode}, since today's records may no longer fit them.
+ * The steps that bring an older catalog to today's format. They are committed as one entry when a
+ * coordinator first opens the store, and applied in memory to a backup that is restored and to each
+ * earlier version that a job reads. A step reads old entries as {@code ObjectNode}, since today's
+ * records may no longer fit them.
  */
 public final class Upgrade {
+  private static final List<Migration> TO_FORMAT_2 =
+      List.of(Retention::upgrade, ModelUpgrade::changeOf);
+
+  private static final List<Migration> TO_FORMAT_3 = List.of();
+
   public static final Migration STEPS =
-      Migration.of(List.of(Retention::upgrade, ModelUpgrade::changeOf));
+      Migration.of(List.of(Migration.toFormat(2, TO_FORMAT_2), Migration.toFormat(3, TO_FORMAT_3)));
 
   private Upgrade() {}
 

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.Json;
@@ -12,12 +14,15 @@ import dev.lanternfish.core.SqlException;
 import java.io.IOException;
 import java.util.Arrays;
 
-/** A stored record: JSON of the form {@code {"format":2,"crc32c":"...","content":...}}. */
+/** A stored record: JSON of the form {@code {"format":3,"crc32c":"...","content":...}}. */
 public final class Sealed {
   /** The version of everything in a store. */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
-  private static final int HEADER_BYTES = header(new byte[0], 0, 0).length;
+  private static final int FIRST_WITH_CHECKSUM = 2;
+  private static final String START = "{\"format\":";
+
+  private static final int HEADER_BYTES = header(FORMAT, new byte[0], 0, 0).length;
   private static final ObjectMapper READER = Json.MAPPER.copy();
 
   static {
@@ -32,7 +37,7 @@ public final class Sealed {
 
   public static byte[] write(Object record) {
     byte[] content = Json.write(record);
-    return Bytes.concat(header(content, 0, content.length), content, new byte[] {'}'});
+    return Bytes.concat(header(FORMAT, content, 0, content.length), content, new byte[] {'}'});
   }
 
   /**
@@ -44,10 +49,7 @@ public final class Sealed {
   public static <T> T read(byte[] file, Class<T> type, String uri) {
     try {
       int length = file.length - HEADER_BYTES - 1;
-      if (length > 0
-          && file[file.length - 1] == '}'
-          && Arrays.equals(
-              file, 0, HEADER_BYTES, header(file, HEADER_BYTES, length), 0, HEADER_BYTES)) {
+      if (length > 0 && isIntact(file, length)) {
         return READER.readValue(file, HEADER_BYTES, length, type);
       }
       JsonNode json = READER.readTree(file);
@@ -64,9 +66,19 @@ public final class Sealed {
     }
   }
 
-  private static byte[] header(byte[] content, int offset, int length) {
-    String checksum = Hashing.crc32c().hashBytes(content, offset, length).toString();
-    return ("{\"format\":" + FORMAT + ",\"crc32c\":\"" + checksum + "\",\"content\":")
-        .getBytes(US_ASCII);
+  private static boolean isIntact(byte[] file, int length) {
+    int format = Character.digit(file[START.length()], 10);
+    return format >= FIRST_WITH_CHECKSUM
+        && format <= FORMAT
+        && file[file.length - 1] == '}'
+        && Arrays.equals(
+            file, 0, HEADER_BYTES, header(format, file, HEADER_BYTES, length), 0, HEADER_BYTES);
+  }
+
+  private static byte[] header(int format, byte[] content, int offset, int length) {
+    Hasher hasher = Hashing.crc32c().newHasher().putBytes(content, offset, length);
+    // Later formats sum their number too, so that damage cannot turn one into another.
+    HashCode checksum = (format == FIRST_WITH_CHECKSUM ? hasher : hasher.putInt(format)).hash();
+    return (START + format + ",\"crc32c\":\"" + checksum + "\",\"content\":").getBytes(US_ASCII);
   }
 }

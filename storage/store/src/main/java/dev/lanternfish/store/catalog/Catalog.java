@@ -154,8 +154,8 @@ public final class Catalog {
   }
 
   /**
-   * The catalog at an earlier version, in today's format. Without a bookmark, it costs a read for
-   * each commit since.
+   * The catalog at an earlier version, in the store's present format. Without a bookmark, it costs
+   * a read for each commit since.
    */
   public CatalogSnapshot snapshotAt(long version) {
     CatalogSnapshot old =
@@ -163,12 +163,9 @@ public final class Catalog {
             .orElseGet(
                 () ->
                     version < reader.floor() ? log.requireBookmark(version) : walkBackTo(version));
-    if (StoreIdentity.of(old).isPresent()) {
-      return old;
-    }
-    CatalogSnapshot named =
-        old.with(StoreIdentity.of(cached()).map(StoreIdentity::put).orElse(Change.NONE));
-    return named.with(migration.changeOf(named));
+    return StoreFormat.isOld(cached())
+        ? old
+        : old.with(StoreFormat.upgrade(old, identity().put(), migration));
   }
 
   private CatalogSnapshot walkBackTo(long version) {

@@ -30,7 +30,11 @@ public final class Catalogs {
     requireEmpty(store, List.of(RacingCheck.FOLDER, Head.KEY, CatalogLog.entryKey(1)));
     RacingCheck.verify(store);
     StoreIdentity identity = newIdentity(store);
-    catalog.commit(newest -> StoreIdentity.of(newest).isEmpty() ? identity.put() : Change.NONE);
+    catalog.commit(
+        newest ->
+            StoreIdentity.of(newest).isEmpty()
+                ? identity.put().and(StoreFormat.putCurrent())
+                : Change.NONE);
     return catalog.identity().equals(identity);
   }
 
@@ -47,22 +51,19 @@ public final class Catalogs {
             });
   }
 
-  /** For a coordinator, which upgrades a store of format 1. */
+  /** For a coordinator, which upgrades an older store. */
   public static Catalog openAndUpgrade(ObjectStore store, Migration migration) {
     Catalog catalog = openExisting(store, migration);
     RacingCheck.verify(store);
-    if (StoreIdentity.of(catalog.cached()).isEmpty()) {
+    if (StoreFormat.isOld(catalog.cached())) {
+      int format = StoreFormat.of(catalog.cached());
       requireNoHole(catalog, store);
 
       Change identity = newIdentity(store).put();
-      catalog.commit(
-          old ->
-              StoreIdentity.of(old).isPresent()
-                  ? Change.NONE
-                  : identity.and(migration.changeOf(old.with(identity))));
+      catalog.commit(old -> StoreFormat.upgrade(old, identity, migration));
       // An older node reads only the newest checkpoint before it waits for a leader.
       new CatalogLog(store).checkpoint(catalog.cached());
-      LOG.info("Upgraded the store from format 1");
+      LOG.info("Upgraded the store from format {}", format);
     }
     return requireInPlace(catalog, store);
   }
@@ -80,10 +81,10 @@ public final class Catalogs {
   /** For a tool, which must not upgrade a store under a cluster of older nodes. */
   public static Catalog openUpgraded(ObjectStore store, Migration migration) {
     Catalog catalog = openExisting(store, migration);
-    if (StoreIdentity.of(catalog.cached()).isEmpty()) {
+    if (StoreFormat.isOld(catalog.cached())) {
       throw refusal(
-          "the store at \"%s\" has format 1: upgrade it first, by starting a coordinator of this release",
-          store.uri(""));
+          "the store at \"%s\" has format %d: upgrade it first, by starting a coordinator of this release",
+          store.uri(""), StoreFormat.of(catalog.cached()));
     }
     return catalog;
   }
@@ -91,9 +92,10 @@ public final class Catalogs {
   /** For a worker, which waits for the upgrade so that it cannot stop a cluster of older nodes. */
   public static Catalog open(ObjectStore store, Migration migration) {
     Catalog catalog = openExisting(store, migration);
-    if (StoreIdentity.of(catalog.cached()).isEmpty()) {
-      LOG.info("The store has format 1; waiting for a coordinator of this release to upgrade it");
-      while (StoreIdentity.of(Patience.untilAnswered(catalog::snapshot)).isEmpty()) {
+    if (StoreFormat.isOld(catalog.cached())) {
+      LOG.info(
+          "The store has an older format; waiting for a coordinator of this release to upgrade it");
+      while (StoreFormat.isOld(Patience.untilAnswered(catalog::snapshot))) {
         Sleeper.SYSTEM.sleep(UPGRADE_POLL);
       }
     }

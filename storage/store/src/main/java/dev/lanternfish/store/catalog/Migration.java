@@ -2,7 +2,7 @@ package dev.lanternfish.store.catalog;
 
 import java.util.List;
 
-/** Turns the entries of a format 1 catalog into those of format 2. */
+/** Turns the entries of an older catalog into those of today's format. */
 @FunctionalInterface
 public interface Migration {
   Migration NONE = _ -> Change.NONE;
@@ -12,6 +12,11 @@ public interface Migration {
    * unfinished job reads, and the results must agree.
    */
   Change changeOf(CatalogSnapshot old);
+
+  /** The steps to one format, which a catalog that already has that format skips. */
+  static Migration toFormat(int format, List<Migration> steps) {
+    return old -> StoreFormat.of(old) < format ? of(steps).changeOf(old) : Change.NONE;
+  }
 
   /** Each step sees the changes of those before it. */
   static Migration of(List<Migration> steps) {

@@ -115,6 +115,26 @@ class CatalogsTest {
   }
 
   @Test
+  void format2TakesOnlyTheLaterStepsAndTakesThemOnce() {
+    ObjectStore store = at("store");
+    var identity = new StoreIdentity(UUID.randomUUID(), store.uri(""));
+    new Catalog(store).commit(_ -> identity.put().put("n", 5));
+    Migration steps =
+        Migration.of(
+            List.of(
+                Migration.toFormat(2, List.of(_ -> Change.NONE.put("n", 0))),
+                Migration.toFormat(3, List.of(DOUBLING))));
+
+    assertThatThrownBy(() -> Catalogs.openUpgraded(store, steps)).hasMessageContaining("format 2");
+    Catalogs.openAndUpgrade(store, steps);
+    Catalog catalog = Catalogs.openAndUpgrade(store, steps);
+
+    assertThat(catalog.identity()).isEqualTo(identity);
+    assertThat(catalog.snapshot().get("n", Integer.class)).contains(10);
+    assertThat(catalog.snapshotAt(1).get("n", Integer.class)).contains(10);
+  }
+
+  @Test
   void aHoleInFormat1IsFoundBeforeTheUpgradeCanFillIt() {
     writeFormat1(at("store"), 1, "1");
     writeFormat1(at("store"), 3, "3");
@@ -148,6 +168,6 @@ class CatalogsTest {
 
     assertThat(at("store").get(CatalogLog.checkpointKey(2)))
         .hasValueSatisfying(
-            file -> assertThat(new String(file, UTF_8)).startsWith("{\"format\":2"));
+            file -> assertThat(new String(file, UTF_8)).startsWith("{\"format\":3"));
   }
 }

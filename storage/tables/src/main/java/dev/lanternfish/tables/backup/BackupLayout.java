@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
  *     has read the catalog, and nothing would erase the others from a restored store
  * @param series gives a key and those of the files that may replace it one name
  * @param check reads a file of those folders, and throws if it is damaged
- * @param upgrade makes a catalog of format 1 one of format 2
+ * @param upgrade brings an older catalog to today's format
  */
 public record BackupLayout(
     List<String> folders,

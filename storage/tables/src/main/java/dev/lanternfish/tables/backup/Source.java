@@ -10,7 +10,7 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogCopies;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
-import dev.lanternfish.store.catalog.StoreIdentity;
+import dev.lanternfish.store.catalog.StoreFormat;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.TableEntry;
 import dev.lanternfish.tables.iceberg.FileNames;
@@ -71,8 +71,12 @@ final class Source {
             found ->
                 found.files().stream().collect(Collectors.toMap(Inventory.File::key, identity())));
     if (backup.isPresent()) {
-      catalog = CatalogCopies.fromJson(backup.get().catalog());
-      versions = version -> backup.get().pinnedVersion(store, catalog(), version);
+      catalog =
+          StoreFormat.upgraded(CatalogCopies.fromJson(backup.get().catalog()), layout.upgrade());
+      versions =
+          version ->
+              StoreFormat.upgraded(
+                  backup.get().pinnedVersion(store, catalog(), version), layout.upgrade());
     } else {
       Catalog log = CatalogCopies.read(store, layout.upgrade());
       CatalogSnapshot newest = log.cached();
@@ -81,8 +85,8 @@ final class Source {
             SqlState.UNDEFINED_FILE,
             "there is no store, and no finished backup, at \"" + store.uri("") + "\"");
       }
-      catalog = StoreIdentity.of(newest).isPresent() ? newest : log.snapshotAt(newest.version());
-      versions = log::snapshotAt;
+      catalog = StoreFormat.upgraded(newest, layout.upgrade());
+      versions = version -> StoreFormat.upgraded(log.snapshotAt(version), layout.upgrade());
     }
     Set<String> held = new LinkedHashSet<>();
     TableEntry.all(catalog).forEach(table -> held.add(table.metadataLocation()));

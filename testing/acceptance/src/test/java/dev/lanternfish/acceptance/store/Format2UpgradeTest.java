@@ -21,6 +21,10 @@ import org.junit.jupiter.api.io.TempDir;
 class Format2UpgradeTest extends UpgradeContract {
   private Map<String, String> ownHosts;
 
+  String archives() {
+    return "format-2";
+  }
+
   /** The stored gateway's name leads to an address of this run's own, so runs can overlap. */
   @BeforeAll
   void start(@TempDir Path directory) throws Exception {
@@ -30,7 +34,7 @@ class Format2UpgradeTest extends UpgradeContract {
             directory.resolve("hosts"),
             "127.0.0.1 localhost\n" + gateway.url().getHost() + " gateway.localhost\n");
     ownHosts = Map.of("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + hosts);
-    startCluster("format-2-store.zip", directory, ownHosts);
+    startCluster(archives() + "-store.zip", directory, ownHosts);
   }
 
   @Test
@@ -73,7 +77,7 @@ class Format2UpgradeTest extends UpgradeContract {
     String backup = "s3://lanternfish/backup";
     String store = "s3://lanternfish/restored";
     String endpoint = "--s3-endpoint=" + minio.endpoint();
-    OldStore.upload("format-2-backup.zip", minio, backup);
+    OldStore.upload(archives() + "-backup.zip", minio, backup);
 
     assertThat(Cli.succeed("verify", "--store=" + backup, endpoint))
         .contains(" 0 missing or damaged");
