@@ -7,6 +7,6 @@ Test: `GoodRowsTest.rowsThatWaitOutALimitAreNotSentMeanwhile`
 
 **Cause.** The fix for [Z90](Z90-errors-for-all-long-texts.md) sent each waiting row again once a second, as after a 503.
 
-**Fix.** They now wait unsent (`SizeWaits`). One probe for the site, as long as the shortest of them, goes after a quarter of the time waited so far, from 2 to 30 s.
+**Fix.** They now wait unsent (`LengthOutage`). One probe for the site, as long as the shortest of them, goes after a quarter of the time waited so far, from 2 to 30 s.
 
 **Cost.** The end of a spell is noticed up to 30 s late.

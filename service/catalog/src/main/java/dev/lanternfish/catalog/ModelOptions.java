@@ -53,6 +53,9 @@ final class ModelOptions {
    *   <li>{@code parameters} and {@code max_output_tokens} pass a provider's own options and
    *       replace the functions' caps. They are off, since those suit most models. Set them for one
    *       that needs more, or whose answers are cut off.
+   *   <li>{@code max_input_bytes} lets a statement end at a gateway that refuses long texts without
+   *       saying why. It is off, since only the administrator knows the limit. Set it when an error
+   *       names it. See journal/bugs/Z90-errors-for-all-long-texts.md.
    *   <li>A {@code temperature} above 0 gives each row a random answer of its own. It is off, since
    *       no answer is then reused. Raise it where answers should vary.
    * </ul>
@@ -78,6 +81,7 @@ final class ModelOptions {
             temperature,
             given.optional("parameters", ModelOptions::parameters).orElse(Model.NO_PARAMETERS),
             given.optional("max_output_tokens", upTo(Integer.MAX_VALUE)).orElse(0),
+            given.optional("max_input_bytes", upTo(Integer.MAX_VALUE)).orElse(0),
             given.optional("pack_rows", upTo(MAX_PACK_ROWS)).orElse(1),
             constant(given, "structured_output", Model.StructuredOutput.SCHEMA),
             given.optional("system_message", Quantities::flag).orElse(true),

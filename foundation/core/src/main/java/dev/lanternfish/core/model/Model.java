@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param temperature null is not sent
  * @param parameters a JSON object, with sorted keys, whose fields are added to each request
  * @param maxOutputTokens 0 leaves the cap to each function
+ * @param maxInputBytes a longer text fails its row unsent; 0 is no limit
  * @param packRows rows in one chat request; 1 does not pack
  * @param systemMessage whether the model takes one
  * @param reuseAnswers whether equal requests share an answer, or each row gets its own random
@@ -30,6 +31,7 @@ public record Model(
     @Nullable Double temperature,
     String parameters,
     int maxOutputTokens,
+    int maxInputBytes,
     int packRows,
     StructuredOutput structuredOutput,
     boolean systemMessage,
@@ -106,6 +108,7 @@ public record Model(
         temperature,
         NO_PARAMETERS,
         maxOutputTokens,
+        0,
         packRows,
         StructuredOutput.SCHEMA,
         true,
@@ -143,6 +146,7 @@ public record Model(
         temperature,
         parameters,
         maxOutputTokens,
+        maxInputBytes,
         packRows,
         structuredOutput,
         systemMessage,

@@ -67,9 +67,6 @@ public abstract class Call extends Chain.Element<Call> {
   /** Until then it is taken to be failing for its size, like every request so long. */
   long clearedUntil = Long.MIN_VALUE;
 
-  /** It has waited until requests so long were taken to pass a limit. */
-  boolean outwaitedItsSize;
-
   /** It has left the head of the queue to be looked up again, and goes back there. */
   boolean lookingAgain;
 

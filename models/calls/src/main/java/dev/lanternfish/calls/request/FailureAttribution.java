@@ -8,7 +8,6 @@ import com.google.common.collect.Maps;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.statement.StatementContext;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,15 +36,14 @@ final class FailureAttribution {
   private static final int MOST_DOUBLINGS = 2;
 
   private final Loop loop;
-  private final StatementContext statement;
-  private final Supplier<SizeLimit> sizeLimit;
+
   private final Calls calls;
   private final Evidence evidence;
   private final FailedRows failedRows;
   private final Consumer<SqlException> failStatement;
   private final Runnable onChange;
   private final SizeTrials trials = new SizeTrials();
-  final SizeRecheck recheck = new SizeRecheck();
+  private final LengthOutage lengthOutage = new LengthOutage();
 
   /** Those that have rested, and wait for a sign that the model works. */
   private final SequencedSet<Call> unproven = new LinkedHashSet<>();
@@ -58,13 +55,11 @@ final class FailureAttribution {
 
   private final Set<Delayed> delayed = new LinkedHashSet<>();
 
-  private final SizeWaits sizeWaits;
   private final Monitor monitor;
+  private String lengthOutageCause = "";
 
   FailureAttribution(
       Loop loop,
-      StatementContext statement,
-      Supplier<SizeLimit> sizeLimit,
       Calls calls,
       Evidence evidence,
       Monitor monitor,
@@ -72,15 +67,12 @@ final class FailureAttribution {
       Consumer<SqlException> failStatement,
       Runnable onChange) {
     this.loop = loop;
-    this.statement = statement;
-    this.sizeLimit = sizeLimit;
     this.calls = calls;
     this.evidence = evidence;
     this.failedRows = failedRows;
     this.failStatement = failStatement;
     this.onChange = onChange;
     this.monitor = monitor;
-    sizeWaits = new SizeWaits(loop, new Waits());
   }
 
   /** A failure that may be the inputs' fault. */
@@ -117,11 +109,11 @@ final class FailureAttribution {
   }
 
   /** Whether rows wait for another request of the site's, which may have to be a probe. */
-  boolean needsControl() {
+  boolean needsControl(long now) {
     return !unproven.isEmpty()
         || !givingWay.isEmpty()
         || !delayed.isEmpty()
-        || sizeWaits.probeBytes() > 0;
+        || lengthOutage.isProbeDue(now);
   }
 
   /** The retry queues for a permit like any other request, so retries cannot make a storm. */
@@ -148,29 +140,31 @@ final class FailureAttribution {
     if (trials.replied(group, earlierFailures) || news) {
       reconsider();
     }
-    if (recheck.replied(group, loop.nanos())) {
-      failStatementSoon(
-          SqlState.EXTERNAL_ROUTINE_NULL_VALUE_NOT_ALLOWED,
-          "the gateway now answers texts that it had refused for their length, so their rows"
-              + " should not be NULL; run the statement again");
-    }
-  }
-
-  /** That drops the site's calls, of which the caller may be going through a list. */
-  private void failStatementSoon(SqlState state, String message) {
-    loop.execute(() -> failStatement.accept(new SqlException(state, message)));
   }
 
   /** The model has taken a text of this length. */
   void lengthTaken(long bytes) {
-    sizeLimit.get().answered(bytes);
+    for (Call call : lengthOutage.answered(bytes)) {
+      wake(call);
+      onChange.run();
+    }
+  }
+
+  void sent(CallGroup group, long now) {
+    lengthOutage.sent(group, now);
+  }
+
+  /** Rows that wait for their length count as turned away for as long as they wait. */
+  void tick(long now) {
+    if (lengthOutage.holdsAny()) {
+      monitor.rowsTurnedAway(lengthOutage.describe(lengthOutageCause), now);
+    }
   }
 
   /** A probe as long as a row on trial has failed. */
-  void longProbeFailed(CallGroup probe, FailureCause.Kind kind, long now) {
-    recheck.failed(probe, kind);
+  void longProbeFailed(CallGroup probe, long now) {
     for (Call cleared : trials.probeFailed(probe)) {
-      sizeLimit.get().probesFailed(probe.textBytes, now);
+      lengthOutage.probesFailed(probe.textBytes);
       forget(cleared);
       cleared.suspect = null;
       cleared.clearedUntil = now + CLEARED_FOR;
@@ -180,10 +174,7 @@ final class FailureAttribution {
   }
 
   /** Any request of the site's has ended, and has had its turn at a balancer. */
-  void requestEnded(CallGroup group) {
-    if (group.isProbe()) {
-      sizeWaits.probeEnded(group.textBytes);
-    }
+  void requestEnded() {
     if (!givingWay.isEmpty()) {
       givingWay.replaceAll((_, turns) -> turns - 1);
       for (Call call : List.copyOf(Maps.filterValues(givingWay, turns -> turns == 0).keySet())) {
@@ -212,27 +203,22 @@ final class FailureAttribution {
 
   /** A first failure is simply tried again, since most are chance and a probe is billed. */
   private void wake(Call call) {
-    if (call.state != Call.State.RESTING || givingWay.containsKey(call)) {
+    if (call.state != Call.State.RESTING
+        || givingWay.containsKey(call)
+        || lengthOutage.holds(call)) {
       return;
     }
     Evidence own = evidenceOf(call);
     Evidence.Suspect suspect = call.suspect;
-    if (suspect == null || (suspect.failures == 1 && !call.outwaitedItsSize)) {
+    if (suspect == null || suspect.failures == 1) {
       calls.retry(call);
     } else if (!own.hasWorkedSince(suspect)) {
       unproven.add(call);
-    } else if (isTooLong(call, suspect) || own.convicts(suspect)) {
+    } else if (own.convicts(suspect)) {
       convict(call, suspect.cause());
     } else {
       retryAfter(call, own.nextGap(suspect));
     }
-  }
-
-  /**
-   * All of its length have failed for the whole wait, so one more failure beside an answer will do.
-   */
-  private boolean isTooLong(Call call, Evidence.Suspect suspect) {
-    return call.outwaitedItsSize && suspect.cause().mayBeASizeLimit() && isTakenAsTooLong(call);
   }
 
   private void retryAfter(Call call, int others) {
@@ -245,7 +231,11 @@ final class FailureAttribution {
 
   private void convict(Call call, FailureCause cause) {
     if (cause.kind() == FailureCause.Kind.NO_CREDIT) {
-      failStatementSoon(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, cause.failure().message());
+      var error =
+          new SqlException(
+              SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, cause.failure().message());
+      // Later, since it drops the site's calls, and the caller may be going through a list of them.
+      loop.execute(() -> failStatement.accept(error));
     } else if (mayPassWithItsSize(call, cause)
         && call.textBytes() > ProbeText.USUAL_BYTES
         && trials.evidenceOf(call) == null) {
@@ -254,31 +244,14 @@ final class FailureAttribution {
       calls.retry(call);
     } else {
       trials.end(call);
-      if (mayBecomeNullForItsSize(call, cause) && isTakenAsTooLong(call)) {
-        recheck.rowFailed(
-            sizeLimit.get().probedLength(call.textBytes()), cause.kind(), loop.nanos());
-      }
       failedRows.fail(call, cause.failure());
     }
   }
 
-  /**
-   * Whether the row waits while all requests of its size meet this failure. For what may be a limit
-   * on length, it waits only for a time, and only if it would otherwise become NULL.
-   */
-  private boolean mayPassWithItsSize(Call call, FailureCause cause) {
+  /** Whether the row waits while all requests of its size meet this failure. */
+  private static boolean mayPassWithItsSize(Call call, FailureCause cause) {
     return cause.mayBeForSize()
-        || (mayBecomeNullForItsSize(call, cause) && !isTakenAsTooLong(call));
-  }
-
-  private boolean mayBecomeNullForItsSize(Call call, FailureCause cause) {
-    return cause.mayBeASizeLimit()
-        && statement.models().failuresBecomeNull()
-        && !FailedRows.willBeHalved(call, cause.failure());
-  }
-
-  private boolean isTakenAsTooLong(Call call) {
-    return sizeLimit.get().isPassedBy(call.textBytes(), statement.job());
+        || (cause.mayBeASizeLimit() && !FailedRows.willBeHalved(call, cause.failure()));
   }
 
   /** Whether a row's failure is that of all requests of its size, which a trial has just shown. */
@@ -287,49 +260,22 @@ final class FailureAttribution {
   }
 
   /** Says whether the request's row now waits, since all of its length are failing. */
-  boolean waitsForItsSize(CallGroup group, FailureCause cause, long now) {
-    if (group.calls.size() > 1 || !failsForItsSize(group.calls.getFirst(), cause, now)) {
+  boolean waitsForItsSize(CallGroup group, FailureCause suspicion, String cause, long now) {
+    Call first = group.calls.getFirst();
+    if (group.calls.size() > 1
+        || !lengthOutage.covers(first)
+        || !suspicion.mayBeASizeLimit()
+        || !mayPassWithItsSize(first, suspicion)) {
       return false;
     }
+    lengthOutageCause = cause;
     for (Call call : idle(group.calls)) {
+      forget(call);
+      call.suspect = null;
       calls.move(call, Call.State.RESTING);
-      sizeWaits.add(call, cause);
+      lengthOutage.add(call, now);
     }
     return true;
-  }
-
-  private boolean failsForItsSize(Call call, FailureCause cause, long now) {
-    boolean fails =
-        cause.mayBeASizeLimit()
-            && sizeLimit.get().isFailing(call.textBytes(), now)
-            && mayPassWithItsSize(call, cause);
-    if (fails) {
-      monitor.rowsTurnedAway(cause.failure().message(), now);
-    }
-    return fails;
-  }
-
-  private final class Waits implements SizeWaits.Host {
-    @Override
-    public boolean keepsWaiting(Call call, FailureCause cause, long now) {
-      return call.state == Call.State.RESTING && failsForItsSize(call, cause, now);
-    }
-
-    @Override
-    public void release(Call call) {
-      if (call.state == Call.State.RESTING && !givingWay.containsKey(call)) {
-        unproven.remove(call);
-        trials.end(call);
-        call.suspect = null;
-        call.outwaitedItsSize = isTakenAsTooLong(call);
-        calls.retry(call);
-      }
-    }
-
-    @Override
-    public void reviewed() {
-      onChange.run();
-    }
   }
 
   private Evidence evidenceOf(Call call) {
@@ -337,8 +283,8 @@ final class FailureAttribution {
   }
 
   /** How long the next probe should be. */
-  int controlBytes() {
-    return sizeWaits.probeBytes() > 0 ? sizeWaits.probeBytes() : trials.medianResting();
+  int controlBytes(long now) {
+    return lengthOutage.isProbeDue(now) ? lengthOutage.probeBytes() : trials.medianResting();
   }
 
   /** The suspect that has waited longest for the model to take a later request. */
@@ -347,7 +293,7 @@ final class FailureAttribution {
   }
 
   void forget(Call call) {
-    sizeWaits.forget(call);
+    lengthOutage.forget(call);
     unproven.remove(call);
     givingWay.remove(call);
     trials.end(call);

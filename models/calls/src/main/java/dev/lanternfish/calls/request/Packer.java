@@ -87,12 +87,20 @@ final class Packer {
 
   private boolean fits(Call first, Call next, int rows, long bytesBefore, long heaviest) {
     long bytes = bytesBefore + next.textBytes();
-    return bytes <= (model.kind() == Model.Kind.EMBEDDING ? EMBEDDING_REQUEST_BYTES : PACK_BYTES)
+    return bytes <= mostBytes()
         && next.groupLimit == first.groupLimit
         && next.cap.mayBeLearned() == first.cap.mayBeLearned()
         && (next.prompt == first.prompt || next.prompt.question().equals(first.prompt.question()))
         && sender.weight(tokens.load(first.prompt, rows, bytes, mayCut(first)))
             <= heaviest / GROUPS_PER_MINUTE;
+  }
+
+  /** A pack's texts share one context. Each text to embed has its own. */
+  private int mostBytes() {
+    if (model.kind() == Model.Kind.EMBEDDING) {
+      return EMBEDDING_REQUEST_BYTES;
+    }
+    return model.maxInputBytes() > 0 ? Math.min(model.maxInputBytes(), PACK_BYTES) : PACK_BYTES;
   }
 
   private CallGroup group(List<Call> calls, Prompt prompt, long bytes, SiteTally.Purpose purpose) {

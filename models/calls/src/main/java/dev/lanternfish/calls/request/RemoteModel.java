@@ -25,11 +25,6 @@ public final class RemoteModel {
           .maximumSize(REMEMBERED_QUESTIONS)
           .<List<Object>, PackCheck>build()
           .asMap();
-  private final Map<List<Object>, SizeLimit> sizeLimits =
-      CacheBuilder.newBuilder()
-          .maximumSize(REMEMBERED_QUESTIONS)
-          .<List<Object>, SizeLimit>build()
-          .asMap();
   private int embeddingInputs = 256;
   private int largestAnswered;
   private int tooLarge;
@@ -40,7 +35,6 @@ public final class RemoteModel {
     double density = 1;
 
     double outputPerRow = Double.NaN;
-    private SizeLimit lastSizeLimit = new SizeLimit();
 
     private double logNanos;
 
@@ -61,17 +55,6 @@ public final class RemoteModel {
 
   Habits habits(ModelFunction function) {
     return habits.computeIfAbsent(function, _ -> new Habits());
-  }
-
-  /** Whether a text fits depends on the rest of its request, so each question has its own. */
-  SizeLimit sizeLimit(Prompt prompt) {
-    Model model = prompt.model();
-    Habits function = habits(prompt.question().function());
-    function.lastSizeLimit =
-        sizeLimits.computeIfAbsent(
-            List.of(model.maxOutputTokens(), model.parameters(), prompt.question()),
-            _ -> function.lastSizeLimit.forAnotherQuestion());
-    return function.lastSizeLimit;
   }
 
   /** The check of the largest size that has not been rejected. */

@@ -65,7 +65,7 @@ final class Replies {
   /** A call that is left as it was goes back to the head of the queue. */
   void ended(CallGroup group, Outcome outcome, long now) {
     List<Call> calls = group.calls;
-    attribution.requestEnded(group);
+    attribution.requestEnded();
     switch (outcome) {
       case Outcome.Answered _, Outcome.BadPack _ -> replied(group, outcome, now);
       case Outcome.Reworded _ -> {}
@@ -74,7 +74,7 @@ final class Replies {
         turnedAway(group, "HTTP 429", retryAfter, now);
       }
       case Outcome _ when group.isProbe() && group.textBytes > ProbeText.USUAL_BYTES ->
-          attribution.longProbeFailed(group, kindOf(outcome), now);
+          attribution.longProbeFailed(group, now);
       case Outcome.BadInput bad -> badInput(group, bad, now);
       case Outcome.TooManyInputs(int most) when calls.size() > 1 -> {
         remote.refusedInputs(calls.size(), most);
@@ -111,7 +111,7 @@ final class Replies {
   }
 
   void lost(CallGroup group, String cause, long now) {
-    attribution.requestEnded(group);
+    attribution.requestEnded();
     monitor.faulted(group, cause, "", now);
     group.calls.forEach(call -> call.lostConnections++);
     turnedAway(group, cause, Duration.ZERO, now);
@@ -154,15 +154,11 @@ final class Replies {
   }
 
   /** A gateway that names a wait may be a limiter, whatever its status. */
-  private static FailureCause.Kind kindOf(Outcome failure) {
-    return switch (failure) {
-      case Outcome.Transient fault when fault.overloaded() || !fault.retryAfter().isZero() ->
-          FailureCause.Kind.OVERLOAD;
-      case Outcome.Transient fault ->
-          fault.usage().inputTokens() > 0 ? FailureCause.Kind.UNFINISHED : FailureCause.Kind.FAULT;
-      case Outcome.Unexplained _ -> FailureCause.Kind.UNEXPLAINED;
-      default -> FailureCause.Kind.REFUSAL;
-    };
+  private static FailureCause.Kind kindOf(Outcome.Transient fault) {
+    if (fault.overloaded() || !fault.retryAfter().isZero()) {
+      return FailureCause.Kind.OVERLOAD;
+    }
+    return fault.usage().inputTokens() > 0 ? FailureCause.Kind.UNFINISHED : FailureCause.Kind.FAULT;
   }
 
   private void refused(
@@ -185,7 +181,7 @@ final class Replies {
     }
     if (attribution.isCleared(group.calls.getFirst(), suspicion, now)) {
       turnedAway(group, cause, Comparators.max(retryAfter, PAUSE_OF_A_CLEARED_ROW), now);
-    } else if (!attribution.waitsForItsSize(group, suspicion, now)) {
+    } else if (!attribution.waitsForItsSize(group, suspicion, cause, now)) {
       monitor.rowsSuspected();
       attribution.suspect(group.calls, suspicion, retryAfter, now);
     }

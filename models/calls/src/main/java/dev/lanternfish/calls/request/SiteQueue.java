@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.base.Suppliers;
 import dev.lanternfish.calls.send.Request;
 import dev.lanternfish.calls.send.Sender;
 import dev.lanternfish.calls.send.Source;
@@ -44,6 +43,10 @@ public final class SiteQueue {
   private static final Result.Failure OVER_THE_TOKEN_LIMIT =
       new Result.Failure(
           Answer.Reason.INPUT_TOO_LONG, "the input is longer than the gateway's tokens_per_minute");
+
+  private static final Result.Failure OVER_MAX_INPUT_BYTES =
+      new Result.Failure(
+          Answer.Reason.INPUT_TOO_LONG, "the input is longer than the model's max_input_bytes");
 
   /** What the queue needs of the statement's other parts. */
   public interface Host {
@@ -110,15 +113,7 @@ public final class SiteQueue {
     monitor = new Monitor(account.statement().id(), model.gateway(), sender, evidence, calls);
     attribution =
         new FailureAttribution(
-            loop,
-            account.statement(),
-            Suppliers.memoize(() -> remote.sizeLimit(sitePrompt())),
-            calls,
-            evidence,
-            monitor,
-            failedRows,
-            host::fail,
-            this::attributionChanged);
+            loop, calls, evidence, monitor, failedRows, host::fail, this::attributionChanged);
     stragglers = new Stragglers(tally);
     packs = new CheckedPacks(site, remote, account, loop.random());
     packer = new Packer(model, remote, tokens, packs, account, sender, requests);
@@ -141,10 +136,6 @@ public final class SiteQueue {
 
   public Prompt prompt(Question question) {
     return probes.promptOf(question);
-  }
-
-  private Prompt sitePrompt() {
-    return probes.sitePrompt();
   }
 
   /** The call had a stored answer. */
@@ -170,6 +161,11 @@ public final class SiteQueue {
       call.lookingAgain = false;
       calls.retry(call);
       sender.offer(requests);
+      return;
+    }
+    if (model.maxInputBytes() > 0 && call.textBytes() > model.maxInputBytes()) {
+      noteAsked(call, now);
+      failedRows.fail(call, OVER_MAX_INPUT_BYTES);
       return;
     }
     call.queuedAt = now;
@@ -304,7 +300,7 @@ public final class SiteQueue {
   /** A probe goes when no row can show that the model works, and none that is open soon will. */
   private boolean isProbeDue(long now) {
     Evidence.Suspect suspect = attribution.awaitingProof();
-    boolean proof = attribution.needsControl() && (backlog() == 0 || monitor.isTooHeavy());
+    boolean proof = attribution.needsControl(now) && (backlog() == 0 || monitor.isTooHeavy());
     // Calls that have gone to the fallback come back only once a probe is answered.
     boolean recovery =
         (calls.anyWaiting() && (monitor.breaker.isOpen() || monitor.isThrottled(now)))
@@ -464,17 +460,9 @@ public final class SiteQueue {
         return null;
       }
       if (isProbeDue(now)) {
-        int bytes = monitor.breaker.isOpen() ? 0 : attribution.controlBytes();
+        int bytes = monitor.breaker.isOpen() ? 0 : attribution.controlBytes(now);
         CallGroup probe = probes.next(bytes, monitor.awaitsValue());
         if (sender.weight(probe.load()) <= heaviest) {
-          return probe;
-        }
-      }
-      if (attribution.recheck.isProbeDue(now) && !monitor.breaker.isOpen()) {
-        CallGroup probe = probes.likeARow(attribution.recheck.probeBytes());
-        // No row needs it, so it must neither wait for budget nor fail the statement.
-        if (sender.weight(probe.load()) <= heaviest
-            && account.holds(probe.load().worstCase(model, tally.excessTokens()))) {
           return probe;
         }
       }
@@ -484,6 +472,7 @@ public final class SiteQueue {
 
     @Override
     public void tick(long now) {
+      attribution.tick(now);
       if (calls.anyWaiting() && isFailingOver(now)) {
         host.failOver();
       } else if (now >= nextOutageNoticeAt && calls.anyWaiting() && hasOutage(now)) {
@@ -507,7 +496,7 @@ public final class SiteQueue {
       open.add(group);
       lastSentAt = now;
       refusals.sent();
-      attribution.recheck.sent(group, now);
+      attribution.sent(group, now);
       openProbes += group.isProbe() ? 1 : 0;
       for (Call call : group.calls) {
         endReplacement(call);

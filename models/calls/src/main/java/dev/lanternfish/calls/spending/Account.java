@@ -131,11 +131,6 @@ public final class Account {
 
   public boolean covers(Amount request) {
     latestRequest = request;
-    return holds(request);
-  }
-
-  /** The same, for a request that it should ask no budget for. */
-  public boolean holds(Amount request) {
     return ceiling == null || committed().plus(request).fits(ceiling);
   }
 

@@ -8,7 +8,6 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.knownbugs.KnownBug;
 import io.airlift.slice.Slices;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -243,95 +241,60 @@ class GoodRowsTest extends Simulated {
     job.finish().assertRight();
   }
 
-  @Test
-  @KnownBug("Z90")
-  void soIsALongSpellThatBeginsBeforeAnySuchAnswer() {
-    gateway.rule = request -> request.bytes() > 1000 && world.time.seconds() < 500 ? 500 : 200;
-    world.job(mixed(1000)).finish().assertRight();
+  @ParameterizedTest
+  @ValueSource(ints = {400, 500})
+  void noSpellOfErrorsForAllLongTextsIsLongEnoughToFailThem(int status) {
+    gateway.rule = request -> request.bytes() > 1000 ? status : 200;
+    Run job = world.job(mixed(1000)).start();
+    world.time.run(4000);
+
+    job.assertRightSoFar();
+    assertThat(job.ledger.waitingFor().orElseThrow()).contains("HTTP " + status, "max_input_bytes");
+    gateway.rule = _ -> 200;
+    job.finish().assertRight();
   }
 
   @ParameterizedTest
   @CsvSource({"500, true, 340", "400, false, 90"})
-  void aStatementThatOutlastsSuchASpellDoesNotKeepItsNulls(int status, boolean job, int seconds) {
+  void aStatementThatOutlastsSuchASpellHasEveryAnswer(int status, boolean job, int seconds) {
     start(3, new Quota(30, 0, 0, 0));
     gateway.rule =
         request -> request.bytes() > 1000 && world.time.seconds() < seconds ? status : 200;
     List<String> texts = with(rows("row", 30 * (seconds + 60)), LONG_TEXT);
 
-    Run run = (job ? world.job(texts) : world.query(texts)).with(it -> it.window = 12).finish();
-
-    assertThat(run.error).hasMessageContaining("texts that it had refused for their length");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1000, 6000, 6003})
-  void oneThatRunsOnBeyondARealLimitDoes(int mostBytes) {
-    start(3, new Quota(30, 0, 0, 0));
-    // A probe's random number takes more or fewer tokens.
-    gateway.rule =
-        request ->
-            request.bytes() > mostBytes + (request.isProbe() ? world.time.random.nextInt(8) : -1)
-                ? 400
-                : 200;
-
-    Run query = world.query(with(rows("row", 6000), LONG_TEXT + "tail"));
-    query.with(it -> it.window = 12).finish();
-
-    assertThat(query.error).isNull();
-    assertThat(query.outcomes.values()).filteredOn(Answer.RowFailure.class::isInstance).hasSize(1);
-  }
-
-  /** The worker then takes it that texts so long are refused for good. */
-  private void learnLimitFrom(String text) {
-    assertThat(world.query(List.of("row", text)).finish().error).isNull();
-  }
-
-  private Run slowQuery(int rows, String... first) {
-    return world.query(with(rows("row", rows), first)).with(it -> it.window = 12);
+    (job ? world.job(texts) : world.query(texts)).with(it -> it.window = 12).finish().assertRight();
   }
 
   @Test
   void aRowThatReallyIsTooLongDoesNotHideTheEndOfASpell() {
     start(1, new Quota(30, 0, 0, 0));
-    gateway.rule = request -> request.bytes() > 1000 ? 400 : 200;
-    learnLimitFrom(LONG_TEXT);
-    double end = world.time.seconds() + 20;
     gateway.rule =
-        request -> request.bytes() > (world.time.seconds() < end ? 1000 : 50_000) ? 400 : 200;
-    List<String> texts = with(rows("row", 2400), LONG_TEXT.repeat(10));
+        request -> request.bytes() > (world.time.seconds() < 40 ? 1000 : 50_000) ? 400 : 200;
 
-    Run query =
-        world
-            .query(
-                Stream.of(
-                        texts.subList(0, 200),
-                        List.of(LONG_TEXT + "good"),
-                        texts.subList(200, 2400))
-                    .flatMap(List::stream)
-                    .toList())
-            .with(it -> it.window = 12);
+    Run job = world.job(with(rows("row", 200), LONG_TEXT.repeat(10), LONG_TEXT)).start();
+    world.time.run(80);
 
-    assertThat(query.finish().error).hasMessageContaining("refused for their length");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 33})
-  void probesOfARealLimitFailNoStatementForItsBudget(int timesLearned) {
-    start(1, new Quota(30, 0, 0, 0));
-    gateway.rule = request -> request.bytes() > 1000 ? 400 : 200;
-    learnLimitFrom(LONG_TEXT.repeat(timesLearned));
-
-    Run query = slowQuery(5000, LONG_TEXT.repeat(34));
-    query.budget = new ModelSettings.Budget(Long.MAX_VALUE, 250_000, Double.MAX_VALUE);
-
-    assertThat(query.finish().error).isNull();
+    job.assertRightSoFar();
+    assertThat(job.outcomes).hasSize(201).containsKey(LONG_TEXT);
   }
 
   @Test
-  void norDoesOneThatFailsByChance() {
+  void probesOfARealLimitFailNoStatementForItsBudget() {
     start(1, new Quota(30, 0, 0, 0));
-    gateway.rule = request -> request.bytes() > 5800 ? 400 : 200;
-    learnLimitFrom(LONG_TEXT);
+    gateway.rule = request -> request.bytes() > 1000 ? 400 : 200;
+    Run job = world.job(with(rows("row", 5000), LONG_TEXT.repeat(20)));
+    job.window = 12;
+    job.budget = new ModelSettings.Budget(Long.MAX_VALUE, 250_000, Double.MAX_VALUE);
+
+    job.start();
+    world.time.run(600);
+
+    assertThat(job.error).isNull();
+    assertThat(job.answered).isEqualTo(5000);
+  }
+
+  @Test
+  void aDenseTextFailsItsRowWhereProbesOfItsLengthPass() {
     String dense = "1234 ".repeat(1100);
     AtomicInteger longProbes = new AtomicInteger();
     gateway.rule =
@@ -339,28 +302,64 @@ class GoodRowsTest extends Simulated {
           if (request.isProbe() && request.bytes() > 1000 && longProbes.incrementAndGet() == 1) {
             return 503;
           }
-          return request.bytes() > 5800 || request.texts.contains(dense) ? 400 : 200;
+          return request.texts.contains(dense) ? 400 : 200;
         };
 
-    assertThat(slowQuery(2000, dense).finish().error).isNull();
+    Run query = world.query(with(rows("row", 2000), dense)).finish();
+
+    assertThat(query.error).isNull();
+    assertThat(query.outcomes.get(dense)).isInstanceOf(Answer.RowFailure.class);
+  }
+
+  private static List<String> ofManyLengths() {
+    return IntStream.range(0, 3000)
+        .mapToObj(i -> (i % 10 == 0 ? LONG_TEXT + "x".repeat(i) : "row ") + i)
+        .toList();
   }
 
   @ParameterizedTest
-  @CsvSource({"400, true, 360", "500, true, 360", "400, false, 90", "500, false, 90"})
-  void aLimitThatIsNotNamedFailsItsRowsAndIsWaitedForOnce(int status, boolean job, int seconds) {
+  @ValueSource(ints = {400, 500})
+  void aLimitThatIsNotNamedFailsAQueryWithTheLengthAndTheOption(int status) {
     gateway.rule = request -> request.bytes() > 1000 ? status : 200;
-    for (int most : new int[] {seconds, 15}) {
-      List<String> texts =
-          IntStream.range(0, 3000)
-              .mapToObj(i -> (i % 10 == 0 ? LONG_TEXT + "x".repeat(i) : "row ") + i + " " + most)
-              .toList();
-      Run run = (job ? world.job(texts) : world.query(texts)).finish();
+    Run query = world.query(ofManyLengths()).finish();
 
-      assertThat(run.error).isNull();
-      assertThat(run.seconds).isLessThan(most);
-      assertThat(texts)
-          .allMatch(text -> run.outcomes.get(text) instanceof Answer.Value == text.length() < 1000);
-    }
+    query.assertRightSoFar();
+    assertThat(query.seconds).isLessThan(90);
+    assertThat(query.error)
+        .hasMessageMatching(
+            ".*texts of 6\\d{3} bytes or more.*HTTP " + status + ".*max_input_bytes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 1", "true, 100"})
+  void textsOverMaxInputBytesFailTheirRowsUnsent(boolean job, int packRows) {
+    List<String> texts = ofManyLengths();
+    Run run = job ? world.job(texts) : world.query(texts);
+    run.maxInputBytes = 100;
+    run.packRows = packRows;
+
+    assertThat(run.finish().error).isNull();
+    assertThat(run.seconds).isLessThan(15);
+    assertThat(texts)
+        .allMatch(text -> run.outcomes.get(text) instanceof Answer.Value == text.length() <= 100);
+    assertThat(gateway.arrivals).allMatch(request -> request.bytes() <= 100);
+  }
+
+  @Test
+  void aStoredAnswerIsUsedWhateverMaxInputBytesIs() {
+    world.query(List.of(LONG_TEXT)).finish().assertRight();
+    world
+        .query(List.of(LONG_TEXT, "LONG text"))
+        .with(run -> run.maxInputBytes = 5)
+        .finish()
+        .assertRight();
+    assertThat(gateway.arrivals).hasSize(1);
+  }
+
+  @Test
+  void aMaxInputBytesThatNoTextFitsFailsTheJob() {
+    assertThat(world.job(rows("row", 1000)).with(run -> run.maxInputBytes = 1).finish().error)
+        .hasMessageContainingAll("inputs in a row failed", "max_input_bytes");
   }
 
   @Test
@@ -370,26 +369,6 @@ class GoodRowsTest extends Simulated {
     assertThat(job.seconds).isLessThan(40);
   }
 
-  @Test
-  void anAnswerUnderASmallerCapIsNoSignThatATextFits() {
-    gateway.rule = request -> request.bytes() / 4 + request.cap > 2048 ? 400 : 200;
-    world.query(mixed(1000)).with(run -> run.maxOutputTokens = 50).finish().assertRight();
-
-    for (int cap : new int[] {1024, 1000}) {
-      Run query =
-          world
-              .query(mixed(1000))
-              .with(run -> run.maxOutputTokens = cap)
-              .with(run -> run.cache = ModelSettings.Cache.OFF)
-              .finish();
-      assertThat(query.error).isNull();
-      assertThat(query.outcomes.values())
-          .filteredOn(Answer.RowFailure.class::isInstance)
-          .hasSize(10);
-      assertThat(query.seconds).as("only the first waits").isLessThan(cap == 1024 ? 60 : 15);
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void rowsThatWaitOutALimitAreNotSentMeanwhile(boolean job) {
@@ -397,7 +376,10 @@ class GoodRowsTest extends Simulated {
     List<String> texts =
         IntStream.range(0, 1000).mapToObj(i -> (i % 20 == 0 ? LONG_TEXT : "row ") + i).toList();
 
-    assertThat((job ? world.job(texts) : world.query(texts)).finish().error).isNull();
+    Run run = (job ? world.job(texts) : world.query(texts)).start();
+    world.time.run(360);
+
+    assertThat(run.answered).isEqualTo(950);
     assertThat(gateway.arrivals.size()).isLessThan(1000 + 50 * 15);
   }
 

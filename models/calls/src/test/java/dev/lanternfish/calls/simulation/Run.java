@@ -46,6 +46,7 @@ final class Run {
   ModelSettings.Cache cache = ModelSettings.Cache.ON;
   Model.@Nullable Cache view;
   int maxOutputTokens;
+  int maxInputBytes;
   double price = 1;
   boolean hedging;
   boolean fallback;
@@ -107,6 +108,7 @@ final class Run {
             0.0,
             Model.NO_PARAMETERS,
             maxOutputTokens,
+            maxInputBytes,
             packRows,
             Model.StructuredOutput.SCHEMA,
             true,

@@ -207,8 +207,7 @@ final class JobRun {
               "Job {} goes on with its target as it now is: {}", job.name(), error.getMessage());
           tracked.waitFor("other writers: " + error.getMessage());
           races.lost(conflict.race().get(), names.all());
-        } else if (error instanceof JobFiles.UnjudgedFailures
-            || error.state() == SqlState.EXTERNAL_ROUTINE_NULL_VALUE_NOT_ALLOWED) {
+        } else if (error instanceof JobFiles.UnjudgedFailures) {
           LOG.info("Job {} asks again: {}", job.name(), error.getMessage());
           forgetFailures = true;
         } else if (AssignmentFailure.passes(error)) {
