@@ -32,7 +32,10 @@ public interface AnswerStorage {
     return false;
   }
 
-  /** The space that was first offered under a key, anywhere in the cluster. It never fails. */
+  /**
+   * The space that was first offered under a key, anywhere in the cluster. It fails if its record
+   * cannot be read.
+   */
   CompletableFuture<VectorSpace> fix(String key, VectorSpace offered);
 
   static AnswerStorage of(AnswerStore store, ObjectStore objects) {

@@ -376,6 +376,11 @@ final class Flight implements AnswerStore.Pursuit {
     }
 
     @Override
+    public void unreadable(SqlException error) {
+      site.fail().accept(error);
+    }
+
+    @Override
     public void outdated(CacheNamespace namespace, Stored stored) {
       replaced.note(namespace, stored);
       if (!over) {
@@ -467,10 +472,12 @@ final class Flight implements AnswerStore.Pursuit {
       repliesInCheck++;
       interests.forEach(each -> each.site.queue().replied(each));
       site.outcomes()
-          .vectorSpace(
-              offered,
-              space -> {
-                if (space.admits(offered)) {
+          .vectorSpace(offered)
+          .whenComplete(
+              (space, error) -> {
+                if (error != null) {
+                  unreadable(SqlException.from(error));
+                } else if (space.admits(offered)) {
                   accept(vector);
                 } else {
                   site.fail().accept(space.mismatch(prompt().model(), offered));

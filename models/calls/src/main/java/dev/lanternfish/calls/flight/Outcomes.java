@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.flight;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Multimap;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.answers.AnswerStore;
@@ -12,6 +14,7 @@ import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.Model;
@@ -25,6 +28,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -70,6 +74,9 @@ final class Outcomes implements Flusher.Flushable {
     /** The store cannot tell, and the statement may not buy the answer. */
     void unknown();
 
+    /** A file that the answer depends on cannot be read. */
+    void unreadable(SqlException error);
+
     /** An answer that it may not use, and would replace. */
     void outdated(CacheNamespace namespace, Stored stored);
 
@@ -95,7 +102,7 @@ final class Outcomes implements Flusher.Flushable {
   private final long run;
   private final long startedAtMillis;
   private final Deque<Search> held = new ArrayDeque<>();
-  private @Nullable VectorSpace vectorSpace;
+  private @Nullable CompletableFuture<VectorSpace> vectorSpace;
   private int queued;
   private int searching;
   private int mostSearching = FIRST_SEARCHES;
@@ -217,35 +224,24 @@ final class Outcomes implements Flusher.Flushable {
   }
 
   /**
-   * Tells the listener whose vectors the model's are, at once after the first time. If the two
-   * namespaces differ, it hears the one that does not admit the offer.
+   * Whose vectors the model's are. If the two namespaces differ, it is the one that does not admit
+   * the offer. It completes on the loop, and at once after the first time.
    */
-  void vectorSpace(VectorSpace offered, Consumer<VectorSpace> listener) {
-    namespaceSpace(
-        offered,
-        own -> {
-          if (common != null && own.admits(offered)) {
-            common.namespaceSpace(offered, listener);
-          } else {
-            listener.accept(own);
-          }
-        });
+  CompletableFuture<VectorSpace> vectorSpace(VectorSpace offered) {
+    return namespaceSpace(offered)
+        .thenCompose(
+            own ->
+                common != null && own.admits(offered)
+                    ? common.namespaceSpace(offered)
+                    : completedFuture(own));
   }
 
-  private void namespaceSpace(VectorSpace offered, Consumer<VectorSpace> listener) {
-    if (vectorSpace != null) {
-      listener.accept(vectorSpace);
-      return;
+  private CompletableFuture<VectorSpace> namespaceSpace(VectorSpace offered) {
+    if (vectorSpace == null) {
+      vectorSpace =
+          storage.fix(VectorSpace.key(model), offered).whenCompleteAsync((_, _) -> {}, loop);
     }
-    storage
-        .fix(VectorSpace.key(model), offered)
-        .thenAccept(
-            space ->
-                loop.execute(
-                    () -> {
-                      vectorSpace = space;
-                      listener.accept(space);
-                    }));
+    return vectorSpace;
   }
 
   /**
@@ -521,9 +517,17 @@ final class Outcomes implements Flusher.Flushable {
       if (!(result instanceof Result.Value value)) {
         reader.found(result, source);
       } else if (model.kind() == Model.Kind.EMBEDDING) {
-        lender.namespaceSpace(
-            VectorSpace.of("", value),
-            theirs -> namespaceSpace(theirs, ours -> take(ours.admits(theirs), value, source)));
+        lender
+            .namespaceSpace(VectorSpace.of("", value))
+            .thenCompose(theirs -> namespaceSpace(theirs).thenApply(ours -> ours.admits(theirs)))
+            .whenComplete(
+                (comparable, error) -> {
+                  if (error == null) {
+                    take(comparable, value, source);
+                  } else {
+                    reader.unreadable(SqlException.from(error));
+                  }
+                });
       } else {
         take(true, value, source);
       }
@@ -546,6 +550,11 @@ final class Outcomes implements Flusher.Flushable {
     @Override
     public void unknown() {
       reader.unknown();
+    }
+
+    @Override
+    public void unreadable(SqlException error) {
+      reader.unreadable(error);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.flight;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.StoreException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -24,22 +25,27 @@ final class VectorSpaces {
   }
 
   CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
+    known.computeIfPresent(key, (_, read) -> read.isCompletedExceptionally() ? null : read);
     return known.computeIfAbsent(
         key,
         _ -> CompletableFuture.supplyAsync(() -> settle(key, offered), Thread::startVirtualThread));
   }
 
-  /** Paid answers do not wait for a store that is down, and the next statement asks it again. */
+  /**
+   * Paid answers do not wait for a store that is down, and the next statement asks it again.
+   *
+   * @throws SqlException if the store has a record that cannot be read
+   */
   private VectorSpace settle(String key, VectorSpace offered) {
     try {
-      return store.putIfAbsent(key, Sealed.write(offered))
-          ? offered
-          : Sealed.read(
-              store.require(key, () -> store.get(key)), VectorSpace.class, store.uri(key));
-    } catch (RuntimeException e) {
-      LOG.warn("cannot read which model's vectors {} names: {}", key, e.toString());
+      if (store.putIfAbsent(key, Sealed.write(offered))) {
+        return offered;
+      }
+    } catch (StoreException e) {
+      LOG.warn("cannot record which model's vectors {} names: {}", key, e.toString());
       known.remove(key);
       return offered;
     }
+    return Sealed.read(store.require(key, () -> store.get(key)), VectorSpace.class, store.uri(key));
   }
 }
