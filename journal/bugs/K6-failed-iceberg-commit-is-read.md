@@ -1,5 +1,5 @@
 # K6. `read_iceberg` of a folder, and external tables, read another engine's failed commit
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the manual's admitted limits
 Test: `ForeignIcebergTest.aFoldersFailedCommitIsNotRead`
 
@@ -10,6 +10,4 @@ gives 1, since that takes the highest-numbered file.
 and again after it had succeeded, or failed. Both times all ten files kept their names, bytes and times, while the table had 1 row in one case
 and 3 in the other. So the right answer is not a function of the folder, however long a reader waits.
 
-What is left is to refuse every folder of a table that has a catalog, or to read that catalog. The first takes away the only external table
-that follows its source, which is right whenever the last commit succeeded. The second is a new feature, for each kind of catalog.
-Naming the metadata file avoids the bug, and tables whose files are named `v1`, `v2` and so on do not have it, since there the file is the commit.
+**Fix.** A folder is refused with 22023 unless its files are named `v1`, `v2` and so on, where the file is the commit. `version => 'newest'` takes the risk by name. See [Iceberg folders and catalogs](../iceberg-folders-and-catalogs.md).

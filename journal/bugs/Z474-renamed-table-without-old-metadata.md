@@ -1,7 +1,7 @@
 # Z474. A renamed Iceberg table that deletes its old metadata files is read for its successor
 Status: fixed
 Found by: an independent tester (a model), on the fixes of races and replays
-Test: `RecreatedTableTest.norIsOneThatDeletesItsOldMetadata`, `RecreatedTableTest.aTableIsReadAfterManyWereDroppedOrIfItDeletesItsOldMetadata`
+Test: `RecreatedTableTest.aRenamedTableWithoutOldMetadataIsNotTakenForItsSuccessor`, `RecreatedTableTest.aTableIsReadAfterManyWereDroppedOrIfItDeletesItsOldMetadata`
 
 [Z408](Z408-renamed-table-is-read-for-its-successor.md)'s fix dated a table by its oldest metadata file. With `write.metadata.delete-after-commit.enabled`, that can be later than the successor's last write, and `read_iceberg` of the folder gave the renamed table's rows.
 

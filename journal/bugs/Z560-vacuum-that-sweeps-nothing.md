@@ -1,7 +1,7 @@
 # Z560. `VACUUM ... RETAIN` neither erases nor warns if its own collection sweeps nothing
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on earlier fixes
-Test: `CollectorTest.theNextVacuumErasesThoughNoMoreVersionsHaveLeftItsPeriod`
+Test: `CollectorTest.theNextVacuumErasesThoughNoMoreVersionsHaveLeftItsPeriod`, `CollectorTest.aVacuumErasesThoughAnotherSweepIsUnderWay`, `CollectorTest.aVacuumSaysThatANodeMayStillHaveACopy`
 
 The fix of Z332 is incomplete. This is no regression. It showed in two ways, and the test shows the first without a cluster.
 
@@ -11,6 +11,8 @@ The fix of Z332 is incomplete. This is no regression. It showed in two ways, and
   Those files were gone 0.5 s after all four had ended, so here it only returns early.
 
 `Tables.collect` returns `Swept.NOTHING` if `Retention.advance` moves no horizon, and `Tables.vacuum` takes that for "all erased". The horizon moves before the sweep, so it is already at the target after a skipped sweep,
-or while another session's sweep is under way. After a skipped sweep, that lasts until some collection moves a horizon. The finder suggested no fix.
+or while another session's sweep is under way. After a skipped sweep, that lasts until some collection moves a horizon.
 
-It was found too late, and no fix was tried.
+**Fix.** A `VACUUM` always commits a version and sweeps on it, whether or not a horizon moves. It judges what is kept by that version, and not by a later one, in which another collection may have moved the horizon. It also warns if a node did not confirm the erasure of its cached copies.
+
+**Rejected.** A sweep of the one table would be cheaper, but only a whole one clears away the files of tables that were never committed.

@@ -126,12 +126,18 @@ def use_pyiceberg():
         data = pyarrow.table({"a": [1], "b": [2], "c": [3]})
         table = catalog.create_table("theirs.t", data.schema, location=f"file://{folder}/t")
         table.append(data)
-        connection.execute(f"""CREATE TABLE lake () WITH (external_location = '{folder}/t');
+        connection.execute(f"""CREATE TABLE lake () WITH (external_location = '{folder}/t', external_version = 'newest');
                                CREATE VIEW lake_a AS SELECT a FROM lake;
                                CREATE VIEW lake_b AS SELECT q FROM lake AS l (p, q)""")
         with table.update_schema() as change:
             change.delete_column("a").add_column("d", StringType()).move_first("c")
         check(columns(), "c b d")
+        connection.execute("ALTER TABLE lake SET (external_version = 'committed')")
+        try:
+            check(rows("SELECT * FROM lake_b"), "a refusal")
+        except psycopg.errors.InvalidParameterValue as refusal:
+            check("external_version = 'newest'" in str(refusal), True)
+        connection.execute("ALTER TABLE lake SET (external_version = 'newest')")
         check(rows("SELECT * FROM lake"), [(3, 2, None)])
         with table.update_schema() as change:
             change.move_first("b")

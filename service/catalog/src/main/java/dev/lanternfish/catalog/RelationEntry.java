@@ -17,6 +17,7 @@ import dev.lanternfish.sql.statement.FunctionDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.iceberg.ExternalTables;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,8 +76,18 @@ public record RelationEntry(
    * An Iceberg table that another engine writes.
    *
    * @param columns as they were when it was defined
+   * @param newest whether to read a folder's newest version, though it may not be committed
    */
-  public record External(String location, List<Column> columns) implements Body {}
+  public record External(
+      String location,
+      List<Column> columns,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean newest)
+      implements Body {
+    /** Those with which read_iceberg reads the same. */
+    public Map<String, String> options() {
+      return newest ? Map.of(ExternalTables.VERSION, ExternalTables.NEWEST) : Map.of();
+    }
+  }
 
   /**
    * @param columnNames as written in CREATE VIEW

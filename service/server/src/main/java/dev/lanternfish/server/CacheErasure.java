@@ -33,22 +33,20 @@ final class CacheErasure {
         });
   }
 
-  /** Returns once each node has answered or failed to. */
-  static void erase(Rpc rpc, Membership membership, List<String> keys) {
+  /** Waits until each node has answered or failed to, and says whether all answered. */
+  static boolean erase(Rpc rpc, Membership membership, List<String> keys) {
     List<Keys> requests =
         Lists.partition(
                 keys.stream().filter(key -> key.endsWith(".parquet")).toList(), KEYS_IN_A_REQUEST)
             .stream()
             .map(some -> new Keys(Set.copyOf(some)))
             .toList();
-    CompletableFuture.allOf(
-            membership.members().stream()
-                .map(member -> ask(rpc, member.peer(), requests))
-                .toArray(CompletableFuture[]::new))
-        .join();
+    List<CompletableFuture<Boolean>> answers =
+        membership.members().stream().map(member -> ask(rpc, member.peer(), requests)).toList();
+    return answers.stream().map(CompletableFuture::join).reduce(true, Boolean::logicalAnd);
   }
 
-  private static CompletableFuture<?> ask(Rpc rpc, Peer node, List<Keys> requests) {
+  private static CompletableFuture<Boolean> ask(Rpc rpc, Peer node, List<Keys> requests) {
     CompletableFuture<Boolean> asked = CompletableFuture.completedFuture(true);
     for (Keys request : requests) {
       asked = asked.thenCompose(_ -> rpc.call(node, ERASE, request));

@@ -50,6 +50,7 @@ public final class S3Store implements ObjectStore {
 
   private static final int ATTEMPTS = 6;
   private static final int CONNECTIONS = 128;
+  private static final int FORBIDDEN = 403;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -215,19 +216,24 @@ public final class S3Store implements ObjectStore {
   }
 
   private boolean putIf(String key, byte[] content, Consumer<PutObjectRequest.Builder> condition) {
+    // MinIO ends the connection after a 412 without saying so, which would leave it in the pool.
+    PutObjectRequest request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(prefix + key)
+            .contentMD5(md5(content, content.length))
+            .applyMutation(condition)
+            .overrideConfiguration(options -> options.putHeader("Connection", "close"))
+            .build();
     try {
-      // MinIO ends the connection after a 412 without saying so, which would leave it in the pool.
-      client.putObject(
-          put ->
-              put.bucket(bucket)
-                  .key(prefix + key)
-                  .contentMD5(md5(content, content.length))
-                  .applyMutation(condition)
-                  .overrideConfiguration(request -> request.putHeader("Connection", "close")),
-          RequestBody.fromBytes(content));
+      client.putObject(request, RequestBody.fromBytes(content));
       return true;
     } catch (SdkException e) {
-      if (e instanceof S3Exception reply && reply.statusCode() == PRECONDITION_FAILED) {
+      // Amazon answers If-Match on a key that is gone with 404.
+      if (e instanceof S3Exception reply
+          && (reply.statusCode() == PRECONDITION_FAILED
+              || (request.ifMatch() != null
+                  && "NoSuchKey".equals(reply.awsErrorDetails().errorCode())))) {
         return false;
       }
       throw failure("write", uri(key), e);
@@ -251,7 +257,7 @@ public final class S3Store implements ObjectStore {
                             found.size(),
                             found.lastModified(),
                             tag(found.eTag())))
-                // Directory buckets list in no order.
+                // Not every S3 service lists in order.
                 .sorted(Comparator.comparing(Listed::key))
                 .toList());
   }
@@ -305,17 +311,26 @@ public final class S3Store implements ObjectStore {
   @Override
   public void discardUploads(String keyPrefix, Predicate<String> keys) {
     // MinIO takes the prefix of this listing for a whole key, so the filtering is done here.
-    List<MultipartUpload> uploads =
-        request(
-            "list",
-            uri(keyPrefix),
-            () ->
-                client.listMultipartUploadsPaginator(list -> list.bucket(bucket)).uploads().stream()
-                    .toList());
-    for (MultipartUpload upload : uploads) {
+    for (MultipartUpload upload : unfinishedUploads()) {
       if (upload.key().startsWith(prefix + keyPrefix) && keys.test(relative(upload.key()))) {
         S3Upload.abort(client, bucket, upload.key(), upload.uploadId());
       }
+    }
+  }
+
+  /** None without the permission, which covers the whole bucket and so is often withheld. */
+  private List<MultipartUpload> unfinishedUploads() {
+    try {
+      return client.listMultipartUploadsPaginator(list -> list.bucket(bucket)).uploads().stream()
+          .toList();
+    } catch (SdkException e) {
+      if (e instanceof S3Exception reply && reply.statusCode() == FORBIDDEN) {
+        LOG.warn(
+            "Unfinished uploads stay in {}: allow s3:ListBucketMultipartUploads, or let a lifecycle rule abort them",
+            uri(""));
+        return List.of();
+      }
+      throw failure("list", uri(""), e);
     }
   }
 

@@ -209,4 +209,22 @@ class S3FaultsTest {
     assertThat(store.putIfAbsent("key", new byte[1])).isTrue();
     assertThat(store.swap("key", new ObjectStore.Cell("old", "tag "), "new")).isFalse();
   }
+
+  @Test
+  void aSwapOfACellThatIsGoneIsLost() {
+    var seen = new ObjectStore.Cell("old", "tag ");
+    replies.addAll(List.of(error(404, "NoSuchKey"), error(404, "NoSuchBucket")));
+
+    assertThat(store.swap("cell", seen, "new")).isFalse();
+    assertThatThrownBy(() -> store.swap("cell", seen, "new")).hasMessageContaining("NoSuchBucket");
+  }
+
+  @Test
+  void uploadsThatMayNotBeListedAreLeft() {
+    replies.add(error(403, "AccessDenied"));
+
+    store.discardUploads("tables/", _ -> true);
+
+    assertThat(requests).extracting(HttpExchange::getRequestMethod).containsExactly("GET");
+  }
 }

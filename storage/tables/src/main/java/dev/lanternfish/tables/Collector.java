@@ -58,10 +58,14 @@ final class Collector {
     this.newest = newest;
   }
 
-  /** How many files a sweep deleted, and the folders that it had to leave alone. */
-  record Swept(int files, Set<String> unreadable) {
-    static final Swept NOTHING = new Swept(0, Set.of());
-  }
+  /**
+   * What a sweep did.
+   *
+   * @param catalog the version that it went by
+   * @param unreadable the folders that it had to leave alone
+   * @param copiesErased whether every node confirmed that its cache has none of the deleted files
+   */
+  record Swept(CatalogSnapshot catalog, int files, Set<String> unreadable, boolean copiesErased) {}
 
   Swept sweep(long formerHorizon) {
     List<Replaced<TableEntry>> replaced =
@@ -105,7 +109,7 @@ final class Collector {
     List<String> all = store.list(FileNames.ROOT).stream().map(ObjectStore.Listed::key).toList();
     rememberAdopted(adopted, all);
     List<String> keys = all.stream().filter(garbage).toList();
-    storage.delete(keys);
+    boolean copiesErased = storage.delete(keys);
     store.discardUploads(FileNames.ROOT, garbage);
     catalog.deleteBookmarks(
         version -> version < Retention.horizon(newest) && !pinned.contains(version));
@@ -113,7 +117,7 @@ final class Collector {
     // horizon's own entry says how far back the past can be read.
     catalog.pruneBefore(Math.min(formerHorizon, Math.max(0, Retention.horizon(newest) - 1)));
     Metrics.counter("lanternfish.collected.files").increment(keys.size());
-    return new Swept(keys.size(), unreadable);
+    return new Swept(newest, keys.size(), unreadable, copiesErased);
   }
 
   /** A job writes to the tables in its pin, and to those that it has yet to commit. */

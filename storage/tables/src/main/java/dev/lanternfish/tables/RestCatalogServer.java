@@ -31,6 +31,8 @@ public final class RestCatalogServer {
   private static final Pattern NAMESPACES =
       Pattern.compile("/v1/namespaces(?:/([^/]+)(/tables(?:/([^/]+))?)?)?/?");
 
+  private static final Pattern PARENT = Pattern.compile("[?&]parent=([^&]+)");
+
   /** An HTTP status and a JSON body, which is empty after HEAD. */
   public record Response(int status, String json) {}
 
@@ -70,18 +72,10 @@ public final class RestCatalogServer {
         TableEntry.all(tables.catalog().snapshot()).stream()
             .filter(entry -> visible.test(entry.name()))
             .toList();
-    if (parts.group(1) == null) {
-      boolean nested = target.matches(".*[?&]parent=[^&].*");
-      return ok(
-          Map.of(
-              "namespaces",
-              entries.stream()
-                  .filter(_ -> !nested)
-                  .map(entry -> List.of(entry.name().schema()))
-                  .distinct()
-                  .toList()));
-    }
     try {
+      if (parts.group(1) == null) {
+        return namespaces(entries, target);
+      }
       String schema = URLDecoder.decode(parts.group(1), UTF_8);
       return parts.group(3) == null
           ? namespace(entries, schema, parts.group(2) != null)
@@ -89,6 +83,21 @@ public final class RestCatalogServer {
     } catch (IllegalArgumentException e) {
       return error(400, "BadRequestException", "bad percent-encoding in the path");
     }
+  }
+
+  /** Schemas do not nest, so a parent has no children. */
+  private static Response namespaces(List<TableEntry> entries, String target) {
+    List<String> schemas = entries.stream().map(entry -> entry.name().schema()).distinct().toList();
+    Matcher parent = PARENT.matcher(target);
+    if (!parent.find()) {
+      return ok(Map.of("namespaces", schemas.stream().map(List::of).toList()));
+    }
+    String schema = URLDecoder.decode(parent.group(1), UTF_8);
+    return schemas.contains(schema) ? ok(Map.of("namespaces", List.of())) : noNamespace(schema);
+  }
+
+  private static Response noNamespace(String schema) {
+    return error(404, "NoSuchNamespaceException", "no such namespace: " + schema);
   }
 
   private static Response namespace(List<TableEntry> entries, String schema, boolean listTables) {
@@ -99,7 +108,7 @@ public final class RestCatalogServer {
             .map(name -> Map.of("namespace", List.of(schema), "name", name.name()))
             .toList();
     if (identifiers.isEmpty()) {
-      return error(404, "NoSuchNamespaceException", "no such namespace: " + schema);
+      return noNamespace(schema);
     }
     return ok(
         listTables

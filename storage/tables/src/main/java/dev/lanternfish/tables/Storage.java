@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.Scan;
@@ -35,7 +36,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +56,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
   private final ExternalColumns externalColumns;
-  private volatile Consumer<List<String>> eraseCopies = _ -> {};
+  private volatile Predicate<List<String>> eraseCopies = _ -> true;
   private volatile @Nullable String firstLocation;
 
   /** Takes the cluster's store, which stays the caller's to close, and the way to other buckets. */
@@ -74,9 +75,7 @@ public final class Storage implements Scanner, AutoCloseable {
     tableScanner = new TableScanner(metadata, parquet, deletes, estimator);
     parquetScanner = new ParquetScanner(parquet, estimator);
     textScanner = new TextScanner(locations);
-    externalColumns =
-        new ExternalColumns(
-            path -> ExternalTables.open(locations, metadata, path).columns(), EXTERNAL_PATIENCE);
+    externalColumns = new ExternalColumns(path -> newestIceberg(path).columns(), EXTERNAL_PATIENCE);
   }
 
   @Override
@@ -124,11 +123,20 @@ public final class Storage implements Scanner, AutoCloseable {
         yield parquetScanner.describe(path, locations.resolve(path).expand());
       }
       case "iceberg" -> {
-        given.allowing();
-        yield ExternalTables.open(locations, metadata, path);
+        given.allowing(ExternalTables.VERSION);
+        yield ExternalTables.open(
+            locations,
+            metadata,
+            path,
+            given.text(ExternalTables.VERSION, ExternalTables.COMMITTED));
       }
       default -> throw SqlException.unsupported("read_" + format);
     };
+  }
+
+  /** Another engine's table, for describing its columns. Its rows may not be committed. */
+  public ScanSource.Table newestIceberg(String path) {
+    return ExternalTables.open(locations, metadata, path, ExternalTables.NEWEST);
   }
 
   /** The columns of another engine's Iceberg table, unless they cannot be read promptly. */
@@ -177,15 +185,24 @@ public final class Storage implements Scanner, AutoCloseable {
         : uri;
   }
 
-  /** Takes a way to erase files, given by their keys, from every node's cache. */
-  public void eraseCopiesWith(Consumer<List<String>> eraser) {
+  /**
+   * Takes a way to erase files, given by their keys, from every node's cache, which says whether
+   * all confirmed.
+   */
+  public void eraseCopiesWith(Predicate<List<String>> eraser) {
     eraseCopies = eraser;
   }
 
-  /** The copies go first, since a file that is left is found again by the next collection. */
-  void delete(List<String> keys) {
-    eraseCopies.accept(keys);
+  /**
+   * The copies go first, since a file that is left is found again by the next collection.
+   *
+   * @return whether every node confirmed that it has erased its copies
+   */
+  @CanIgnoreReturnValue
+  boolean delete(List<String> keys) {
+    boolean confirmed = eraseCopies.test(keys);
     keys.forEach(store::delete);
+    return confirmed;
   }
 
   /** Frees a folder that no table has, without waiting. What is left goes with a collection. */

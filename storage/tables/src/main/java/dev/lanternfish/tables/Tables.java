@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A coordinator's way to the catalog's tables. Thread-safe. */
@@ -130,16 +131,22 @@ public final class Tables {
    */
   public Optional<String> vacuum(Table table, Duration period) {
     long target = retain(table, period);
-    if (collect(Instant.now()).unreadable().contains(table.entry().folder())) {
+    String folder = table.entry().folder();
+    // The horizon may have been moved by a collection that skipped the table or is still sweeping.
+    Collector.Swept swept =
+        collect(Instant.now(), newest -> Retention.vacuum(newest, folder, target)).orElseThrow();
+    if (swept.unreadable().contains(folder)) {
       return Optional.of("as long as a file that lists them cannot be read");
     }
-    CatalogSnapshot newest = catalog.cached();
-    if (Retention.horizon(newest, table.entry().folder()) < target) {
+    if (Retention.horizon(swept.catalog(), folder) < target) {
       return Optional.of("an older transaction or cursor, or a coordinator that does not answer");
     }
-    return Retention.isHeldByJob(newest, table.entry(), target)
-        ? Optional.of("a job that has not committed")
-        : Optional.empty();
+    if (Retention.isHeldByJob(swept.catalog(), table.entry(), target)) {
+      return Optional.of("a job that has not committed");
+    }
+    return swept.copiesErased()
+        ? Optional.empty()
+        : Optional.of("up to a day in the data cache of a node that does not answer");
   }
 
   /** Lets the next collection do so, and returns the oldest version that is to be kept. */
@@ -195,10 +202,16 @@ public final class Tables {
   }
 
   int collectGarbage(Instant now) {
-    return collect(now).files();
+    return collect(now, _ -> Change.NONE).map(Collector.Swept::files).orElse(0);
   }
 
-  private Collector.Swept collect(Instant now) {
+  /**
+   * Moves the horizons, and sweeps on the version that this commits. Empty if it commits none.
+   *
+   * @param ifNoneMoves what to commit instead
+   */
+  private Optional<Collector.Swept> collect(
+      Instant now, Function<CatalogSnapshot, Change> ifNoneMoves) {
     renewPin();
     long target = catalog.versionAt(now.minus(Retention.PERIOD));
     // A transaction that begins after the question has this version at least.
@@ -210,7 +223,8 @@ public final class Tables {
     CatalogSnapshot after =
         catalog.commit(
             newest -> {
-              Change change = Retention.advance(newest, target, oldest);
+              Change moved = Retention.advance(newest, target, oldest);
+              Change change = moved.isEmpty() ? ifNoneMoves.apply(newest) : moved;
               formerHorizon.set(
                   change.isEmpty()
                       ? OptionalLong.empty()
@@ -219,8 +233,8 @@ public final class Tables {
             });
     OptionalLong former = requireNonNull(formerHorizon.get());
     return former.isEmpty()
-        ? Collector.Swept.NOTHING
-        : new Collector(catalog, storage, after).sweep(former.getAsLong());
+        ? Optional.empty()
+        : Optional.of(new Collector(catalog, storage, after).sweep(former.getAsLong()));
   }
 
   public OptionalLong oldestOpenVersion() {

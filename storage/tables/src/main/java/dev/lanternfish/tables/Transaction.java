@@ -10,6 +10,7 @@ import dev.lanternfish.tables.iceberg.FileChanges;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
+import dev.lanternfish.tables.iceberg.WrappedPartitions;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.time.Instant;
@@ -234,6 +235,8 @@ public final class Transaction implements AutoCloseable {
   /** Conflicts with no change of rows, unless it follows {@link #relyOnAbsence}. */
   public void append(TableName name, List<WrittenFile> files) {
     if (!files.isEmpty()) {
+      WrappedPartitions.refuseNewRows(
+          storage.metadata(), existing(name).metadata(), Set.of(), files);
       edit(name, Reliance.SHAPE, Set.of(), table -> editor.append(table, files));
     }
   }
@@ -257,10 +260,12 @@ public final class Transaction implements AutoCloseable {
       return;
     }
     Set<String> files = Set.copyOf(removed);
+    Set<String> changed = Sets.union(files, deleted.keySet());
+    WrappedPartitions.refuseNewRows(storage.metadata(), existing(name).metadata(), changed, added);
     edit(
         name,
         Reliance.SHAPE,
-        Sets.union(files, deleted.keySet()),
+        changed,
         table ->
             editor
                 .replace(table, files, deleted, added)

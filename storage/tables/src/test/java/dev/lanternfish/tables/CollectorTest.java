@@ -9,7 +9,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Change;
@@ -296,7 +295,6 @@ class CollectorTest {
   }
 
   @Test
-  @KnownBug("Z560")
   void theNextVacuumErasesThoughNoMoreVersionsHaveLeftItsPeriod() {
     one.commit(transaction -> transaction.truncate(T));
     Table table = one.table();
@@ -311,6 +309,31 @@ class CollectorTest {
 
     assertThat(coldNode().tables.vacuum(table, period)).isEmpty();
     assertThat(dataFiles()).as("files left by a vacuum that gave no warning").isZero();
+  }
+
+  @Test
+  void aVacuumErasesThoughAnotherSweepIsUnderWay() {
+    one.commit(transaction -> transaction.truncate(T));
+    Table table = one.table();
+
+    // The first sweep has moved the horizon, and has yet to delete anything.
+    one.storage.eraseCopiesWith(
+        _ -> {
+          assertThat(coldNode().tables.vacuum(table, Duration.ZERO)).isEmpty();
+          assertThat(dataFiles()).isZero();
+          return true;
+        });
+
+    assertThat(one.tables.vacuum(table, Duration.ZERO)).isEmpty();
+  }
+
+  @Test
+  void aVacuumSaysThatANodeMayStillHaveACopy() {
+    one.commit(transaction -> transaction.truncate(T));
+    one.storage.eraseCopiesWith(_ -> false);
+
+    assertThat(one.tables.vacuum(one.table(), Duration.ZERO).orElseThrow()).contains("data cache");
+    assertThat(dataFiles()).isZero();
   }
 
   private String metadataKey(Table table) {

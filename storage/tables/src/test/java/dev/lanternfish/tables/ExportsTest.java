@@ -311,7 +311,7 @@ class ExportsTest extends FileReading {
         change.add_column('region', StringType())
     with table.update_spec() as change: change.add_identity('region')
     """);
-    assertThat(read("iceberg", directory.resolve("t")))
+    assertThat(read("iceberg", directory.resolve("t"), "version", "newest"))
         .containsExactly("id|comments|region", "1|[{\"new\": 1, \"Author\": \"ana\"}]|NULL");
   }
 

@@ -5,11 +5,9 @@ import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import java.nio.file.Path;
@@ -29,11 +27,11 @@ class ForeignIcebergTest extends FileReading {
     Python.run(
         lake,
         """
-        import os, shutil, pyarrow as pa, pyarrow.parquet as pq
+        import decimal, json, os, shutil, pyarrow as pa, pyarrow.parquet as pq
         from pyiceberg.catalog.sql import SqlCatalog
         from pyiceberg.manifest import DataFile
         from pyiceberg.typedef import Record
-        from pyiceberg.types import LongType, StringType
+        from pyiceberg.types import *
         home = 'file://' + os.getcwd()
         catalog = SqlCatalog('c', uri='sqlite:///catalog.db', warehouse=home)
         catalog.create_namespace('n')
@@ -65,6 +63,24 @@ class ForeignIcebergTest extends FileReading {
         shutil.copy(t.metadata_location[7:], 'narrow.metadata.json')
         with t.update_schema() as change: change.update_column('k', LongType())
 
+        rows = pa.table({'id': [1]}); t = table('added', rows); t.append(rows)
+        with t.update_schema() as change:
+            for name, kind, value in [
+                    ('channel', StringType(), 'email'), ('yes', BooleanType(), True), ('n', IntegerType(), 7), ('ratio', FloatType(), 0.1),
+                    ('price', DecimalType(5, 2), decimal.Decimal('1.50')), ('day', DateType(), '2026-01-31'),
+                    ('at', TimestampType(), '2026-01-31T10:00:00'), ('clock', TimeType(), '10:00:01')]:
+                change.add_column(name, kind, default_value=value)
+            change.move_first('channel')
+        t.append(pa.Table.from_pylist([{'id': 2}], t.schema().as_arrow()))
+
+        # PyIceberg writes no variants, so structs of their form are given that type afterwards.
+        encoded = {'metadata': bytes([1, 0, 0]), 'value': bytes([12, 42])}
+        rows = pa.table({'id': [1], 'v': [encoded], 'inside': [{'v': encoded}]}); t = table('variant', rows); t.append(rows)
+        document = json.load(open(t.metadata_location[7:])) | {'format-version': 3, 'next-row-id': 0}
+        fields = document['schemas'][0]['fields']
+        fields[1]['type'] = fields[2]['type']['fields'][0]['type'] = 'variant'
+        with open('variant.metadata.json', 'w') as file: json.dump(document, file)
+
         # A commit that fails leaves its metadata file, and the catalog as it was.
         rows = pa.table({'id': [1, 2, 3]}); t = table('failed', rows); t.append(rows)
         committed = t.metadata_location; t.delete('id < 3')
@@ -74,6 +90,14 @@ class ForeignIcebergTest extends FileReading {
         for name, values in dict(latin=[b'a', b'M\\xfcnchen'], halves=[b'\\xc3', b'\\xa9'], zero=[b'a', b'a\\0b', b'a~']).items():
             pq.write_table(pa.table({'s': pa.array(values).view(pa.string())}), name + '.parquet')
         """);
+  }
+
+  private ScanSource openNewest(String table) {
+    return warehouse.newestIn(lake.resolve(table));
+  }
+
+  private List<String> readNewest(String table) {
+    return read("iceberg", lake.resolve(table), "version", "newest");
   }
 
   private List<List<Object>> where(ScanSource source, String operator, Object value) {
@@ -89,47 +113,69 @@ class ForeignIcebergTest extends FileReading {
 
   @Test
   void aColumnThatIsOnlyInThePartitionIsNotReadAsNull() {
-    assertFails(
-        () -> read("iceberg", lake.resolve("regions")), SqlState.FEATURE_NOT_SUPPORTED, "region");
-    assertThat(warehouse.read(new Scan(open("iceberg", lake.resolve("regions")), List.of(0), null)))
+    assertFails(() -> readNewest("regions"), SqlState.FEATURE_NOT_SUPPORTED, "region");
+    assertThat(warehouse.read(new Scan(openNewest("regions"), List.of(0), null)))
         .containsExactly(row(1L));
   }
 
   @Test
   void columnsWhoseNamesDifferInCaseDoNotGetEachOthersValues() {
-    assertFails(() -> read("iceberg", lake.resolve("twins")), SqlState.DUPLICATE_COLUMN, "\"id\"");
-    assertThat(read("iceberg", lake.resolve("cased"))).containsExactly("Name|name", "old|NULL");
+    assertFails(() -> readNewest("twins"), SqlState.DUPLICATE_COLUMN, "\"id\"");
+    assertThat(readNewest("cased")).containsExactly("Name|name", "old|NULL");
   }
 
   @Test
   void anImportedStructFollowsTheTablesSchema() {
-    assertThat(read("iceberg", lake.resolve("nested")))
+    assertThat(readNewest("nested"))
         .containsExactly("via", "[{\"kind\": \"mail\", \"seen\": null}]");
   }
 
   @Test
   void aNestedFieldsDefaultIsNotReadAsNull() {
-    assertFails(
-        () -> read("iceberg", lake.resolve("defaulted")),
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "priority");
+    assertThat(readNewest("defaulted")).containsExactly("meta", "{\"a\": 1, \"priority\": 3}");
   }
 
   @Test
   void aPartitioningColumnMayBeWidenedAfterAQuery() {
     assertThat(where(open("iceberg", lake.resolve("narrow.metadata.json")), "=", 1L))
         .containsExactly(row(1L));
-    assertThat(where(open("iceberg", lake.resolve("widened")), "=", 1L)).containsExactly(row(1L));
+    assertThat(where(openNewest("widened"), "=", 1L)).containsExactly(row(1L));
   }
 
   @Test
-  @KnownBug("K6")
   void aFoldersFailedCommitIsNotRead() {
-    try {
-      assertThat(read("iceberg", lake.resolve("failed"))).containsExactly("id", "1", "2", "3");
-    } catch (SqlException refusal) {
-      assertThat(refusal.state()).isEqualTo(SqlState.INVALID_PARAMETER_VALUE);
+    assertFails(
+        () -> read("iceberg", lake.resolve("failed")),
+        SqlState.INVALID_PARAMETER_VALUE,
+        "failed/metadata/00002-",
+        "CREATE CATALOG",
+        "version => 'newest'");
+    assertThat(readNewest("failed")).containsExactly("id", "3");
+  }
+
+  @Test
+  void rowsThatAreOlderThanAColumnHaveItsDefault() {
+    assertThat(readNewest("added"))
+        .containsExactlyInAnyOrder(
+            "channel|id|yes|n|ratio|price|day|at|clock",
+            "email|1|t|7|0.1|1.50|2026-01-31|2026-01-31 10:00:00|10:00:01",
+            "NULL|2|NULL|NULL|NULL|NULL|NULL|NULL|NULL");
+    assertThat(where(openNewest("added"), "=", "email"))
+        .extracting(row -> row.get(1))
+        .containsExactly(1L);
+  }
+
+  @Test
+  void aVariantIsNotReadAsItsEncoding() {
+    ScanSource source = open("iceberg", lake.resolve("variant.metadata.json"));
+
+    for (int column : List.of(1, 2)) {
+      assertFails(
+          () -> warehouse.read(new Scan(source, List.of(column), null)),
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "variant");
     }
+    assertThat(warehouse.read(new Scan(source, List.of(0), null))).containsExactly(row(1L));
   }
 
   @ParameterizedTest

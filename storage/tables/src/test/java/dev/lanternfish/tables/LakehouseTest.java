@@ -58,6 +58,10 @@ class LakehouseTest {
           transaction.create(new TableName("public", "hidden"), COLUMNS, Map.of());
         });
     RestCatalogServer catalog = new RestCatalogServer(warehouse.tables);
+    assertThat(catalog.handle("GET", "/v1/namespaces?parent=other", T::equals).status())
+        .isEqualTo(404);
+    assertThat(catalog.handle("GET", "/v1/namespaces?pageToken=&parent=public", T::equals).json())
+        .isEqualTo("{\"namespaces\":[]}");
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
@@ -111,7 +115,7 @@ class LakehouseTest {
         table.add_files([os.path.abspath('plain.parquet')])
         with table.update_schema() as change:
             change.rename_column('word', 'body')""");
-    ScanSource source = warehouse.files("iceberg", directory.resolve("theirs"));
+    ScanSource source = warehouse.newestIn(directory.resolve("theirs"));
 
     assertThat(source.columns())
         .containsExactly(new Column("id", SqlType.BIGINT), new Column("body", SqlType.TEXT));

@@ -10,9 +10,10 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.iceberg.TableEditor;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -93,7 +94,7 @@ class PruningEdgesTest {
                     !partitioning.startsWith("hour") || (value < lastHour && value > -lastHour))
             .toList();
     warehouse.create(partitioning, column("x", type));
-    stored.forEach(value -> warehouse.insert(List.of(row(value))));
+    stored.forEach(this::insertUnchecked);
 
     for (long constant : values) {
       OPERATORS.forEach(
@@ -123,12 +124,15 @@ class PruningEdgesTest {
   }
 
   @Test
-  @KnownBug("Z407")
-  void anotherEngineFindsTheLeastIntegerUnderTruncate(@TempDir Path directory) throws Exception {
+  void aRowWhosePartitionWouldWrapAroundIsRefused(@TempDir Path directory) throws Exception {
     var onDisk = new Warehouse(new DirectoryStore(directory.resolve("store")));
     onDisk.create("truncate(x, 10)", column("x", SqlType.INTEGER));
-    onDisk.insert(List.of(row((long) Integer.MIN_VALUE), row(-5L)));
 
+    assertFails(
+        () -> onDisk.insert(List.of(row(-2_147_483_641L), row(-5L))),
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "\"x\"");
+    onDisk.insert(List.of(row(-2_147_483_640L), row(-5L), row((Object) null)));
     assertThat(
             Python.run(
                     directory,
@@ -138,6 +142,38 @@ class PruningEdgesTest {
                         .formatted(onDisk.table().metadataLocation()))
                 .lines())
         .containsExactly("2");
+  }
+
+  @Test
+  void rowsThatAreAlreadyInAWrappedPartitionCanBeRewrittenButNotAddedTo() {
+    List<Object> least = row(Long.MIN_VALUE);
+    warehouse.create("truncate(x, 10)", column("x", SqlType.BIGINT));
+    insertUnchecked(Long.MIN_VALUE);
+    insertUnchecked(Long.MIN_VALUE);
+
+    rewriteAs(List.of(least, least));
+    assertThat(warehouse.read()).containsExactly(least, least);
+    assertFails(
+        () -> rewriteAs(List.of(least, least, least)), SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "x");
+    assertFails(() -> warehouse.insert(List.of(least)), SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "x");
+  }
+
+  private void rewriteAs(List<List<Object>> rows) {
+    Table table = warehouse.table();
+    warehouse.commit(
+        change -> change.replace(table.name(), table.files(), warehouse.write(table, rows)));
+  }
+
+  /** Stored tables may hold rows whose partitions wrapped around. */
+  private void insertUnchecked(long value) {
+    Table table = warehouse.table();
+    var editor =
+        new TableEditor(
+            warehouse.storage.metadata(),
+            warehouse.storage.deletes(),
+            new FileNames(warehouse.catalog.snapshot(), false));
+    String next = editor.append(table.metadata(), warehouse.write(table, List.of(row(value))));
+    warehouse.catalog.commit(_ -> new TableEntry(table.name(), next).put());
   }
 
   @Test

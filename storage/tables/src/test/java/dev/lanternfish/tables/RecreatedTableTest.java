@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
@@ -16,10 +15,17 @@ import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.Split;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders and file names that do not say by themselves which Iceberg table is meant. */
 class RecreatedTableTest {
@@ -71,8 +77,9 @@ class RecreatedTableTest {
     assertFails(
         () -> reader.files("iceberg", directory.resolve("shorter")),
         SqlState.INVALID_PARAMETER_VALUE,
-        "two tables");
-    assertThat(reader.read(reader.files("iceberg", directory.resolve("longer"))))
+        "cannot say which version");
+    assertThat(reader.read(reader.newestIn(directory.resolve("shorter")))).containsExactly(row(1L));
+    assertThat(reader.read(reader.newestIn(directory.resolve("longer"))))
         .containsExactly(row(1L), row(1L), row(1L));
   }
 
@@ -97,9 +104,9 @@ class RecreatedTableTest {
                 catalog.drop_table('n.t')""");
     Warehouse reader = new Warehouse(new DirectoryStore(directory));
 
-    assertThat(reader.read(reader.files("iceberg", directory.resolve("often"))))
+    assertThat(reader.read(reader.newestIn(directory.resolve("often"))))
         .containsExactly(row(7L), row(7L), row(7L));
-    assertThat(reader.read(reader.files("iceberg", directory.resolve("tidy"))))
+    assertThat(reader.read(reader.newestIn(directory.resolve("tidy"))))
         .containsExactly(row(0L), row(0L), row(0L));
   }
 
@@ -110,15 +117,15 @@ class RecreatedTableTest {
   }
 
   @Test
-  void norIsOneThatDeletesItsOldMetadata(@TempDir Path directory) throws Exception {
+  void aRenamedTableWithoutOldMetadataIsNotTakenForItsSuccessor(@TempDir Path directory)
+      throws Exception {
     assertRenamedTableIsRefused(
         directory,
         "{'write.metadata.delete-after-commit.enabled': 'true', 'write.metadata.previous-versions-max': '1'}");
   }
 
   @Test
-  @KnownBug("Z584")
-  void norOneWhoseSuccessorIsHiddenByAThirdTablesFiles(@TempDir Path directory) throws Exception {
+  void aFolderThatThreeTablesHaveSharedIsRefused(@TempDir Path directory) throws Exception {
     Python.run(
         directory,
         """
@@ -144,7 +151,7 @@ class RecreatedTableTest {
             new Warehouse(new DirectoryStore(directory))
                 .files("iceberg", directory.resolve("shared")),
         SqlState.INVALID_PARAMETER_VALUE,
-        "two tables");
+        "cannot say which version");
   }
 
   private static void assertRenamedTableIsRefused(Path directory, String properties)
@@ -170,7 +177,7 @@ class RecreatedTableTest {
             new Warehouse(new DirectoryStore(directory))
                 .files("iceberg", directory.resolve("shared")),
         SqlState.INVALID_PARAMETER_VALUE,
-        "two tables");
+        "cannot say which version");
   }
 
   @Test
@@ -186,5 +193,38 @@ class RecreatedTableTest {
         SqlState.INVALID_PARAMETER_VALUE,
         "query it by name");
     assertThat(coordinator.read(coordinator.files("iceberg", table.metadataLocation()))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v10.metadata.json", "v10.gz.metadata.json", "v10.metadata.json.gz"})
+  void aFolderWhoseFilesAreTheCommitsIsRead(String newest, @TempDir Path folder)
+      throws IOException {
+    commit(folder, "v9.metadata.json", 1);
+    Path file = commit(folder, newest, 2);
+
+    assertThat(coordinator.read(coordinator.files("iceberg", folder))).containsExactly(row(2L));
+    assertThat(coordinator.read(coordinator.files("iceberg", file))).containsExactly(row(2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v1.metadata.json", "00010-1f0c.metadata.json"})
+  void aFolderOfCommitsIsRefusedOnceItRestartsOrGetsACatalog(String later, @TempDir Path folder)
+      throws IOException {
+    commit(folder, "v9.metadata.json", 1);
+    commit(folder, later, 2);
+
+    assertFails(
+        () -> coordinator.files("iceberg", folder),
+        SqlState.INVALID_PARAMETER_VALUE,
+        "cannot say which version");
+  }
+
+  /** Writes the metadata of a table whose one row is the second at which it was written. */
+  private Path commit(Path folder, String name, long second) throws IOException {
+    var table = new ExternalTable(store, TableSchema.create(List.of(column("id", SqlType.BIGINT))));
+    table.append(List.of(row(second)));
+    Path file = Files.createDirectories(folder.resolve("metadata")).resolve(name);
+    TableMetadataParser.write(table.current(), org.apache.iceberg.Files.localOutput(file.toFile()));
+    return Files.setLastModifiedTime(file, FileTime.from(Instant.ofEpochSecond(second)));
   }
 }

@@ -147,4 +147,8 @@ final class Warehouse {
   ScanSource files(String format, Object path) {
     return storage.files(format, path.toString(), Map.of(), ZoneOffset.UTC);
   }
+
+  ScanSource newestIn(Object folder) {
+    return storage.files("iceberg", folder.toString(), Map.of("version", "newest"), ZoneOffset.UTC);
+  }
 }

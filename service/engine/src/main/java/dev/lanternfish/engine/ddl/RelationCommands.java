@@ -26,6 +26,7 @@ import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.iceberg.ExternalTables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +43,7 @@ import java.util.stream.Stream;
 /** Creates tables, and drops, truncates and comments on relations. */
 public final class RelationCommands {
   private static final String EXTERNAL_LOCATION = "external_location";
+  static final String EXTERNAL_VERSION = "external_version";
   private static final int MAX_COLUMNS = 1600;
   // Lower numbers belong to built-in objects.
   private static final int FIRST_OID = 1 << 20;
@@ -74,13 +76,20 @@ public final class RelationCommands {
       comments.forEach(
           (column, text) ->
               scope.changeRelation(created, entry -> entry.withComment(column, text)));
-    } else if (create.columns().isEmpty() && create.options().size() == 1) {
-      ScanSource source = new StatementCatalog(scope).files("iceberg", location, Map.of());
-      register(name, new RelationEntry.External(location, source.columns()));
+    } else if (create.columns().isEmpty()
+        && Set.of(EXTERNAL_LOCATION, EXTERNAL_VERSION).containsAll(create.options().keySet())) {
+      String version = create.options().getOrDefault(EXTERNAL_VERSION, ExternalTables.COMMITTED);
+      ScanSource source =
+          new StatementCatalog(scope)
+              .files("iceberg", location, Map.of(ExternalTables.VERSION, version));
+      register(
+          name,
+          new RelationEntry.External(
+              location, source.columns(), ExternalTables.meansNewest(version)));
     } else {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
-          "a table with an external_location takes no columns and no other options");
+          "a table with an external_location takes no columns, and no other option than external_version");
     }
   }
 

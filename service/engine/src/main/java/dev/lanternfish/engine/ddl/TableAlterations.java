@@ -24,6 +24,7 @@ import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.iceberg.ExternalTables;
 import dev.lanternfish.tables.schema.TableColumn;
 import java.util.Comparator;
 import java.util.List;
@@ -116,8 +117,19 @@ public final class TableAlterations {
       }
       case Alteration.SetColumnType set -> setType(set);
       case Alteration.SetColumnModels set -> setModels(set);
-      case Alteration.SetOptions _ -> throw SqlException.unsupported("changing a table's options");
+      case Alteration.SetOptions set -> set.options().forEach(this::setOption);
     }
+  }
+
+  private void setOption(String option, String value) {
+    if (!(relation.body() instanceof RelationEntry.External old)
+        || !option.equals(RelationCommands.EXTERNAL_VERSION)) {
+      throw SqlException.unsupported("changing a table's options");
+    }
+    var changed =
+        new RelationEntry.External(
+            old.location(), old.columns(), ExternalTables.meansNewest(value));
+    scope.changeRelation(relation, entry -> entry.withBody(changed));
   }
 
   private void rename(String newName) {

@@ -13,7 +13,6 @@ import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Storage;
-import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,7 @@ public final class ColumnRules {
     return columnIds(
         scope,
         table.body() instanceof RelationEntry.External external
-            ? storage.files("iceberg", external.location(), Map.of(), ZoneOffset.UTC)
+            ? storage.newestIceberg(external.location())
             : scope.transaction().table(table).source());
   }
 

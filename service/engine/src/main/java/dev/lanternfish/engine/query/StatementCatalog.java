@@ -186,7 +186,7 @@ public final class StatementCatalog implements BinderCatalog {
         yield scope.transaction().namedColumns(entry).map(whole::naming).orElse(whole);
       }
       case RelationEntry.External external ->
-          readOnly(name, pinnedFiles("iceberg", external.location(), Map.of()));
+          readOnly(name, pinnedFiles("iceberg", external.location(), external.options()));
       case RelationEntry.View definition ->
           new Relation.View(name, definition.columnNames(), definition.sql());
       case RelationEntry.Routine _ ->

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DeleteFile;
@@ -57,7 +58,8 @@ final class DeletingPageSource implements PageSource {
       Split split,
       List<BlockMetadata> rowGroups,
       List<Channel> visible,
-      BiFunction<ScanSource.File, Integer, FileColumn> locate) {
+      BiFunction<ScanSource.File, Integer, FileColumn> locate,
+      Function<FileColumn, Channel> values) {
     this.parquet = parquet;
     visibleChannels = visible.size();
     List<Channel> channels = new ArrayList<>(visible);
@@ -80,7 +82,7 @@ final class DeletingPageSource implements PageSource {
             new Keys(
                 channels.size(), columns.stream().map(FileColumn::type).toList(), new HashSet<>());
         keysByFields.put(fields, keys);
-        channels.addAll(columns);
+        columns.stream().map(values).forEach(channels::add);
       }
       loadKeys(
           delete.file(),

@@ -16,6 +16,7 @@ import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.Footer;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.parquet.RowGroupMetrics;
+import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.Pruning;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSource;
@@ -29,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,10 +51,15 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 
 /** Scans of Iceberg tables, ours or another engine's. Planning reads manifests and no data file. */
 public final class TableScanner implements Scanner {
+  private static final Set<Type.TypeID> UNREADABLE =
+      Set.of(Type.TypeID.VARIANT, Type.TypeID.GEOMETRY, Type.TypeID.GEOGRAPHY);
+
   private final MetadataFiles metadata;
   private final SnapshotFiles snapshots;
   private final ParquetFiles parquet;
@@ -178,17 +185,12 @@ public final class TableScanner implements Scanner {
             schema.iceberg(),
             columns,
             Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table)));
-    List<Channel> channels = Channel.of(scan, columns);
-    for (FileColumn column : columns) {
-      int id = column.field().fieldId();
-      if (column.stored() == null
-          && split.partitionFields().contains(id)
-          && (channels.contains(column)
-              || split.deletes().stream()
-                  .anyMatch(delete -> delete.equalityFields().contains(id)))) {
-        throw notInFile(column.field());
-      }
-    }
+    List<Channel> channels =
+        Channel.of(scan, columns).stream()
+            .map(
+                channel ->
+                    channel instanceof FileColumn column ? values(table, split, column) : channel)
+            .toList();
     return split.deletes().isEmpty()
         ? parquet.read(split.file(), rowGroups, channels)
         : new DeletingPageSource(
@@ -198,7 +200,30 @@ public final class TableScanner implements Scanner {
             split,
             rowGroups,
             channels,
-            (file, id) -> locate(table, file, id));
+            (file, id) -> locate(table, file, id),
+            column -> values(table, split, column));
+  }
+
+  /** Where a column's values come from. It fails only the scans that need that column. */
+  private Channel values(TableMetadata table, Split split, FileColumn column) {
+    NestedField field = column.field();
+    if (column.stored() != null) {
+      if (TypeUtil.find(field.type(), type -> UNREADABLE.contains(type.typeId()))
+          instanceof Type type) {
+        throw SqlException.unsupported(
+            "reading the Iceberg type %s, in column \"%s\",".formatted(type, field.name()));
+      }
+      return column;
+    }
+    // A file with ids that lacks a column is older than it. An imported one may leave it to its
+    // folder.
+    if (split.partitionFields().contains(field.fieldId())
+        || (!parquet.footer(split.file()).hasFieldIds() && isIdentityPartition(table, field))) {
+      throw SqlException.unsupported(
+          "reading column \"%s\" from an Iceberg partition value rather than from the data file"
+              .formatted(field.name()));
+    }
+    return new Channel.Constant(column.type(), IcebergTypes.initialDefault(field));
   }
 
   @Override
@@ -240,26 +265,9 @@ public final class TableScanner implements Scanner {
 
   private static FileColumn find(
       TableMetadata table, Footer footer, NestedField field, SqlType type) {
-    FileColumn column =
-        footer.hasFieldIds()
-            ? new FileColumn(field, type, footer.byId(field.fieldId()), null)
-            : FileColumn.mapped(field, type, footer, mapping(table));
-
-    // A file with ids that lacks a column is older than it. An imported one may leave it to its
-    // folder.
-    if (column.stored() == null
-        && (field.initialDefault() != null
-            || (!footer.hasFieldIds() && isIdentityPartition(table, field)))) {
-      throw notInFile(field);
-    }
-    return column;
-  }
-
-  private static SqlException notInFile(NestedField field) {
-    return SqlException.unsupported(
-        "reading column \""
-            + field.name()
-            + "\" from an Iceberg default or partition value rather than from the data file");
+    return footer.hasFieldIds()
+        ? new FileColumn(field, type, footer.byId(field.fieldId()), null)
+        : FileColumn.mapped(field, type, footer, mapping(table));
   }
 
   /** Files that were imported into a table have names only. */

@@ -1,11 +1,11 @@
 package dev.lanternfish.tables.parquet;
 
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.format.JsonValues;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.Texts;
+import dev.lanternfish.tables.schema.IcebergTypes;
 import io.trino.parquet.ParquetTypeUtils;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.ColumnarArray;
@@ -204,7 +204,7 @@ final class NestedJson {
               : field.map(NestedField::name);
       keys.add(key.map(JsonText::quote));
     }
-    List<String> nulls = added.stream().map(NestedJson::asNull).toList();
+    List<String> defaults = added.stream().map(NestedJson::asDefault).toList();
     return Optional.of(
         new Part(
             RowType.from(fields),
@@ -224,7 +224,7 @@ final class NestedJson {
                                       keys.get(i).orElseThrow()
                                           + ":"
                                           + values.get(i).apply(position)),
-                          nulls.stream()),
+                          defaults.stream()),
                       ",",
                       "{",
                       "}");
@@ -247,13 +247,12 @@ final class NestedJson {
   }
 
   /** A field that the table has gained since the file was written. */
-  private static String asNull(NestedField added) {
-    if (added.initialDefault() != null) {
-      throw SqlException.unsupported(
-          "reading field \""
-              + added.name()
-              + "\" from an Iceberg default rather than from the data file");
-    }
-    return JsonText.quote(added.name()) + ":null";
+  private static String asDefault(NestedField added) {
+    Object value = IcebergTypes.initialDefault(added);
+    return JsonText.quote(added.name())
+        + ":"
+        + (value == null
+            ? "null"
+            : JsonValues.toJson(value, IcebergTypes.toSql(added.type()), ZoneOffset.UTC));
   }
 }

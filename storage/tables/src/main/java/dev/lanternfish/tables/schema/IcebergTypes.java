@@ -1,12 +1,18 @@
 package dev.lanternfish.tables.schema;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import io.airlift.slice.Slices;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.util.UUID;
 import java.util.function.IntSupplier;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
+import org.jspecify.annotations.Nullable;
 
 /** Which Iceberg type stores each SQL type, and how Iceberg holds a value of it. */
 public final class IcebergTypes {
@@ -41,7 +47,7 @@ public final class IcebergTypes {
   /**
    * The SQL type of another engine's column. A nested one is jsonb, as is one that cannot be read.
    */
-  static SqlType toSql(Type type) {
+  public static SqlType toSql(Type type) {
     return switch (type) {
       case Types.BooleanType _ -> SqlType.BOOLEAN;
       case Types.IntegerType _ -> SqlType.INTEGER;
@@ -103,5 +109,26 @@ public final class IcebergTypes {
       case NUMERIC -> ((BigDecimal) value).setScale(type.scale(), RoundingMode.HALF_UP);
       default -> value;
     };
+  }
+
+  /** A field's value in the rows that are older than it, in the form of {@link Values}. */
+  public static @Nullable Object initialDefault(Types.NestedField field) {
+    if (field.initialDefault() != null && field.type() instanceof Types.TimestampNanoType) {
+      throw unreadableDefault(field);
+    }
+    return switch (field.initialDefault()) {
+      case null -> null;
+      case Boolean _, Long _, Double _, BigDecimal _ -> field.initialDefault();
+      case String text when text.indexOf(0) < 0 -> text;
+      case Integer number -> Long.valueOf(number);
+      case Float number -> Double.valueOf(number);
+      case UUID id -> id.toString();
+      case ByteBuffer bytes -> Slices.wrappedBuffer(ByteBuffers.toByteArray(bytes));
+      default -> throw unreadableDefault(field);
+    };
+  }
+
+  private static SqlException unreadableDefault(Types.NestedField field) {
+    return SqlException.unsupported("the Iceberg default of \"" + field.name() + "\"");
   }
 }

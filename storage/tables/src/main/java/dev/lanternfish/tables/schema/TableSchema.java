@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
+import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -20,7 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +111,17 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
         metadataLocation,
         iceberg.columns().stream().map(NestedField::fieldId).toList(),
         null);
+  }
+
+  /** The same for another engine's table, whose structs and name mapping may change unseen. */
+  public static ScanSource.Table foreignSource(
+      TableMetadata table, String name, String metadataLocation) {
+    String schema =
+        SchemaParser.toJson(table.schema())
+            + table.property(TableProperties.DEFAULT_NAME_MAPPING, "");
+    return of(table)
+        .source(name, metadataLocation)
+        .withSchemaHash(Hashing.sha256().hashString(schema, UTF_8).toString());
   }
 
   public NestedField field(int position) {

@@ -308,7 +308,9 @@ class MaterializedViewsTest {
         rows = pyarrow.table({"body": ["hello"], "customer": [{"email": "a@test", "plan": "free"}]})
         lake.create_namespace("d")
         lake.create_table("d.t", rows.schema).append(rows)""");
-    sql.run("CREATE TABLE theirs () WITH (external_location = '%s/d/t')".formatted(lake));
+    sql.run(
+        "CREATE TABLE theirs () WITH (external_location = '%s/d/t', external_version = 'newest')"
+            .formatted(lake));
     try {
       sql.run("CREATE MATERIALIZED VIEW customers AS " + query);
       inPyIceberg(
