@@ -51,7 +51,14 @@ public sealed interface AnswerShape {
     byte @Nullable [] encode(JsonNode answer);
   }
 
+  /**
+   * Prose, stored as UTF-8. Earlier releases stored some answers with the model's thoughts, so a
+   * text that looks like those counts only if it starts with {@link #CHECKED}.
+   */
   record Text() implements Written {
+    /** Says that the markers were found in the request too. No text has this character. */
+    private static final String CHECKED = "\0";
+
     @Override
     public ObjectNode schema() {
       return Schemas.ofType("string");
@@ -64,15 +71,23 @@ public sealed interface AnswerShape {
 
     @Override
     public byte @Nullable [] encode(JsonNode answer) {
-      return answer.isTextual() && !answer.textValue().isBlank()
-          ? Jsonb.withoutNul(answer.textValue()).getBytes(UTF_8)
-          : null;
+      if (!answer.isTextual() || answer.textValue().isBlank()) {
+        return null;
+      }
+      String text = Jsonb.withoutNul(answer.textValue());
+      return (Thoughts.mayStart(text) ? CHECKED + text : text).getBytes(UTF_8);
+    }
+
+    @Override
+    public Object decode(byte[] stored) {
+      String text = new String(stored, UTF_8);
+      return text.startsWith(CHECKED) ? text.substring(CHECKED.length()) : text;
     }
 
     @Override
     public boolean isAnswer(byte[] stored) {
       String text = new String(stored, UTF_8);
-      return !text.isBlank() && Thoughts.CERTAIN.without(text).equals(text);
+      return !text.isBlank() && (text.startsWith(CHECKED) || !Thoughts.mayStart(text));
     }
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fits a model's JSON to a schema that {@link SchemaReader} has read. It mends only what changes no
- * meaning: a number in quotes, a label's case, a property that nobody asked for.
+ * meaning: a number in quotes, a label's case, a further property that cannot stand for a listed
+ * one.
  */
 final class SchemaCheck {
   /** Our own keyword, which is never sent: the size that a number of a SQL type stays below. */
@@ -81,12 +83,18 @@ final class SchemaCheck {
     return schema.path("required").valueStream().anyMatch(each -> each.asText().equals(property));
   }
 
-  /** The alternative that keeps most of the values, and of those one that needs no mending. */
+  /**
+   * The alternative that keeps most of the values, and of those one that needs no mending. Among
+   * several objects it must keep all, since what one drops may be another's property, misspelled.
+   */
   private static @Nullable JsonNode bestFit(JsonNode alternatives, JsonNode value) {
+    boolean mayDrop =
+        alternatives.valueStream().filter(each -> each.findValue("properties") != null).count() < 2;
     return alternatives
         .valueStream()
         .map(each -> fit(each, value))
         .filter(Objects::nonNull)
+        .filter(fit -> mayDrop || values(fit) == values(value))
         .min(
             Comparator.<JsonNode>comparingLong(fit -> -values(fit))
                 .thenComparing(fit -> isMended(fit, value))
@@ -178,9 +186,33 @@ final class SchemaCheck {
         return null;
       }
     }
-    boolean allUnknown =
-        value.propertyStream().noneMatch(p -> schema.path("properties").has(p.getKey()));
-    return !open && !value.isEmpty() && allUnknown ? null : object;
+    return open || mayDropUnlisted(schema.get("properties"), value) ? object : null;
+  }
+
+  /** False if a property that is not listed may hold the value of one that is. */
+  private static boolean mayDropUnlisted(JsonNode listed, JsonNode value) {
+    int unlisted = 0;
+    for (var extra : value.properties()) {
+      if (!listed.has(extra.getKey())) {
+        unlisted++;
+        if (!extra.getValue().isNull()
+            && listed.propertyStream().anyMatch(each -> mayStandFor(extra, each.getKey(), value))) {
+          return false;
+        }
+      }
+    }
+    return unlisted == 0 || unlisted < value.size();
+  }
+
+  private static boolean mayStandFor(
+      Map.Entry<String, JsonNode> extra, String name, JsonNode value) {
+    return !value.has(name)
+        || letters(extra.getKey()).equalsIgnoreCase(letters(name))
+        || extra.getValue().findValue(name) != null;
+  }
+
+  private static String letters(String name) {
+    return CharMatcher.anyOf("_- ").removeFrom(name);
   }
 
   private static @Nullable JsonNode array(JsonNode schema, JsonNode value) {

@@ -2,116 +2,162 @@ package dev.lanternfish.core.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Maps;
-import com.google.common.primitives.Bytes;
+import dev.lanternfish.core.model.ThoughtMarker.Closing;
+import dev.lanternfish.core.model.ThoughtMarker.Place;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
- * The reasoning that some models write before their answer, in the same text. What looks like a
- * thought is part of the answer if the prompt asks for its marker, or if it was copied from the
- * row's text. A leading {@code <think>} never is, since models write it whatever they are asked.
+ * Drops the reasoning that some models write before their answer, in the same text. A chat template
+ * may have written the opening marker, so a closing one alone ends a thought too.
+ *
+ * <p>A marker is part of the answer if the prompt asks for it, or if it was copied from the row's
+ * text. A leading {@code <think>} never is, since models write it whatever they are asked.
  */
 public final class Thoughts {
-  /** How a thought is set apart from the answer. */
-  private enum Marker {
-    THINKING("<thinking>", "</thinking>"),
-    THOUGHT("<thought>", "</thought>"),
-    REASONING("<reasoning>", "</reasoning>"),
-    SEED("<seed:think>", "</seed:think>"),
-    BRACKETS("[THINK]", "[/THINK]"),
-    CHANNEL("<|channel|>analysis", "<|channel|>final<|message|>"),
-    /** A chat template may write the opening tag itself, so that the reply has only this line. */
-    UNOPENED(
-        "</think>", Pattern.compile("(?s)\\A(?!.*<think>)(?:|.*?\\n)</think>(?:\\n\\s*+|\\z)"));
+  /** For a request that holds no marker. */
+  public static final Thoughts ALL = new Thoughts(Map.of(), false);
 
-    private final String sign;
-    private final Pattern thought;
+  /** Spares the markers that prompts commonly ask for. */
+  private static final Thoughts UNASKED =
+      new Thoughts(uses("<thinking> <thought> <reasoning> [THINK]", ""), false);
 
-    Marker(String opening, String closing) {
-      this(opening, between(opening, closing));
-    }
+  private static final Pattern END_OF_TURN = Pattern.compile("<\\|(?:return|end)\\|>\\s*+\\z");
+  private static final int MOST_STARTS_TRIED = 16;
 
-    Marker(String sign, Pattern thought) {
-      this.sign = sign;
-      this.thought = thought;
-    }
+  /** How a request holds one marker. */
+  private record Use(
+      boolean inPrompt, int leadingOpenings, int ownLines, int afterSentences, int closings) {}
 
-    int countIn(String text, int start) {
-      int count = 0;
-      for (int at = text.indexOf(sign, start); at >= 0; at = text.indexOf(sign, at + 1)) {
-        count++;
-      }
-      return count;
-    }
-  }
+  private final Map<ThoughtMarker, Use> uses;
 
-  private static final Pattern THINK = between("<think>", "</think>");
+  /** Whether the answer is the row's text reworded, and so has no more markers than that. */
+  private final boolean rewrite;
 
-  /** Drops a thought in any marker. */
-  public static final Thoughts ALL = new Thoughts(Map.of());
-
-  /** Drops only what is a thought whatever was asked. */
-  static final Thoughts CERTAIN =
-      new Thoughts(Maps.toMap(List.of(Marker.values()), _ -> Integer.MAX_VALUE));
-
-  /** How often an answer may hold each marker as its own. */
-  private final Map<Marker, Integer> allowed;
-
-  private Thoughts(Map<Marker, Integer> allowed) {
-    this.allowed = allowed;
+  private Thoughts(Map<ThoughtMarker, Use> uses, boolean rewrite) {
+    this.uses = uses;
+    this.rewrite = rewrite;
   }
 
   /**
-   * @param instruction empty where the text is the whole prompt
    * @param text UTF-8
    */
-  public static Thoughts inAnswerTo(String instruction, byte[] text) {
-    boolean plain = !Bytes.contains(text, (byte) '<') && !Bytes.contains(text, (byte) '[');
-    String row = plain ? "" : new String(text, UTF_8);
-    String prompt = instruction.isEmpty() ? row : instruction;
-    Map<Marker, Integer> allowed = new EnumMap<>(Marker.class);
-    for (Marker marker : Marker.values()) {
-      if (marker != Marker.UNOPENED && prompt.contains(marker.sign)) {
-        allowed.put(marker, Integer.MAX_VALUE);
-      } else if (!plain && skip(marker.thought, row, 0) > 0) {
-        allowed.put(marker, marker.countIn(row, 0));
-      }
-    }
-    return allowed.isEmpty() ? ALL : new Thoughts(allowed);
+  public static Thoughts inAnswerTo(Question question, byte[] text) {
+    String row = new String(text, UTF_8);
+    return new Thoughts(
+        question.instruction().isEmpty() ? uses(row, "") : uses(question.instruction(), row),
+        question.function() == ModelFunction.REDACT
+            || question.function() == ModelFunction.TRANSLATE);
   }
 
-  /** The text without the thoughts at its start. */
+  private static Map<ThoughtMarker, Use> uses(String prompt, String row) {
+    if (!mayHoldMarker(prompt) && !mayHoldMarker(row)) {
+      return Map.of();
+    }
+    Map<ThoughtMarker, Use> uses = new EnumMap<>(ThoughtMarker.class);
+    for (ThoughtMarker marker : ThoughtMarker.ALL) {
+      if (marker.occursIn(prompt) || marker.occursIn(row)) {
+        List<Closing> closings = marker.closings(row.isEmpty() ? prompt : row, 0);
+        uses.put(
+            marker,
+            new Use(
+                prompt.contains(marker.opening),
+                marker.skipLeading(row, 0) > 0 ? marker.openings(row, 0) : 0,
+                at(Place.OWN_LINE, closings).size(),
+                at(Place.AFTER_SENTENCE, closings).size(),
+                closings.size()));
+      }
+    }
+    return uses;
+  }
+
+  /** Whether a text starts with a thought, unless its request explains the markers. */
+  static boolean mayStart(String text) {
+    return UNASKED.without(text).length() < text.length();
+  }
+
+  /** The prose without the thoughts at its start. */
   public String without(String text) {
-    if (text.indexOf('<') < 0 && text.indexOf('[') < 0) {
+    if (!mayHoldMarker(text)) {
       return text;
     }
-    int start = 0;
+    List<ThoughtMarker> markers =
+        ThoughtMarker.ALL.stream().filter(marker -> marker.occursIn(text)).toList();
+    int start = skipOpened(markers, text, 0);
+    for (ThoughtMarker marker : markers) {
+      start = skipOpened(markers, text, skipUnopened(marker, text, start));
+    }
+    return start == 0 ? text : END_OF_TURN.matcher(text.substring(start)).replaceFirst("");
+  }
+
+  /** The same for JSON, whose strings may hold any marker: the longest end that is an answer. */
+  public static String before(Predicate<String> isAnswer, String text) {
+    String bare = ALL.without(text);
+    if (bare.length() == text.length() || isAnswer.test(text)) {
+      return text;
+    }
+    return ThoughtMarker.ALL.stream()
+        .flatMap(marker -> marker.closings(text, 0).stream())
+        .map(Closing::end)
+        .sorted()
+        .limit(MOST_STARTS_TRIED)
+        .map(text::substring)
+        .filter(isAnswer)
+        .findFirst()
+        .orElse(bare);
+  }
+
+  private static boolean mayHoldMarker(String text) {
+    return text.indexOf('<') >= 0
+        || text.indexOf('◁') >= 0
+        || text.contains("THINK]")
+        || text.contains("assistant");
+  }
+
+  private int skipOpened(List<ThoughtMarker> markers, String text, int from) {
+    int start = from;
     for (int before = -1; start > before; ) {
       before = start;
-      start = skip(THINK, text, start);
-      for (Marker marker : Marker.values()) {
-        if ((marker != Marker.UNOPENED || start == 0)
-            && (!allowed.containsKey(marker)
-                || marker.countIn(text, start) > allowed.get(marker))) {
-          start = skip(marker.thought, text, start);
+      for (ThoughtMarker marker : markers) {
+        if (marker == ThoughtMarker.THINK
+            || !(uses.get(marker) instanceof Use use)
+            || (!use.inPrompt() && marker.openings(text, start) > use.leadingOpenings())) {
+          start = marker.skipLeading(text, start);
         }
       }
     }
-    return text.substring(start);
+    return start;
   }
 
-  private static int skip(Pattern thought, String text, int start) {
-    Matcher found = thought.matcher(text).region(start, text.length());
-    return found.lookingAt() ? found.end() : start;
+  /** Skips to the end of the last closing marker that the request does not account for. */
+  private int skipUnopened(ThoughtMarker marker, String text, int start) {
+    List<Closing> closings = marker.closings(text, start);
+    List<Closing> unopened = closings.stream().filter(each -> !each.opened()).toList();
+    if (!(uses.get(marker) instanceof Use use)) {
+      List<Closing> bare =
+          unopened.stream().filter(each -> each.place() != Place.IN_QUOTES).toList();
+      return keepLast(0, rewrite ? closings : bare, start);
+    }
+    if (use.inPrompt() && marker != ThoughtMarker.THINK) {
+      return start;
+    }
+    // An answer may talk about the request's marker, but not in the places where thoughts end.
+    List<Closing> suspects = use.inPrompt() ? unopened : closings;
+    int end = keepLast(use.ownLines(), at(Place.OWN_LINE, suspects), start);
+    end = keepLast(use.afterSentences(), at(Place.AFTER_SENTENCE, suspects), end);
+    return rewrite ? keepLast(use.closings(), closings, end) : end;
   }
 
-  /** A thought that is never closed runs to the end. */
-  private static Pattern between(String opening, String closing) {
-    return Pattern.compile(
-        "(?s)\\s*+%s.*?(?:%s|\\z)\\s*+".formatted(Pattern.quote(opening), Pattern.quote(closing)));
+  /** The first position from {@code start} after which only so many of the markers are left. */
+  private static int keepLast(int kept, List<Closing> closings, int start) {
+    int dropped = closings.size() - kept;
+    return dropped > 0 ? Math.max(start, closings.get(dropped - 1).end()) : start;
+  }
+
+  private static List<Closing> at(Place place, List<Closing> closings) {
+    return closings.stream().filter(each -> each.place() == place).toList();
   }
 }

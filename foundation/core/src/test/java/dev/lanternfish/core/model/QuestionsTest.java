@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
@@ -134,6 +135,13 @@ class QuestionsTest {
           {'properties':{'a':{'type':'string'}}}                  | {'a':null,'b':1} | {}
           {'properties':{'a':{'type':'string'}}}                  | {'b':1}          |
           {'properties':{'a':{'type':'string'}},'required':['a']} | {}               |
+          {'properties':{'sku':{},'amount':{}}}   | {'sku':'K9','Amount':30}               |
+          {'properties':{'sku':{},'amount':{}}}   | {'sku':'K9','total':30}                |
+          {'properties':{'sku':{},'amount':{}}}   | {'sku':'K9','amount':null,'Amount':30} |
+          {'properties':{'sku':{},'amount':{}}}   | {'sku':'K9'}                           | {'sku': 'K9'}
+          {'properties':{'type':{}}}              | {'type':'object','properties':{'type':'refund'}} |
+          {'items':{'properties':{'a':{},'b':{}}}} | [{'a':1,'B':2}]                       |
+          {'anyOf':[{'properties':{'a':{}}},{'properties':{'a':{},'b':{}}}]} | {'a':1,'B':2} |
           {'type':'object'}                                       | {'bb':1,'c':[]}  | {'c': [], 'bb': 1}
           {'items':{'enum':['Red',1]},'maxItems':2}               | ['red',1.0]      | ['Red', 1.0]
           {'items':{'enum':['Red',1]},'maxItems':2}               | [1,1,1]          |
@@ -234,6 +242,36 @@ class QuestionsTest {
     assertThat(List.of("", " ", "<think>hmm</think>Late.", "Late."))
         .map(stored -> text.isAnswer(stored.getBytes(UTF_8)))
         .containsExactly(false, false, false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "It is Ana.</think>[NAME] left.",
+        "<|channel>thought\nHm.<channel|>Late.",
+        "analysisHm.assistantfinalLate.",
+        "<|channel|>final<|message|>Late."
+      })
+  void aStoredTextWithAThoughtsMarkerIsAnAnswerOnlyIfItWasChecked(String stored) {
+    var text = new AnswerShape.Text();
+    assertThat(text.isAnswer(stored.getBytes(UTF_8))).isFalse();
+
+    byte[] checked = text.encode(TextNode.valueOf(stored));
+    assertThat(text.isAnswer(checked)).isTrue();
+    assertThat(text.decode(checked)).isEqualTo(stored);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[NAME] left <b>early</b>.",
+        "<reasoning>Late.</reasoning>refund",
+        "[THINK] Pad X1"
+      })
+  void otherTextsAreStoredAsBefore(String stored) {
+    var text = new AnswerShape.Text();
+    assertThat(text.isAnswer(stored.getBytes(UTF_8))).isTrue();
+    assertThat(text.encode(TextNode.valueOf(stored))).isEqualTo(stored.getBytes(UTF_8));
   }
 
   private static String column(SqlType type) {

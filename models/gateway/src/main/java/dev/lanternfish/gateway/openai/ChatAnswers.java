@@ -42,7 +42,7 @@ final class ChatAnswers {
         : new Outcome.Answered(results, completion.usage(), completion.servedBy());
   }
 
-  /** JSON that fills its cap proves itself whole by parsing. Prose cannot. */
+  /** JSON proves itself whole by parsing. Prose cannot. */
   private @Nullable Result failure(Completion completion, boolean prose) {
     return switch (completion.ending()) {
       case FILTERED -> new Result.Failure(Reason.FILTERED, "the gateway filtered the answer");
@@ -50,6 +50,12 @@ final class ChatAnswers {
       case TOOL_CALL -> new Result.Failure(Reason.OFF_SCHEMA, "the model called a tool");
       case CUT_OFF, BROKEN -> cutOff();
       case AT_CAP -> prose || json(completion.content()).isTextual() ? cutOff() : null;
+      case UNKNOWN ->
+          prose || !isJson(completion.content())
+              ? new Result.Failure(
+                  Reason.CUT_OFF,
+                  "the model stopped for a reason that does not mean a whole answer")
+              : null;
       case WHOLE ->
           completion.content().isBlank()
               ? new Result.Failure(Reason.OFF_SCHEMA, "the model's answer is empty")
@@ -85,6 +91,15 @@ final class ChatAnswers {
       results[id] = new Result.Value(value);
     }
     return List.of(results);
+  }
+
+  /** Whether it is an object or an array, bare or in a fence, with nothing before it. */
+  static boolean isJson(String content) {
+    String text = content.strip();
+    return (text.startsWith(FENCE) && text.endsWith(FENCE)
+            ? json(text)
+            : Bodies.parse(text.getBytes(UTF_8)))
+        .isContainerNode();
   }
 
   /** The JSON that is the content, or its one fenced block. Anything else is a bare text. */

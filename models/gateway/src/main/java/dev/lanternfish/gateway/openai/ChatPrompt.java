@@ -15,6 +15,7 @@ import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Writes chat requests, and adapts them to the model. Texts are never decoded. */
@@ -143,10 +144,11 @@ final class ChatPrompt implements Prompt {
             wording, texts.size(), cap, inputTokens(texts.size(), textBytes), thoughts(texts)));
   }
 
-  /** Only prose can start with what looks like a thought. Other answers are JSON. */
-  private Thoughts thoughts(List<byte[]> texts) {
-    boolean prose = texts.size() == 1 && shape instanceof AnswerShape.Text;
-    return prose ? Thoughts.inAnswerTo(question.instruction(), texts.getFirst()) : Thoughts.ALL;
+  /** What takes the model's thoughts out of a reply. Any answer but prose is JSON. */
+  private UnaryOperator<String> thoughts(List<byte[]> texts) {
+    return texts.size() == 1 && shape instanceof AnswerShape.Text
+        ? Thoughts.inAnswerTo(question, texts.getFirst())::without
+        : content -> Thoughts.before(ChatAnswers::isJson, content);
   }
 
   private void write(JsonGenerator json, Wording wording, List<byte[]> texts, int cap)
@@ -213,13 +215,13 @@ final class ChatPrompt implements Prompt {
     private final int rows;
     private final int cap;
     private final long inputTokens;
-    private final Thoughts thoughts;
+    private final UnaryOperator<String> thoughts;
     private final Wording wording;
     private final boolean shapeOmitted;
     private final boolean newCapField = dialect.wantsMaxCompletionTokens;
     private final boolean roomToReason = dialect.reasons || namedCap() > 0;
 
-    Sent(Wording wording, int rows, int cap, long inputTokens, Thoughts thoughts) {
+    Sent(Wording wording, int rows, int cap, long inputTokens, UnaryOperator<String> thoughts) {
       this.thoughts = thoughts;
       this.rows = rows;
       this.cap = cap;

@@ -1,9 +1,9 @@
 package dev.lanternfish.gateway.openai;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.lanternfish.core.model.Thoughts;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +19,8 @@ record Completion(
     WHOLE,
     /** Said to be whole, but exactly as long as its cap. */
     AT_CAP,
+    /** A reason that is not known to mean a whole answer. */
+    UNKNOWN,
     CUT_OFF,
     FILTERED,
     REFUSED,
@@ -27,23 +29,28 @@ record Completion(
     BROKEN
   }
 
-  // The finish reason is an open string, and servers have many words for a whole answer.
+  // The finish reason is an open string, and servers have many words for each ending.
+  private static final Pattern FINISHED =
+      Pattern.compile(
+          "|(finish_reason_)?stop(ped|_sequence)?|eos(_token)?|end(_turn)?|completed?|finished|done|normal|success");
   private static final Pattern CUT =
       Pattern.compile("length|max_.*tokens|token_limit|context|truncat|incomplete|repetition");
   private static final Pattern FILTER =
-      Pattern.compile("filter|safety|sensitive|recitation|block|prohibited|spii|guardrail|toxic");
+      Pattern.compile(
+          "filter|safety|sensitive|recitation|block|prohibited|spii|guardrail|toxic|armor");
   private static final Pattern ERROR =
       Pattern.compile("error|abort|cancel|fail|time_?out|insufficient|malformed|interrupt");
 
   /** Null if the body holds no message. */
-  static @Nullable Completion of(JsonNode body, int cap, long estimatedInput, Thoughts thoughts) {
+  static @Nullable Completion of(
+      JsonNode body, int cap, long estimatedInput, UnaryOperator<String> dropThoughts) {
     JsonNode choice = body.path("choices").path(0);
     JsonNode message = choice.path("message");
     if (!choice.isObject() || choice.hasNonNull("error") || body.path("error").isObject()) {
       return null;
     }
     String written = text(message.path("content"));
-    String content = thoughts.without(written);
+    String content = dropThoughts.apply(written);
     int thoughtLength =
         message.path("reasoning_content").asText("").length()
             + message.path("reasoning").asText("").length();
@@ -104,6 +111,9 @@ record Completion(
     } else if (reason.startsWith("tool") || reason.startsWith("function")) {
       return Ending.TOOL_CALL;
     }
-    return reason.equals("refusal") ? Ending.REFUSED : Ending.WHOLE;
+    if (reason.equals("refusal")) {
+      return Ending.REFUSED;
+    }
+    return FINISHED.matcher(reason).matches() ? Ending.WHOLE : Ending.UNKNOWN;
   }
 }

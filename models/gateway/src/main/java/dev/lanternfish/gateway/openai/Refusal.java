@@ -27,7 +27,8 @@ final class Refusal {
   private static final Pattern LIKE_A_KEY =
       Pattern.compile("\\bsk-\\S+|Bearer \\S+|(?=[\\w-]*\\d)[\\w+/=-]{32,}");
   private static final Pattern NO_CREDIT =
-      Pattern.compile("insufficient_quota|budget_exceeded|credit_balance|billing_hard_limit");
+      Pattern.compile(
+          "insufficient_quota|budget_exceeded|credit_balance|billing_(hard_limit|error)|(spend|usage)_limit");
   private static final Pattern TOO_LONG =
       Pattern.compile(
           "context[_ ](length|size|window|limit)|max_tokens_per_request|string_above_max_length"
@@ -43,9 +44,11 @@ final class Refusal {
       Pattern.compile("too many inputs|maximum allowed batch size|in one batch");
   private static final Pattern STATED_LIMIT = Pattern.compile("(?:at most|max)\\D{0,40}(\\d{1,6})");
 
-  /** LiteLLM tells a spent budget from a rate limit only in its message. */
+  /** Some gateways tell spent money from a rate limit or a bad request only in their message. */
   private static final Pattern NO_BUDGET =
-      Pattern.compile("(crossed|exceeded)[a-z ]{0,20}budget|budget[a-z ]{0,20}exceeded");
+      Pattern.compile(
+          "(crossed|exceeded)[a-z ]{0,20}budget|budget[a-z ]{0,20}exceeded"
+              + "|spend(ing)? (cap|limit)|monthly (api )?usage|specified api usage limit|credit balance is too low");
 
   private static final Pattern CAP_FIELD =
       Pattern.compile("unsupported.*max_tokens|max_tokens.*(not |un)supported");
@@ -79,7 +82,7 @@ final class Refusal {
     message =
         Ascii.truncate(
             error.isTextual() ? error.textValue() : said.asText(""), MAX_MESSAGE_CHARACTERS, "");
-    kind = code + " " + type;
+    kind = code + " " + type + " " + error.at("/details/error_code").asText("");
     words =
         Ascii.truncate(kind + " " + param + " " + message, 2 * MAX_MESSAGE_CHARACTERS, "")
             .toLowerCase(Locale.ROOT);
@@ -132,7 +135,9 @@ final class Refusal {
     }
     if (status == 402
         || NO_CREDIT.matcher(kind).find()
-        || (status == 429 && NO_BUDGET.matcher(words).find() && !words.contains("token"))) {
+        || ((status == 429 || status == 400)
+            && NO_BUDGET.matcher(words).find()
+            && !words.contains("token"))) {
       return new Outcome.Fatal(error("has no credit left", ""), detail(), true);
     }
     return switch (status) {

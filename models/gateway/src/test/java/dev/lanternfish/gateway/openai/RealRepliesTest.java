@@ -8,6 +8,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.List;
 import java.util.Random;
@@ -39,6 +40,22 @@ class RealRepliesTest extends ProviderFixture {
           'hmm\\n</think>\\n\\nLate.'                                        ; 'stop'          ; Late.
           '[THINK]hmm[/THINK]Late.'                                          ; 'stop'          ; Late.
           '<|channel|>analysis<|message|>a<|channel|>final<|message|>Late.'  ; 'stop'          ; Late.
+          'The name is Ana.</think>Late.'                                    ; 'stop'          ; Late.
+          'Hm. </think> More.</think>Late.'                                  ; 'stop'          ; Late.
+          '<think>It has no </think> tag.</think>Late.'                      ; 'stop'          ; Late.
+          'Hm.</seed:think>Late.'                                            ; 'stop'          ; Late.
+          'Hm.[/THINK]Late.'                                                 ; 'stop'          ; Late.
+          '◁think▷Hm.◁/think▷Late.'                                          ; 'stop'          ; Late.
+          '<|channel>thought\\nHm.<channel|>Late.'                           ; 'stop'          ; Late.
+          'analysisHm.assistantfinalLate.'                                   ; 'stop'          ; Late.
+          '<|channel|>final<|message|>Late.<|return|>'                       ; 'stop'          ; Late.
+          '<|start|>assistant<|channel|>analysis<|message|>Hm.'              ; 'stop'          ; OFF_SCHEMA
+          '<|channel>thought\\nHm.'                                          ; 'stop'          ; OFF_SCHEMA
+          'Late.'                                                            ; 'COMPLETE'      ; Late.
+          'La'                                                               ; 'OTHER'         ; CUT_OFF
+          'La'                                                               ; 'LANGUAGE'      ; CUT_OFF
+          'La'                                                               ; 'pause_turn'    ; CUT_OFF
+          'La'                                                               ; 'MODEL_ARMOR'   ; FILTERED
           'It shows <think>x</think>.'                                       ; 'stop'          ; It shows <think>x</think>.
           [{'type':'thinking','text':'hmm'},{'type':'text','text':'Late.'}]  ; 'stop'          ; Late.
           ''                                                                 ; 'stop'          ; OFF_SCHEMA
@@ -78,6 +95,11 @@ class RealRepliesTest extends ProviderFixture {
         "```json\n{'answer': 'Billing issue '}\n```",
         "Here it is:\n```\n{'answer': 'Billing issue'}\n```",
         "{'answer': 'billing Issue'}",
+        "Hm.</think>{'answer':'Billing issue'}",
+        "```{'answer':'other'}``` No.</think>{'answer':'Billing issue'}",
+        "<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant<|channel|>final <|constrain|>json<|message|>{'answer':'Billing issue'}",
+        "analysisHm.assistantfinal json{'answer':'Billing issue'}",
+        "Hm.</think>Billing issue",
         "Billing issue",
         "**Billing issue.**\n"
       })
@@ -142,6 +164,10 @@ class RealRepliesTest extends ProviderFixture {
           500 | {'error':{'message':'input is too large to process'}}           | INPUT_TOO_LONG
           429 | {'error':{'type':'None','message':'No deployments - crossed budget'}} | has no credit left
           400 | {'error':{'message':'at most 100 requests can be in one batch'}} | most=100
+          429 | {'error':{'type':'rate_limit_error','details':{'error_code':'enforced_spend_limit_reached'}}} | has no credit left
+          429 | {'error':{'message':'Your project has exceeded its monthly spending cap.'}} | has no credit left
+          400 | {'error':{'message':'Your credit balance is too low'}}          | has no credit left
+          429 | {'error':{'type':'rate_limit_error','message':'Over 50 requests per minute'}} | Throttled
           503 | <html>                                                          | overloaded=true
           """)
   void sortsErrorsWhereverTheyCome(int status, String body, String expected) {
@@ -232,24 +258,61 @@ class RealRepliesTest extends ProviderFixture {
         "<reasoning>It is late.</reasoning><answer>refund</answer>",
         "The bot printed this:\n</think>\nPlease fix it",
         "<thought>I want a refund</thought> thanks",
-        "[THINK] Pad X1 is broken"
+        "[THINK] Pad X1 is broken",
+        "It printed Hm.</think>Hello",
+        "It printed analysisHm.assistantfinalHello",
+        "<|channel>thought<channel|> is all it says"
       })
   void aMarkerThatTheRequestHoldsIsPartOfTheAnswer(String text) {
     assertThat(values(summarize, answer(summarize, texts(text), text))).containsExactly(text);
     assertThat(values(summarize, answer(summarize, texts(text), "<think>hmm</think>" + text)))
         .containsExactly(text);
-    assertThat(summarize.question().shape().isAnswer(texts(text).getFirst())).isTrue();
+    var stored =
+        (Result.Value)
+            ((Outcome.Answered) answer(summarize, texts(text), text)).results().getFirst();
+    assertThat(summarize.question().shape().isAnswer(stored.bytes())).isTrue();
   }
 
   @ParameterizedTest
   @CsvSource({
     "'It said </think> at me.', 'Ann\n</think>\n\n'",
     "'It said\n</think>\nat me.', 'Ann\n</think>\n\n'",
+    "'It said </think> at me.', 'Ann.</think>'",
+    "'It said </think> at me.', 'It has </think> in it, and Ann.</think>'",
+    "'It said <think> at me.', 'It has <think> in it, and Ann.</think>'",
+    "'It said Hm.</think> at me.', 'Ann.</think>'",
     "'It said <thinking> at me.', '<thinking>Ann</thinking>'",
     "'<thinking>It</thinking> said.', '<thinking>Ann</thinking>'"
   })
   void aTextThatQuotesAMarkerDoesNotExposeTheModelsThought(String text, String thought) {
     assertThat(values(summarize, answer(summarize, texts(text), thought + text)))
         .containsExactly(text);
+  }
+
+  @Test
+  void aSummaryMayNameAMarkerOfItsTextTwiceButARedactionMayNot() {
+    List<byte[]> row = texts("Ann saw </think> twice.");
+    String summary = "The </think> tag shows, and </think> should not.";
+    assertThat(values(summarize, answer(summarize, row, summary))).containsExactly(summary);
+
+    Prompt redact = prompt(ModelFunction.REDACT);
+    assertThat(values(redact, answer(redact, row, "Hide Ann </think>[NAME] saw </think> twice.")))
+        .containsExactly("[NAME] saw </think> twice.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Hm.</think>", "<think>It has </think> in it.</think>"})
+  void aMarkerInsideJsonIsPartOfTheAnswer(String thought) {
+    Prompt extract = prompt(ModelFunction.EXTRACT, "tag");
+    assertThat(values(extract, answer(extract, ONE, thought + "{'tag':'a.</think>b'}")))
+        .containsExactly(json("{'tag': 'a.</think>b'}"));
+  }
+
+  @Test
+  void afterAnUnknownStopOnlyAWholeObjectIsAnAnswer() {
+    Prompt score = prompt(ModelFunction.SCORE.question(List.of("Urgent?")));
+    assertThat(values(score, chat(score, "'{\\'answer\\':10}'", "'OTHER'", "null")))
+        .containsExactly(10L);
+    assertThat(values(score, chat(score, "'10'", "'OTHER'", "null"))).containsExactly("CUT_OFF");
   }
 }
