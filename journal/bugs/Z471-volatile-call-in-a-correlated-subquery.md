@@ -1,7 +1,7 @@
 # Z471. A volatile function in a correlated subquery, in LATERAL or in FROM still stores duplicates
 Status: fixed
 Found by: an independent tester (a model), on the fixes of races and replays
-Test: `VolatileFunctionsTest.soIsOneThroughACorrelatedSubqueryOrFrom`
+Test: `VolatileFunctionsTest.aWriteThroughACorrelatedSubqueryOrFromIsRefused`
 
 `INSERT INTO t SELECT (SELECT next_no(s.c)), c FROM s` stores 1, 1, 1, and so do a call in `FROM` and one in a nested `VALUES`. PostgreSQL's values were reasoned from its rules, and not run.
 

@@ -42,9 +42,9 @@ CREATE FUNCTION label(name text, prefix text DEFAULT '#', suffix text = '') RETU
 SELECT label(name), label(name, suffix => '.'), label(suffix => '.', name => 'n', prefix => name) FROM items
 SELECT label(prefix => 'x')
 SELECT label('a', name => 'b')
-CREATE FUNCTION price_of(wanted text) RETURNS numeric LANGUAGE sql AS 'SELECT price FROM items WHERE name = wanted ORDER BY price DESC;'
+CREATE FUNCTION price_of(wanted text) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT price FROM items WHERE name = wanted ORDER BY price DESC;'
 CREATE FUNCTION shadowed(id int) RETURNS bigint RETURN (SELECT count(*) FROM items WHERE id > shadowed.id)
-CREATE FUNCTION nested(t text) RETURNS numeric LANGUAGE sql BEGIN ATOMIC SELECT price_of(lower(t)) + 1; END
+CREATE FUNCTION nested(t text) RETURNS numeric LANGUAGE sql STABLE BEGIN ATOMIC SELECT price_of(lower(t)) + 1; END
 SELECT id, price_of(name), shadowed(id), nested(name) FROM items
 SELECT name, nested(name), shadowed(count(*)::int) FROM items GROUP BY name
 SELECT price_of(name) + 1, count(*) FROM items GROUP BY price_of(name) HAVING price_of(name) > 0
@@ -84,7 +84,7 @@ DROP TABLE items CASCADE
 SELECT shadowed(1)
 SELECT routine_name FROM information_schema.routines WHERE routine_schema = 'definitions'
 CREATE TABLE tree AS SELECT id, nullif(id / 2, 0) AS up FROM generate_series(1, 9) id
-CREATE FUNCTION above(p int) RETURNS int STRICT RETURN coalesce((SELECT up FROM tree WHERE id = p), -p)
+CREATE FUNCTION above(p int) RETURNS int STRICT STABLE RETURN coalesce((SELECT up FROM tree WHERE id = p), -p)
 CREATE FUNCTION spanned(p int, q int) RETURNS bigint AS $$ SELECT count(*) + q FROM tree WHERE id BETWEEN p AND p + q $$ LANGUAGE sql
 SELECT id, above(above(above(id))), spanned(above(id), above(above(id))) FROM tree
 SELECT id FROM tree WHERE above(above(id)) BETWEEN 1 AND 2 OR above(above(up)) IN (SELECT above(above(id)) FROM tree)

@@ -1,10 +1,13 @@
 package dev.lanternfish.sql;
 
+import dev.lanternfish.sql.syntax.FromItem;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import java.util.List;
 
 /**
  * A place where a query's text names a relation.
  *
+ * @param alias its own name, if it has none
  * @param start the offset of the name, or of the word TABLE before it
  * @param aliasEnd where the alias ends, which is {@code end} if there is none
  * @param sampleEnd where TABLESAMPLE ends, which is {@code aliasEnd} if there is none
@@ -13,6 +16,7 @@ import dev.lanternfish.sql.syntax.QualifiedName;
 public record Mention(
     Kind kind,
     QualifiedName name,
+    FromItem.Alias alias,
     int start,
     int end,
     int aliasEnd,
@@ -25,10 +29,10 @@ public record Mention(
   }
 
   public Mention(Kind kind, QualifiedName name, int start, int end) {
-    this(kind, name, start, end, end, end, false);
+    this(kind, name, new FromItem.Alias(name.name(), List.of()), start, end, end, end, false);
   }
 
   public Mention readByPosition() {
-    return new Mention(kind, name, start, end, aliasEnd, sampleEnd, true);
+    return new Mention(kind, name, alias, start, end, aliasEnd, sampleEnd, true);
   }
 }

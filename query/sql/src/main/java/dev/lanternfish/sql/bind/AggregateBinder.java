@@ -55,7 +55,6 @@ final class AggregateBinder {
     }
     Rel.AggregateValue value = scope.level().aggregateInput(() -> value(call, arguments, inside));
     checkPlace(scope);
-    scope.findings().countAggregate();
     Term result = scope.level().grouping().add(adjust.apply(value));
     return call.aggregation().withinGroup() && !call.arguments().isEmpty()
         ? checkingFraction(scope.bind(call.arguments().getFirst()), result)

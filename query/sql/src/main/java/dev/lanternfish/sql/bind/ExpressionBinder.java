@@ -29,7 +29,13 @@ final class ExpressionBinder {
   }
 
   Term bind(Expression expression) {
-    return scope.findings().nested(() -> dispatch(expression));
+    VolatileReads reads = scope.findings().volatileReads();
+    VolatileReads.Mark before = reads.mark();
+    Term term = scope.findings().nested(() -> dispatch(expression));
+    if (scope.clause() == Clause.WHERE) {
+      reads.noteCondition(before, expression);
+    }
+    return term;
   }
 
   private Term dispatch(Expression expression) {

@@ -35,16 +35,6 @@ final class Findings {
   private int sources;
   private int hiddenSources;
   private int groupingsWithSets;
-  private int aggregates;
-
-  void countAggregate() {
-    aggregates++;
-  }
-
-  /** How many calls of aggregates have been bound. */
-  int aggregates() {
-    return aggregates;
-  }
 
   void countGroupingWithSets() {
     groupingsWithSets++;

@@ -126,9 +126,8 @@ final class Grouping {
 
   private Term substitute(
       Term term, List<Variable> forKeys, Map<Term, String> columns, Consumer<String> onUngrouped) {
-    // A constant that is also a key stays a constant in the sets that lack that key.
-    int key = term instanceof Term.Literal ? -1 : Draws.indexAmong(keys, term);
-    if (key >= 0) {
+    int key = Draws.indexAmong(keys, term);
+    if (key >= 0 && !isConstant(term)) {
       return forKeys.get(key);
     }
     if (term instanceof Variable && columns.containsKey(term)) {
@@ -137,6 +136,11 @@ final class Grouping {
     return term instanceof Term.Subquery(var kind, Rel query, Term value)
         ? new Term.Subquery(kind, query, substitute(value, forKeys, columns, onUngrouped))
         : term.mapArguments(argument -> substitute(argument, forKeys, columns, onUngrouped));
+  }
+
+  /** Such a term keeps its value in every grouping set, even one that lacks an equal key. */
+  static boolean isConstant(Term term) {
+    return Typing.isConstant(term) && !Typing.draws(term);
   }
 
   /** A whole select item can be a key even if it is a constant. */

@@ -36,7 +36,7 @@ final class InsertBinder {
             target,
             insert.columns(),
             input.over(
-                scope.findings().volatileReads().guardInserts(input.rel(), input.query(), target)));
+                scope.findings().volatileReads().guardRows(input.rel(), input.query(), target)));
     if (insert.returning().isEmpty()) {
       return append;
     }

@@ -100,13 +100,14 @@ final class MergeBinder {
             new Rel.Compute(pairs, List.of(new Assignment(action, chosen))),
             Terms.compare("<>", action, NO_ACTION));
     List<Term> newRow = Streams.zip(branches.stream(), oldRow.stream(), Terms::choose).toList();
-    Query written = new Query(withSubqueries(acting), writtenValues);
+    // Of several clauses, any may be needed only after another has written.
+    Query written = new Query(acting, actions == 1 ? writtenValues : List.of());
     VolatileReads reads = outer.findings().volatileReads();
     acting =
         withSubqueries(
             inserted.isEmpty() && deletes.isEmpty()
                 ? reads.guardUpdates(acting, written, target, updated)
-                : reads.guardInserts(acting, written, target));
+                : reads.guardRows(acting, written, target));
     Term deleted = Terms.or(deletes);
     Term actionName =
         Terms.choose(

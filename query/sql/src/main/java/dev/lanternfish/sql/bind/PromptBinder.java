@@ -1,13 +1,17 @@
 package dev.lanternfish.sql.bind;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.PromptArgument;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Call;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +37,9 @@ final class PromptBinder {
       Expression written = call.named().get(argument.sqlName());
       Term value = written == null ? null : convert(argument, scope.bind(written), typing);
       if (value != null && !isNull(value, typing)) {
+        if (argument == PromptArgument.EXAMPLES && !scope.environment().stored()) {
+          refuseUntypedList(written, value, typing);
+        }
         arguments.add(Terms.text(argument.sqlName()));
         arguments.add(value);
       }
@@ -53,6 +60,27 @@ final class PromptBinder {
           case MAX_TOKENS -> SqlType.BIGINT;
         };
     return typing.cast(value, type, CastContext.ASSIGNMENT);
+  }
+
+  /** Drivers such as psycopg send a list as a text in braces, which would pass for one example. */
+  private static void refuseUntypedList(@Nullable Expression written, Term value, Typing typing) {
+    if ((written instanceof Expression.Parameter || written instanceof Expression.UntypedLiteral)
+        && isKnown(value, typing)
+        && value(value, typing) instanceof String text
+        && isArrayLiteral(text)) {
+      throw new SqlException(
+          SqlState.INDETERMINATE_DATATYPE,
+          "examples could be a list or one text: cast it to text[] or to text");
+    }
+  }
+
+  private static boolean isArrayLiteral(String text) {
+    try {
+      TextFormat.parse(TEXTS, text, ZoneOffset.UTC);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   private static boolean isKnown(Term term, Typing typing) {

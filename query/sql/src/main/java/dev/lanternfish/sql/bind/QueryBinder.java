@@ -28,7 +28,15 @@ final class QueryBinder {
   /** A query whose untyped columns are left for a set operation or an INSERT to decide. */
   static Output bind(QueryExpression query, Scope outer) {
     outer.findings().countSource();
-    return outer.findings().nested(() -> body(query, CommonTable.define(query.with(), outer)));
+    VolatileReads reads = outer.findings().volatileReads();
+    VolatileReads.Mark before = reads.mark();
+    int referencesBefore = outer.references();
+    Output output =
+        outer.findings().nested(() -> body(query, CommonTable.define(query.with(), outer)));
+    if (outer.references() > referencesBefore) {
+      reads.noteCorrelated(before);
+    }
+    return output;
   }
 
   private static Output body(QueryExpression query, Scope scope) {

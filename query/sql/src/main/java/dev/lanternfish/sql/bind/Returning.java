@@ -44,8 +44,11 @@ record Returning(Rel rel, List<Term> row, List<Field> fields) {
         outer.inner(
             visible.apply(Source.of(stored, target.table().name(), change.target().alias())),
             Clause.RETURNING);
+    VolatileReads reads = scope.findings().volatileReads();
+    VolatileReads.Mark before = reads.mark();
     SelectList list = SelectList.of(change.returning(), scope);
     list.bindRest();
+    reads.refuseInReturning(before, target);
     if (stored.values().stream().anyMatch(scope.findings().columnsRead()::contains)) {
       scope.environment().catalog().checkReturning(target.table());
     }

@@ -179,6 +179,11 @@ record Scope(
                     "missing FROM-clause entry for table \"" + qualifier.getLast() + "\""));
   }
 
+  /** How often a column of this query, or of one around it, has been read so far. */
+  int references() {
+    return level.localReferences() + (outer == null ? 0 : outer.references());
+  }
+
   private Optional<Scope> nearest(Predicate<Source> test) {
     return Stream.iterate(this, Objects::nonNull, Scope::outer)
         .filter(scope -> test.test(scope.source))

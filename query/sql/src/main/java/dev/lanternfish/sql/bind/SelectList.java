@@ -104,7 +104,7 @@ final class SelectList {
   boolean mayBeKey(int index) {
     return index >= names.size()
         || namedByGroupBy.contains(index)
-        || !(terms.get(index) instanceof Term.Literal);
+        || !Grouping.isConstant(requireNonNull(terms.get(index)));
   }
 
   /** The index of the column to sort by, which is added if there is none yet. */

@@ -56,15 +56,20 @@ final class UpdateBinder {
   static BoundStatement delete(Change.Delete delete, Scope root) {
     UpdateBinder binder =
         new UpdateBinder(delete, delete.using(), delete.where(), root, Privilege.DELETE);
-    List<Term> oldRow = binder.rows.values();
     if (!delete.returning().isEmpty()) {
-      return binder.rewrite(binder.withOneMatch(), Terms.TRUE, oldRow);
+      return binder.deleteAll(binder.withOneMatch());
     }
     Term chosen =
         binder.others == Source.NONE
             ? binder.where
             : Terms.exists(new Rel.Filter(binder.others.rel(), binder.where));
-    return binder.rewrite(new Rel.Filter(binder.rows.all(), chosen), Terms.TRUE, oldRow);
+    return binder.deleteAll(new Rel.Filter(binder.rows.all(), chosen));
+  }
+
+  private BoundStatement deleteAll(Rel chosen) {
+    VolatileReads reads = outer.findings().volatileReads();
+    Rel guarded = reads.guardRows(chosen, new Query(chosen, List.of()), rows.target());
+    return rewrite(guarded, Terms.TRUE, rows.values());
   }
 
   private BoundStatement rewrite(Rel changed, Term deleted, List<Term> row) {

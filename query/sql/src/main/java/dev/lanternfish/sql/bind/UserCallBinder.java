@@ -139,9 +139,8 @@ final class UserCallBinder {
       Term argument = arguments.get(i);
       int uses = argumentsOf(inside).used().count(i + 1);
       // The body's subquery would take a random answer anew for each of its rows, and copies of a
-      // subquery
-      // would multiply in nested calls. Its grouping sets would take two equal arguments for one
-      // key.
+      // subquery would multiply in nested calls. Its grouping sets would take two equal arguments
+      // for one key.
       boolean repeated =
           hasSets
               && arguments.indexOf(argument) < i
@@ -184,16 +183,9 @@ final class UserCallBinder {
       FunctionDefinition definition, Scope inside, BiFunction<Expression, Scope, Term> bind) {
     int drawsBefore = scope.findings().draws().count();
     VolatileReads reads = scope.findings().volatileReads();
-    int readsBefore = reads.count();
-    int aggregatesBefore = scope.findings().aggregates();
+    VolatileReads.Mark before = reads.mark();
     Term value = bind.apply(body(definition.sql()), inside);
-    boolean correlated =
-        argumentsOf(inside).values().stream().flatMap(Terms::inputs).findAny().isPresent();
-    // What a look-up of one row sees in PostgreSQL depends on the order of the writes.
-    boolean looksUp = correlated && scope.findings().aggregates() == aggregatesBefore;
-    if (definition.unstable() && !looksUp) {
-      reads.noteCall(value, correlated, readsBefore);
-    }
+    reads.noteCall(before, definition, argumentsOf(inside).values(), value);
     if (scope.findings().draws().count() > drawsBefore) {
       checkDrawsForEachRow(value, argumentsOf(inside));
     }

@@ -4,7 +4,6 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -12,7 +11,7 @@ import java.util.Map;
  * query do, unless it draws random values or random answers, which each use draws anew.
  */
 final class Views {
-  private record Bound(CommonTable rows, boolean hides, List<VolatileReads.Read> reads) {}
+  private record Bound(CommonTable rows, boolean hides, Runnable noteReads) {}
 
   private final Map<Relation.View, Bound> bound = new HashMap<>();
 
@@ -22,7 +21,7 @@ final class Views {
     if (known == null) {
       int hiddenBefore = findings.hiddenSources();
       int drawsBefore = findings.draws().count();
-      int readsBefore = findings.volatileReads().count();
+      VolatileReads.Mark readsBefore = findings.volatileReads().mark();
       CommonTable rows = new CommonTable(findings, () -> expand(view, environment));
       if (findings.draws().count() > drawsBefore) {
         return rows.unshared();
@@ -31,10 +30,10 @@ final class Views {
           new Bound(
               rows,
               findings.hiddenSources() > hiddenBefore,
-              findings.volatileReads().since(readsBefore));
+              findings.volatileReads().repetition(readsBefore));
       bound.put(view, known);
     } else {
-      known.reads().forEach(findings.volatileReads()::note);
+      known.noteReads().run();
       if (known.hides()) {
         findings.noteHiddenSource();
       }

@@ -11,6 +11,7 @@ import dev.lanternfish.sql.syntax.FromItem.Alias;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -110,11 +111,13 @@ final class FromParser {
     FromItem.TableName table = new FromItem.TableName(name, asOf, alias());
     int aliasEnd = tokens.offset();
     FromItem item = tokens.accept("tablesample") ? sample(table) : table;
-    tokens
-        .mentions()
-        .add(
-            new Mention(
-                Mention.Kind.FROM_ITEM, name, start, end, aliasEnd, tokens.offset(), false));
+    FromItem.Alias alias =
+        Objects.requireNonNullElse(table.alias(), new FromItem.Alias(name.name(), List.of()));
+    var mention =
+        new Mention(
+            Mention.Kind.FROM_ITEM, name, alias, start, end, aliasEnd, tokens.offset(), false);
+    tokens.mentions().add(mention);
+    tokens.mentions().noteWildcards(all -> all.noteTable(table, mention));
     tokens.mentions().noteAlias(table.alias(), start);
     return item;
   }

@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.sql.Mention;
+import dev.lanternfish.sql.Wildcard;
 import dev.lanternfish.sql.syntax.FromItem;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.With;
@@ -18,6 +19,7 @@ final class Mentions {
   private final List<Integer> withEnds = new ArrayList<>();
 
   private final CallPlaces calls = new CallPlaces();
+  private final Wildcards wildcards = new Wildcards();
   private boolean recording;
 
   void record() {
@@ -34,6 +36,16 @@ final class Mentions {
     if (recording) {
       note.accept(calls);
     }
+  }
+
+  void noteWildcards(Consumer<Wildcards> note) {
+    if (recording) {
+      note.accept(wildcards);
+    }
+  }
+
+  List<Wildcard> wildcards() {
+    return wildcards.all();
   }
 
   CallPlaces calls() {

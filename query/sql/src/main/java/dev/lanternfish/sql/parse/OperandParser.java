@@ -62,6 +62,7 @@ final class OperandParser {
         operand = subscript(operand);
       } else if (tokens.accept(".")) {
         operand = new Expression.FieldOf(operand, tokens.accept("*") ? "*" : tokens.label());
+        queries.noteIfWildcard(operand, tokens.offset());
       } else {
         return operand;
       }
@@ -107,7 +108,12 @@ final class OperandParser {
       return new Expression.ScalarQuery(queries.parenthesizedQuery());
     }
     List<Expression> fields = tokens.parenthesized(expressions::expressions);
-    return fields.size() == 1 ? fields.getFirst() : new Expression.Row(fields);
+    return fields.size() == 1 ? fields.getFirst() : row(fields);
+  }
+
+  private Expression row(List<Expression> fields) {
+    fields.forEach(field -> queries.noteIfWildcard(field, tokens.offset()));
+    return new Expression.Row(fields);
   }
 
   private Expression word() {
@@ -133,7 +139,7 @@ final class OperandParser {
       return new Expression.Exists(queries.parenthesizedQuery());
     }
     if (tokens.at("row", "(") && tokens.accept("row")) {
-      return new Expression.Row(tokens.parenthesized(expressions::expressions));
+      return row(tokens.parenthesized(expressions::expressions));
     }
     if (TypeParser.atTypedLiteral(tokens)) {
       return typedLiteral();

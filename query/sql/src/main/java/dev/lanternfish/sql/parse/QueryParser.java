@@ -198,10 +198,12 @@ final class QueryParser {
       return QueryBody.Select.all(name);
     }
     tokens.expect("select");
-    return select();
+    QueryBody.Select select = select();
+    tokens.mentions().noteWildcards(all -> all.endSelect(select));
+    return select;
   }
 
-  private QueryBody select() {
+  private QueryBody.Select select() {
     Consumer<Into> into = onInto;
     onInto = null;
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
@@ -235,11 +237,11 @@ final class QueryParser {
   }
 
   SelectItem selectItem() {
-    if (tokens.accept("*")) {
-      return new SelectItem(new Expression.Star(List.of()), null);
-    }
     int start = tokens.peek().start();
-    Expression value = expressions.expression();
+    if (tokens.accept("*")) {
+      return new SelectItem(noteIfWildcard(new Expression.Star(List.of()), start), null);
+    }
+    Expression value = noteIfWildcard(expressions.expression(), start);
     boolean labelled =
         tokens.accept("as")
             || (tokens.peek().isWordOrName() && !tokens.peek().isIn(Keywords.NEED_AS));
@@ -247,6 +249,14 @@ final class QueryParser {
       tokens.mentions().noteCalls(calls -> calls.addUnnamed(value, start, tokens.offset()));
     }
     return new SelectItem(value, labelled ? tokens.label() : null);
+  }
+
+  /** For a select item, a member of a row or a row's field, which has just been read. */
+  Expression noteIfWildcard(Expression value, int start) {
+    if (value instanceof Expression.Star || value instanceof Expression.FieldOf) {
+      tokens.mentions().noteWildcards(all -> all.add(value, start, tokens.offset()));
+    }
+    return value;
   }
 
   private Limits limits() {

@@ -2,6 +2,7 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.ParsedStatement;
+import dev.lanternfish.sql.Wildcard;
 import dev.lanternfish.sql.statement.Statement;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,10 @@ public final class SqlParser {
   /** The relations that a query names, in the order of its text. */
   public static List<Mention> mentions(String query) {
     return StatementParser.parsePlaced(query).mentions();
+  }
+
+  public static List<Wildcard> wildcards(String query) {
+    return StatementParser.parsePlaced(query).wildcards();
   }
 
   /** The names and keywords in a text. */

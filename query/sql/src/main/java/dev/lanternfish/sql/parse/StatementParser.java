@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.ParsedStatement;
+import dev.lanternfish.sql.Wildcard;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
@@ -73,14 +74,15 @@ public final class StatementParser {
   }
 
   /** A query, with the places of its relations and calls. */
-  public record Placed(QueryExpression query, List<Mention> mentions, CallPlaces calls) {}
+  public record Placed(
+      QueryExpression query, List<Mention> mentions, List<Wildcard> wildcards, CallPlaces calls) {}
 
   public static Placed parsePlaced(String sql) {
     StatementParser parser = new StatementParser(sql);
     Mentions mentions = parser.tokens.mentions();
     mentions.record();
     QueryExpression query = parser.toEnd(parser.queries.query());
-    return new Placed(query, mentions.all(), mentions.calls());
+    return new Placed(query, mentions.all(), mentions.wildcards(), mentions.calls());
   }
 
   public static int countTokens(String sql) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.system;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.lanternfish.catalog.Dependency;
@@ -10,17 +12,21 @@ import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.expr.library.Quoting;
 import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.UserCall;
+import dev.lanternfish.sql.Wildcard;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +36,12 @@ import java.util.stream.Stream;
 final class ShownQuery {
   private static final CharMatcher WORD_PART =
       CharMatcher.forPredicate(Character::isLetterOrDigit).or(CharMatcher.anyOf("_$"));
+
+  private static final String CANNOT_BE_SHOWN =
+      "A table's columns have changed, so this text no longer means what it did:";
+
+  /** By where it is named, the query's columns of each changed table whose whole row it uses. */
+  private final Map<Integer, List<String>> keptWhole = new HashMap<>();
 
   private final StatementScope scope;
   private final RelationEntry.View view;
@@ -52,6 +64,14 @@ final class ShownQuery {
       shown
           .relation(mention)
           .ifPresent(now -> edits.add(new Edit(mention.start(), mention.sampleEnd(), now)));
+    }
+    if (!shown.keptWhole.isEmpty()) {
+      for (Wildcard wildcard : SqlParser.wildcards(view.sql())) {
+        if (wildcard.tables().isEmpty()) {
+          return (CANNOT_BE_SHOWN + "\n" + view.sql()).replaceAll("(?m)^", "-- ");
+        }
+        edits.add(new Edit(wildcard.start(), wildcard.end(), shown.spelledOut(wildcard)));
+      }
     }
     view.dependencies().stream()
         .filter(Dependency::isFunction)
@@ -117,7 +137,18 @@ final class ShownQuery {
   private Optional<String> relation(Mention mention, Dependency on) {
     boolean found = means(mention.name(), on.target(), this::exists);
     String table = quoted(found ? mention.name() : on.target());
-    Optional<String> columns = selectList(mention, on);
+    RelationEntry entry =
+        scope.catalog().get(Keyspace.RELATIONS, RelationEntry.key(on.target())).orElse(null);
+    boolean stored = entry != null && entry.body() instanceof RelationEntry.Stored;
+    List<String> now =
+        entry == null || entry.body() instanceof RelationEntry.View
+            ? on.columns()
+            : Lists.transform(StatementCatalog.columns(scope, entry), ColumnDefinition::name);
+    String sample = view.sql().substring(mention.aliasEnd(), mention.sampleEnd()).strip();
+    if (stored && on.wholeRow() && !now.equals(on.columns())) {
+      return Optional.of(wholeTable(mention, on, table, now.size(), sample));
+    }
+    Optional<String> columns = selectList(mention, on, now, stored);
     if (found && columns.isEmpty()) {
       return Optional.empty();
     }
@@ -126,7 +157,6 @@ final class ShownQuery {
         && (columns.isPresent() || !mention.name().name().equals(on.target().name()))) {
       alias = "AS " + Quoting.identifier(mention.name().name());
     }
-    String sample = view.sql().substring(mention.aliasEnd(), mention.sampleEnd()).strip();
     String item =
         columns.isPresent()
             ? spaced("(SELECT " + columns.get() + " FROM " + spaced(table, sample) + ")", alias)
@@ -134,21 +164,57 @@ final class ShownQuery {
     return Optional.of(mention.kind() == Mention.Kind.TABLE_QUERY ? "SELECT * FROM " + item : item);
   }
 
+  /**
+   * A row that is used as a value has the table's present columns, which a subquery would narrow.
+   * So an alias list gives the query its own names, and added columns names that it does not use.
+   */
+  private String wholeTable(
+      Mention mention, Dependency on, String table, int width, String sample) {
+    List<String> given = mention.alias().columnNames();
+    List<String> names =
+        IntStream.range(0, on.columns().size())
+            .filter(i -> !on.dropped().contains(on.columns().get(i)))
+            .mapToObj(i -> (i < given.size() ? given : on.columns()).get(i))
+            .toList();
+    keptWhole.put(mention.start(), names);
+    String prefix = "added_" + keptWhole.size() + "_";
+    Stream<String> unused =
+        Stream.iterate(1, n -> n + 1)
+            .map(n -> prefix + n)
+            .filter(name -> !words.contains(name) && !names.contains(name));
+    String list =
+        Stream.concat(names.stream(), unused)
+            .limit(width)
+            .map(Quoting::identifier)
+            .collect(joining(", "));
+    String alias = mention.alias().name();
+    String item = spaced("%s AS %s (%s)".formatted(table, Quoting.identifier(alias), list), sample);
+    return mention.kind() == Mention.Kind.TABLE_QUERY
+        ? "SELECT " + columnsOf(new Wildcard.Table(alias, mention)) + " FROM " + item
+        : item;
+  }
+
+  private String spelledOut(Wildcard wildcard) {
+    return wildcard.tables().stream().map(this::columnsOf).collect(joining(", "));
+  }
+
+  private String columnsOf(Wildcard.Table table) {
+    String prefix = Quoting.identifier(table.alias()) + ".";
+    return table.mention() != null
+            && keptWhole.get(table.mention().start()) instanceof List<String> names
+        ? names.stream().map(name -> prefix + Quoting.identifier(name)).collect(joining(", "))
+        : prefix + "*";
+  }
+
   private static String spaced(String first, String second) {
     return second.isEmpty() ? first : first + " " + second;
   }
 
   /** The table's columns as the query knows them, if it would notice that they have changed. */
-  private Optional<String> selectList(Mention mention, Dependency on) {
-    RelationEntry entry =
-        scope.catalog().get(Keyspace.RELATIONS, RelationEntry.key(on.target())).orElse(null);
-    if (entry == null || entry.body() instanceof RelationEntry.View) {
-      return Optional.empty();
-    }
-    List<String> now =
-        Lists.transform(StatementCatalog.columns(scope, entry), ColumnDefinition::name);
+  private Optional<String> selectList(
+      Mention mention, Dependency on, List<String> now, boolean stored) {
     // A column of a table in our store keeps its place, and one of another engine's keeps its name.
-    List<String> known = entry.body() instanceof RelationEntry.Stored ? on.remaining() : now;
+    List<String> known = stored ? on.remaining() : now;
     boolean byPosition = mention.byPosition();
     boolean noticed =
         byPosition

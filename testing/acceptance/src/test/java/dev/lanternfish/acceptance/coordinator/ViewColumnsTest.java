@@ -11,7 +11,6 @@ import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import java.nio.file.Files;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view of a file keeps the columns that it first meant, by their names. */
 @Timeout(120)
@@ -167,18 +167,34 @@ class ViewColumnsTest {
         .containsExactly(List.of("1", "x", doc, "(1,x,new)", doc, "[" + doc + "]"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT to_jsonb(t)::text FROM t",
+        "SELECT *, a::text FROM t a (n) WHERE body = 'x'",
+        "SELECT t.*, to_jsonb(t.*)::text, label FROM t, (SELECT 'other' AS label) o",
+        "SELECT *, t::text FROM t JOIN (SELECT 1 AS k) o ON k = id"
+      })
+  void theShownDefinitionOfAWholeRowHasThePresentColumns(String query) throws Exception {
+    assertThat(sql.rows(shownAfterChanges(query))).isEqualTo(sql.rows("TABLE whole"));
+  }
+
   @Test
-  @KnownBug("Z600")
-  void soHasThatOfAViewThatIsMadeFromItsShownDefinition() throws Exception {
+  void aDefinitionThatCannotKeepItsMeaningIsShownAsAComment() throws Exception {
+    assertThat(shownAfterChanges("SELECT (t).*,\nt::text FROM t").lines())
+        .allMatch(line -> line.startsWith("-- "))
+        .endsWith("-- t::text FROM t");
+  }
+
+  private String shownAfterChanges(String query) throws Exception {
     sql.run(
         """
-        CREATE TABLE t AS SELECT 1 AS id;
-        CREATE VIEW whole AS SELECT to_jsonb(t)::text FROM t;
-        ALTER TABLE t ADD COLUMN label text DEFAULT 'new'""");
-
-    String shown = sql.rows("SELECT pg_get_viewdef('whole')").getFirst().getFirst();
-
-    assertThat(sql.rows(shown)).isEqualTo(sql.rows("TABLE whole"));
+        CREATE TABLE t AS SELECT 1 AS id, 'x' AS body;
+        CREATE VIEW whole AS %s;
+        ALTER TABLE t RENAME body TO words;
+        ALTER TABLE t ADD COLUMN label text DEFAULT 'new'"""
+            .formatted(query));
+    return sql.rows("SELECT pg_get_viewdef('whole')").getFirst().getFirst();
   }
 
   @Test

@@ -3,10 +3,14 @@ package dev.lanternfish.acceptance.dialect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,6 +22,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** In PostgreSQL, a volatile function sees the rows that its own statement has written so far. */
 class VolatileFunctionsTest {
+  private static final String DEFINITIONS =
+      """
+      CREATE TABLE notes (id int, n int);
+      CREATE TABLE other AS SELECT generate_series(1, 3) AS id;
+      CREATE VIEW all_notes AS TABLE notes;
+      CREATE FUNCTION next_id() RETURNS int LANGUAGE sql VOLATILE AS 'SELECT max(id) + 1 FROM notes';
+      CREATE FUNCTION next_row() RETURNS int RETURN (SELECT count(*) + 1 FROM all_notes);
+      CREATE FUNCTION last_id() RETURNS int STABLE RETURN (SELECT max(id) FROM notes);
+      CREATE VIEW watermark AS SELECT next_id() AS mark;
+      CREATE VIEW numbered AS SELECT next_id(), id FROM other;
+      CREATE FUNCTION next_in(list int) RETURNS int RETURN (SELECT max(id) + 1 FROM notes WHERE n = list);
+      CREATE FUNCTION before(note int) RETURNS int STABLE RETURN (SELECT id FROM notes WHERE id = note - 1);
+      CREATE FUNCTION after_last(list int) RETURNS int RETURN (SELECT id + 1 FROM notes WHERE n = list ORDER BY id DESC LIMIT 1);
+      CREATE FUNCTION others() RETURNS int RETURN (SELECT count(*) FROM other)""";
+  private static final String FILL = "TRUNCATE notes; INSERT INTO notes VALUES (1, 0), (2, 0)";
+  private static final String NOTES =
+      "SELECT string_agg(id || ':' || n, ' ' ORDER BY id, n) FROM notes";
+
   @AutoClose private static final TestCluster CLUSTER = TestCluster.start(1, 1);
   @AutoClose private final Sql sql = CLUSTER.connect();
 
@@ -26,30 +48,17 @@ class VolatileFunctionsTest {
   @BeforeAll
   static void define() throws Exception {
     try (Sql sql = CLUSTER.connect()) {
-      sql.run(
-          """
-          CREATE TABLE notes (id int, n int);
-          CREATE TABLE other AS SELECT generate_series(1, 3) AS id;
-          CREATE VIEW all_notes AS TABLE notes;
-          CREATE FUNCTION next_id() RETURNS int LANGUAGE sql VOLATILE AS 'SELECT max(id) + 1 FROM notes';
-          CREATE FUNCTION next_row() RETURNS int RETURN (SELECT count(*) + 1 FROM all_notes);
-          CREATE FUNCTION last_id() RETURNS int STABLE RETURN (SELECT max(id) FROM notes);
-          CREATE VIEW watermark AS SELECT next_id() AS mark;
-          CREATE VIEW numbered AS SELECT next_id(), id FROM other;
-          CREATE FUNCTION next_in(list int) RETURNS int RETURN (SELECT max(id) + 1 FROM notes WHERE n = list);
-          CREATE FUNCTION before(note int) RETURNS int RETURN (SELECT id FROM notes WHERE id = note - 1);
-          CREATE FUNCTION after_last(list int) RETURNS int RETURN (SELECT id + 1 FROM notes WHERE n = list ORDER BY id DESC LIMIT 1);
-          CREATE FUNCTION others() RETURNS int RETURN (SELECT count(*) FROM other)""");
+      sql.run(DEFINITIONS);
     }
   }
 
   @BeforeEach
   void fill() throws Exception {
-    sql.run("TRUNCATE notes; INSERT INTO notes VALUES (1, 0), (2, 0)");
+    sql.run(FILL);
   }
 
   private List<List<String>> notes() throws Exception {
-    return sql.rows("SELECT string_agg(id || ':' || n, ' ' ORDER BY id, n) FROM notes");
+    return sql.rows(NOTES);
   }
 
   @ParameterizedTest
@@ -61,6 +70,14 @@ class VolatileFunctionsTest {
         "INSERT INTO notes SELECT next_row(), id FROM other WHERE id > (SELECT min(n) FROM all_notes)",
         "WITH new AS (SELECT next_id(), id FROM other) INSERT INTO notes TABLE new",
         "UPDATE notes SET id = next_id()",
+        "INSERT INTO notes SELECT id + 5, 0 FROM other WHERE next_row() < 5",
+        "INSERT INTO notes SELECT id + 5, 0 FROM other WHERE id < next_in(id / 9)",
+        "DELETE FROM notes WHERE next_row() > 2",
+        "MERGE INTO notes t USING other s ON t.id = s.id WHEN MATCHED AND s.id < next_id() THEN UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1)",
+        "INSERT INTO notes SELECT id + 5, 1 FROM other, next_in(id / 9) mark WHERE id < mark",
+        "DELETE FROM notes WHERE next_row() > 2 RETURNING id",
+        "INSERT INTO notes VALUES (9, 0) RETURNING next_id()",
+        "UPDATE notes SET id = 9 WHERE id = 1 RETURNING next_id()",
         "INSERT INTO notes SELECT first_value(next_id()) OVER (PARTITION BY id), id FROM other",
         "UPDATE notes SET (id, n) = (SELECT next_id(), n + 1)",
         "INSERT INTO notes SELECT next_id(), count(*) FROM other GROUP BY id",
@@ -92,12 +109,10 @@ class VolatileFunctionsTest {
           INSERT INTO notes SELECT id + 5, 0 FROM other, watermark WHERE id < mark | 1:0 2:0 6:0 7:0
           INSERT INTO notes SELECT id + mark, 0 FROM other, (SELECT next_id() AS mark) w | 1:0 2:0 4:0 5:0 6:0
           WITH w (mark) AS (VALUES (next_id())) INSERT INTO notes SELECT id + mark, 0 FROM other, w | 1:0 2:0 4:0 5:0 6:0
-          INSERT INTO notes SELECT id + 5, 0 FROM numbered | 1:0 2:0 6:0 7:0 8:0
           INSERT INTO notes SELECT id + mark, 0 FROM other, next_id() mark | 1:0 2:0 4:0 5:0 6:0
-          INSERT INTO notes SELECT id + 5, 1 FROM other, next_in(id / 9) mark WHERE id < mark | 1:0 2:0 6:1 7:1
           INSERT INTO notes SELECT next_id(), 1 UNION ALL SELECT 9, 2 | 1:0 2:0 3:1 9:2
           WITH w AS (SELECT next_id() AS mark) INSERT INTO notes SELECT mark, 1 FROM w UNION ALL SELECT mark + 1, 2 FROM w | 1:0 2:0 3:1 4:2
-          MERGE INTO notes t USING other s ON t.id = s.id WHEN MATCHED AND s.id < next_id() THEN UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1) | 1:7 2:7 3:1
+          MERGE INTO notes t USING other s ON t.id = s.id WHEN MATCHED AND s.id <= last_id() THEN UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1) | 1:7 2:7 3:1
           UPDATE notes SET id = id + (SELECT next_id()) | 4:0 5:0
           INSERT INTO notes SELECT id + 5, before(id) FROM other WHERE id > 1 | 1:0 2:0 7:1 8:2
           UPDATE notes SET id = next_id() WHERE id = 1 | 2:0 3:0
@@ -108,6 +123,54 @@ class VolatileFunctionsTest {
     sql.run(write);
 
     assertThat(notes()).containsExactly(List.of(rows));
+  }
+
+  @Test
+  void everyWriteThatGoesThroughAgreesWithPostgres() throws Exception {
+    List<String> values =
+        List.of(
+            "next_id()",
+            "(SELECT next_id())",
+            "(SELECT next_id() + id - id)",
+            "(SELECT max(next_id()) FROM other)",
+            "(SELECT mark FROM watermark)",
+            "CASE WHEN id = 1 THEN 7 ELSE (SELECT next_id()) END",
+            "through_stable()");
+    List<String> writes =
+        List.of(
+            "INSERT INTO notes SELECT %s, id FROM other",
+            "INSERT INTO notes SELECT 7, 0 UNION ALL SELECT %s, id FROM other",
+            "INSERT INTO notes SELECT %s, generate_series(1, 2) FROM (SELECT 2 AS id) one",
+            "INSERT INTO notes SELECT v, o.id FROM other o, LATERAL (SELECT %s AS v) l",
+            "INSERT INTO notes SELECT v, id FROM other, (SELECT %s AS v FROM other LIMIT 1) l",
+            "WITH w AS (SELECT %s, id FROM other) INSERT INTO notes TABLE w UNION ALL TABLE w",
+            "UPDATE notes SET id = %s",
+            "MERGE INTO notes USING other ON false WHEN NOT MATCHED THEN INSERT VALUES (%s, id)");
+    String wrapper =
+        "CREATE FUNCTION through_stable() RETURNS int STABLE RETURN (SELECT next_id())";
+    sql.run(wrapper);
+    int agreed = 0;
+    try (Postgres postgres = Postgres.start();
+        Connection connection = postgres.connect();
+        Statement reference = connection.createStatement()) {
+      reference.execute(DEFINITIONS + ";" + wrapper + ";" + FILL);
+      for (List<String> pair : Lists.cartesianProduct(writes, values)) {
+        String write = "BEGIN; " + pair.getFirst().formatted(pair.getLast());
+        reference.execute(write);
+        ResultSet expected = reference.executeQuery(NOTES);
+        expected.next();
+        try {
+          sql.run(write);
+          assertThat(notes()).as(write).containsExactly(List.of(expected.getString(1)));
+          agreed++;
+        } catch (SQLException e) {
+          assertThat(e.getMessage()).as(write).contains("STABLE");
+        }
+        sql.run("ROLLBACK");
+        reference.execute("ROLLBACK");
+      }
+    }
+    assertThat(agreed).isGreaterThanOrEqualTo(10);
   }
 
   @Test
@@ -131,7 +194,7 @@ class VolatileFunctionsTest {
         "INSERT INTO notes TABLE numbered",
         "INSERT INTO notes SELECT next_id(), 1 UNION ALL SELECT next_id(), 2"
       })
-  void soIsOneThroughAViewOrAUnion(String write) {
+  void aWriteThroughAViewOrAUnionIsRefused(String write) {
     assertThatThrownBy(() -> sql.run(write)).hasMessageContaining("STABLE");
   }
 
@@ -144,31 +207,28 @@ class VolatileFunctionsTest {
         "INSERT INTO notes SELECT number, 0 FROM other, LATERAL (SELECT next_in(id / 9) AS number) l",
         "INSERT INTO notes SELECT number, 0 FROM other, next_in(id / 9) number"
       })
-  void soIsOneThroughACorrelatedSubqueryOrFrom(String write) {
+  void aWriteThroughACorrelatedSubqueryOrFromIsRefused(String write) {
     assertThatThrownBy(() -> sql.run(write)).hasMessageContaining("STABLE");
   }
 
   @ParameterizedTest
-  @KnownBug("Z341")
   @ValueSource(
       strings = {
         "INSERT INTO notes SELECT (SELECT max(next_id()) FROM other x WHERE x.id = other.id), 0 FROM other",
         "INSERT INTO notes WITH a AS (SELECT next_id(), 1), b AS (SELECT next_id(), 2) TABLE a UNION ALL TABLE b",
         "INSERT INTO notes SELECT mark, 1 FROM watermark UNION ALL SELECT mark, 2 FROM watermark"
       })
-  void soIsOneThroughAnAggregateOrAViewThatIsReadTwice(String write) {
+  void aWriteThroughAnAggregateOrAViewThatIsReadTwiceIsRefused(String write) {
     assertThatThrownBy(() -> sql.run(write)).hasMessageContaining("STABLE");
   }
 
   @Test
-  @KnownBug("Z581")
-  void soIsOneThatFindsItsGroupsLastRowBySorting() {
+  void aFunctionThatFindsItsGroupsLastRowBySortingIsRefused() {
     assertThatThrownBy(() -> sql.run("INSERT INTO notes SELECT after_last(id / 9), 0 FROM other"))
         .hasMessageContaining("STABLE");
   }
 
   @Test
-  @KnownBug("Z611")
   void aWatermarkFromAQueryOfOneRowGoesThrough() throws Exception {
     otherWritesGoThrough(
         "INSERT INTO notes SELECT id + mark, 0 FROM other, (SELECT next_id() AS mark LIMIT 1) w",

@@ -9,6 +9,8 @@ import dev.lanternfish.acceptance.quota.ScriptedGateway.Reply;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.knownbugs.KnownBug;
+import java.sql.PreparedStatement;
+import java.sql.Types;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -282,15 +284,21 @@ class PromptsTest {
   }
 
   @Test
-  @KnownBug("Z533")
-  void aListOfExamplesThatHasNoTypeIsStillAList() throws Exception {
+  void aListOfExamplesThatHasNoTypeIsRefused() throws Exception {
     String query = "SELECT ai_summarize('a', examples => %s)";
-    sql.run("SET model_cache = 'on'");
-    sql.run(query.formatted("ARRAY['one', 'two']"));
 
-    sql.run(query.formatted("'{one,two}'"));
+    assertThatThrownBy(() -> sql.run(query.formatted("'{one,two}'")))
+        .hasMessageContaining("text[]");
+    try (PreparedStatement listed = sql.connection().prepareStatement(query.formatted("?"))) {
+      listed.setObject(1, "{one,two}", Types.OTHER);
+      assertThatThrownBy(listed::execute).hasMessageContaining("text[]");
+    }
+    for (String clear :
+        List.of("'{one,two}'::text", "'{one,two}'::text[]", "'{\"a\": 1, \"b\": 2}'")) {
+      sql.run(query.formatted(clear));
+    }
 
-    assertThat(cluster.gateway().stats().arrivals).isEqualTo(1);
+    assertThat(cluster.gateway().stats().arrivals).isEqualTo(3);
   }
 
   /** The model is shown a to e in that order, so a label tells its own position in the question. */
