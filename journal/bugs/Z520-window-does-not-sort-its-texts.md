@@ -1,5 +1,5 @@
 # Z520. `ai_agg` over a window does not sort its texts, so a rerun pays again
-Status: open
+Status: fixed
 Found by: an independent tester (a model), checking a record against every promise
 Test: `LargeGroupsTest.aWindowSortsItsTextsAsAGroupDoes`
 
@@ -7,4 +7,4 @@ The manual says that `ai_agg` without `ORDER BY` sorts its texts, so that an unc
 
 Cause, by the finder: `ModelCallBinder.collectTexts` appends the text to the `AggregateValue`'s `orderBy`. With `OVER`, `AggregateBinder` turns that into a `Rel.WindowValue`, which has no ordering of its own, so the texts come in the order in which they left the exchange. Z535 is the same for labels.
 
-It was found too late, and no fix was tried. The finder suggested none.
+**Fix.** `SortWindowTexts` collects each text's rank beside it, and sorts the frame by rank and then by text. See [Collected lists](../collected-lists.md).

@@ -17,7 +17,6 @@ import dev.lanternfish.planner.calls.LiftCalls;
 import dev.lanternfish.planner.calls.MarkCopiedCalls;
 import dev.lanternfish.planner.calls.MatchTestedRandomAnswers;
 import dev.lanternfish.planner.calls.NameTestedRandomAnswers;
-import dev.lanternfish.planner.calls.OrderLabelLists;
 import dev.lanternfish.planner.calls.PaceCalls;
 import dev.lanternfish.planner.calls.RaiseCostlyExists;
 import dev.lanternfish.planner.calls.SkipDroppedGroups;
@@ -34,6 +33,10 @@ import dev.lanternfish.planner.explain.CallReport;
 import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
 import dev.lanternfish.planner.explain.UnstoppedSites;
+import dev.lanternfish.planner.lists.BreakListTies;
+import dev.lanternfish.planner.lists.CollectedLists;
+import dev.lanternfish.planner.lists.SortQuestionLists;
+import dev.lanternfish.planner.lists.SortWindowTexts;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.DropConstantKeys;
@@ -119,7 +122,7 @@ public final class Planner {
     Query plain =
         InlineAliases.apply(
             new Query(
-                ExpandWith.apply(Rels.compute(query.rel(), computed)),
+                ExpandWith.apply(SortWindowTexts.apply(Rels.compute(query.rel(), computed))),
                 computed.stream().<Term>map(Assignment::variable).toList()));
     List<Variable> outputs = plain.outputs().stream().map(Variable.class::cast).toList();
     Estimator estimator = new Estimator(environment);
@@ -200,7 +203,7 @@ public final class Planner {
         // Leave fewer kinds of node for the other rules to know.
         everywhere(new FoldConstants(context)::apply),
         everywhere(StopRecursions::apply),
-        everywhere(SpellOutOrder::apply),
+        rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion()),
         everywhere(LowerValues::apply),
         everywhere(LowerSetOperations::apply),
         everywhere(LowerAggregates::apply),
@@ -212,8 +215,9 @@ public final class Planner {
         everywhere(SubqueriesToJoins::apply),
         everywhere(MatchTestedRandomAnswers::apply),
         everywhere(NameTestedRandomAnswers::apply),
-        rel -> OrderLabelLists.apply(rel, outputs),
+        rel -> SortQuestionLists.apply(rel, outputs),
         prune,
+        BreakListTies::apply,
         everywhere(SealViews::apply),
         everywhere(PushDownFilters::apply),
         everywhere(RaiseCostlyExists::laterals),

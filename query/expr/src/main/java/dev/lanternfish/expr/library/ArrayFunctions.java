@@ -91,6 +91,8 @@ public final class ArrayFunctions {
             row.array(0).stream()
                 .map(element -> isSought(row).test(element) ? row.nullable(2) : element)
                 .toList());
+    // The planner's: the elements in the order of their ranks, and then in their own.
+    library.add("sort_ties(T[], bigint[]) T[]", ArrayFunctions::sortTies);
     library.add("trim_array(T[], int4) T[]", ArrayFunctions::trim);
     library.add("array_to_string(T[], text, text?) text", ArrayFunctions::join).seesNulls();
     library
@@ -127,6 +129,19 @@ public final class ArrayFunctions {
     library
         .add(declaration, row -> row.nullable(0) == null ? null : function.apply(row))
         .seesNulls();
+  }
+
+  private static List<?> sortTies(Row row) {
+    List<?> elements = row.array(0);
+    List<?> ranks = row.array(1);
+    Comparator<Object> byValue = Comparator.nullsLast(Ordering.ofValues(row.type(0).elementType()));
+    return IntStream.range(0, elements.size())
+        .boxed()
+        .sorted(
+            Comparator.comparing((Integer i) -> (Long) ranks.get(i))
+                .thenComparing(elements::get, byValue))
+        .map(elements::get)
+        .toList();
   }
 
   private static boolean hasDimension(Row row) {

@@ -100,7 +100,11 @@ public sealed interface Rel {
       List<Term> arguments,
       boolean distinct,
       @Nullable Term filter,
-      List<Ordering> orderBy) {}
+      List<Ordering> orderBy) {
+    public AggregateValue withOrder(List<Ordering> keys) {
+      return new AggregateValue(variable, function, arguments, distinct, filter, keys);
+    }
+  }
 
   /**
    * As {@link dev.lanternfish.plan.GroupingSets}. GROUPING SETS is an {@link Aggregate} directly

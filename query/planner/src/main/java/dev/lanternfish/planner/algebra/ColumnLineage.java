@@ -16,6 +16,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -88,6 +89,8 @@ public final class ColumnLineage {
     } else if (term instanceof Term.Subquery subquery) {
       add(subquery.query());
       add(subquery.value());
+    } else if (term instanceof Term.Let let) {
+      madeFrom.put(let.variable(), let.value());
     }
     term.arguments().forEach(this::add);
   }
@@ -157,5 +160,10 @@ public final class ColumnLineage {
   /** The one term that a variable stands for, if it only names an expression. */
   public Optional<Term> definition(Variable variable) {
     return Optional.ofNullable(computed.get(variable));
+  }
+
+  /** The terms that a variable's value is made from. */
+  public List<Term> madeFrom(Variable variable) {
+    return Collections.unmodifiableList(madeFrom.get(variable));
   }
 }

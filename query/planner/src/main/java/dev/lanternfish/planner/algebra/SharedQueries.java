@@ -57,13 +57,23 @@ public final class SharedQueries {
         rel, node -> node instanceof Rel.Shared reader ? replace.apply(reader) : node);
   }
 
+  /** Applies a rule to each shared query, lowest first, and then to the relation. */
+  public static Rel everywhere(Rel rel, UnaryOperator<Rel> rule) {
+    return rule.apply(rewrite(rel, rule));
+  }
+
   /** Applies a rule to each shared query, lowest first. */
   public static Rel rewrite(Rel rel, UnaryOperator<Rel> rule) {
+    return replace(rel, query -> query.with(rule.apply(query.rel())));
+  }
+
+  /** As {@link #rewrite}, for a rule that may add columns. */
+  public static Rel replace(Rel rel, UnaryOperator<SharedQuery> rule) {
     Map<SharedQuery, SharedQuery> rewritten = new HashMap<>();
     Function<Rel.Shared, Rel> renew =
         reader -> reader.of(requireNonNull(rewritten.get(reader.query())));
     for (SharedQuery query : of(rel).reversed()) {
-      rewritten.put(query, query.with(rule.apply(mapReaders(query.rel(), renew))));
+      rewritten.put(query, rule.apply(query.with(mapReaders(query.rel(), renew))));
     }
     return rewritten.isEmpty() ? rel : mapReaders(rel, renew);
   }

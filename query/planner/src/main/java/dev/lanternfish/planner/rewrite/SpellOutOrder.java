@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.rewrite;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.aggregate.AggregateFunction;
@@ -9,19 +8,20 @@ import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Ordering;
-import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
+import dev.lanternfish.planner.algebra.RowOrigins;
+import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -46,12 +46,6 @@ public final class SpellOutOrder {
       return new Ordered(Rels.withInput(node, rel), keys, total);
     }
 
-    /** Such that what is made of one row can be kept together. */
-    Ordered withoutTies() {
-      Variable id = new Variable("row", SqlType.BYTEA);
-      return total ? this : then(new Rel.Numbered(rel, id), List.of(Ordering.ascending(id)), true);
-    }
-
     Ordered then(Rel above, List<Ordering> more, boolean nowTotal) {
       return new Ordered(above, Stream.concat(keys.stream(), more.stream()).toList(), nowTotal);
     }
@@ -61,15 +55,46 @@ public final class SpellOutOrder {
     }
   }
 
-  private SpellOutOrder() {}
+  /** Gives the origins of rows, where their order must be the same in every run. */
+  private final Function<Rel, Optional<RowOrigins.Traced>> origins;
 
-  public static Rel apply(Rel rel) {
-    return ofResult(
-        Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, SpellOutOrder::inArrays))));
+  private SpellOutOrder(Function<Rel, Optional<RowOrigins.Traced>> origins) {
+    this.origins = origins;
+  }
+
+  /**
+   * Rewrites the shared queries too.
+   *
+   * @param repeatable whether rows that have no order are kept apart by their origins, and not as
+   *     they come
+   */
+  public static Rel apply(Rel rel, boolean repeatable) {
+    RowOrigins origins = RowOrigins.acrossReaders();
+    return repeatable
+        ? SharedQueries.everywhere(
+            origins.throughSharedQueries(rel), new SpellOutOrder(origins::of)::rewrite)
+        : SharedQueries.everywhere(rel, new SpellOutOrder(_ -> Optional.empty())::rewrite);
+  }
+
+  private Rel rewrite(Rel rel) {
+    return ofResult(Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, this::inArrays))));
+  }
+
+  /** Such that what is made of one row can be kept together. */
+  private Ordered withoutTies(Ordered rows) {
+    if (rows.total) {
+      return rows;
+    }
+    Variable id = new Variable("row", SqlType.BYTEA);
+    RowOrigins.Traced apart =
+        origins
+            .apply(rows.rel)
+            .orElseGet(() -> new RowOrigins.Traced(new Rel.Numbered(rows.rel, id), List.of(id)));
+    return rows.then(apart.rel(), apart.order(), true);
   }
 
   /** A report that is a UNION ALL of single rows keeps them as written. */
-  private static Rel ofResult(Rel rel) {
+  private Rel ofResult(Rel rel) {
     return switch (rel) {
       case Rel.Compute compute -> Rels.withInput(compute, ofResult(compute.input()));
       case Rel.SetOperation union when isOfSingleRows(union) -> ordered(union).sorted();
@@ -83,17 +108,17 @@ public final class SpellOutOrder {
         : Rels.hasAtMostOneRow(rel);
   }
 
-  private static Term inArrays(Term term) {
+  private Term inArrays(Term term) {
     if (term instanceof Term.Subquery(var kind, Rel query, Term value)) {
       return new Term.Subquery(
           kind,
           kind == Term.Subquery.Kind.ARRAY ? ordered(query).sorted() : query,
           inArrays(value));
     }
-    return Terms.hasSubquery(term) ? term.mapArguments(SpellOutOrder::inArrays) : term;
+    return Terms.hasSubquery(term) ? term.mapArguments(this::inArrays) : term;
   }
 
-  private static Rel ofNode(Rel node) {
+  private Rel ofNode(Rel node) {
     return switch (node) {
       case Rel.Aggregate aggregate
           when aggregate.calls().stream().anyMatch(SpellOutOrder::takesInputOrder) -> {
@@ -102,17 +127,7 @@ public final class SpellOutOrder {
             input.rel,
             aggregate.keys(),
             aggregate.calls().stream()
-                .map(
-                    call ->
-                        takesInputOrder(call)
-                            ? new Rel.AggregateValue(
-                                call.variable(),
-                                call.function(),
-                                call.arguments(),
-                                false,
-                                call.filter(),
-                                input.keys)
-                            : call)
+                .map(call -> takesInputOrder(call) ? call.withOrder(input.keys) : call)
                 .toList());
       }
       case Rel.Window window when window.orderBy().isEmpty() -> ofWindow(window);
@@ -136,10 +151,9 @@ public final class SpellOutOrder {
   }
 
   /** The functions that see the order of rows get a window of their own, sorted as the input is. */
-  private static Rel ofWindow(Rel.Window window) {
-    List<Rel.WindowValue> blind = window.calls().stream().filter(call -> !seesOrder(call)).toList();
+  private Rel ofWindow(Rel.Window window) {
     List<Ordering> sorted = Rels.order(window.input());
-    if (blind.size() == window.calls().size()) {
+    if (window.calls().stream().noneMatch(SpellOutOrder::seesOrder)) {
       return sorted.isEmpty() || !window.partitionBy().isEmpty()
           ? window
           : new Rel.Sort(window, sorted);
@@ -151,16 +165,24 @@ public final class SpellOutOrder {
             && streamsInOrder(window))) {
       return window;
     }
+    return sortedApart(window, input.rel, input.keys, SpellOutOrder::seesOrder);
+  }
+
+  /**
+   * Moves some of a window's functions to one that has another order.
+   *
+   * @param moves passes only functions whose frames count rows, or hold the whole partition
+   */
+  public static Rel sortedApart(
+      Rel.Window window, Rel input, List<Ordering> order, Predicate<Rel.WindowValue> moves) {
+    List<Rel.WindowValue> staying = window.calls().stream().filter(moves.negate()).toList();
     return new Rel.Window(
-        blind.isEmpty()
-            ? input.rel
-            : new Rel.Window(input.rel, window.partitionBy(), List.of(), blind),
+        staying.isEmpty()
+            ? input
+            : new Rel.Window(input, window.partitionBy(), window.orderBy(), staying),
         window.partitionBy(),
-        input.keys,
-        window.calls().stream()
-            .filter(SpellOutOrder::seesOrder)
-            .map(SpellOutOrder::withRowsAsPeers)
-            .toList());
+        order,
+        window.calls().stream().filter(moves).map(SpellOutOrder::withRowsAsPeers).toList());
   }
 
   /**
@@ -177,7 +199,8 @@ public final class SpellOutOrder {
         };
   }
 
-  private static boolean seesOrder(Rel.WindowValue call) {
+  /** Whether the order of a row's peers can change its value. */
+  public static boolean seesOrder(Rel.WindowValue call) {
     Window.Exclusion exclusion = call.frame().exclusion();
     if (RowNumbers.RANKS.contains(call.function())
         || exclusion == Window.Exclusion.GROUP
@@ -207,7 +230,7 @@ public final class SpellOutOrder {
   }
 
   /** It has no keys if the rows have no order, and is then the relation itself. */
-  private static Ordered ordered(Rel rel) {
+  private Ordered ordered(Rel rel) {
     Ordered none = new Ordered(rel, List.of(), Rels.hasAtMostOneRow(rel));
     if (none.total) {
       return none;
@@ -215,18 +238,11 @@ public final class SpellOutOrder {
     return switch (rel) {
       case Rel.Sort sort -> new Ordered(rel, sort.orderBy(), false);
       case Rel.Rows rows -> {
-        Variable position = new Variable("position", SqlType.BIGINT);
-        List<List<Term>> numbered =
-            IntStream.range(0, rows.rows().size())
-                .mapToObj(i -> append(rows.rows().get(i), Terms.bigint(i)))
-                .toList();
-        yield none.then(
-            new Rel.Rows(append(rows.variables(), position), numbered),
-            List.of(Ordering.ascending(position)),
-            true);
+        RowOrigins.Traced numbered = RowOrigins.numbered(rows);
+        yield none.then(numbered.rel(), numbered.order(), true);
       }
       case Rel.Generate generate -> {
-        Ordered input = ordered(generate.input()).withoutTies();
+        Ordered input = withoutTies(ordered(generate.input()));
         Variable ordinal =
             Objects.requireNonNullElseGet(
                 generate.ordinal(), () -> new Variable("position", SqlType.BIGINT));
@@ -239,7 +255,7 @@ public final class SpellOutOrder {
         Ordered input = ordered(expand.input());
         yield input.then(Rels.withInput(expand, input.rel), List.of(), false);
       }
-      case Rel.Recursive _ -> none.withoutTies();
+      case Rel.Recursive _ -> withoutTies(none);
       case Rel.Join join when join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT ->
           ofJoin(join).orElse(none);
       case Rel.SetOperation union when union.kind() == Rel.SetKind.UNION_ALL ->
@@ -265,7 +281,7 @@ public final class SpellOutOrder {
    * A join that lists something for each left row, as one with a function or a lateral subquery
    * does.
    */
-  private static Optional<Ordered> ofJoin(Rel.Join join) {
+  private Optional<Ordered> ofJoin(Rel.Join join) {
     if (!join.condition().equals(Logic.TRUE) && !Rels.isLateral(join)) {
       return Optional.empty();
     }
@@ -276,39 +292,30 @@ public final class SpellOutOrder {
           ? Optional.of(left.then(Rels.rejoin(join, left.rel, right.rel), List.of(), left.total))
           : Optional.empty();
     }
-    left = left.withoutTies();
+    left = withoutTies(left);
     return Optional.of(left.then(Rels.rejoin(join, left.rel, right.rel), right.keys, right.total));
   }
 
-  /** Each branch's keys become columns, which are NULL in the others. */
-  private static Optional<Ordered> ofUnion(Rel.SetOperation union) {
+  private Optional<Ordered> ofUnion(Rel.SetOperation union) {
     List<Ordered> inputs = union.branches().stream().map(branch -> ordered(branch.rel())).toList();
     if (inputs.stream().anyMatch(input -> input.keys.isEmpty() && !input.total)) {
       return Optional.empty();
     }
-    List<Variable> columns =
-        new ArrayList<>(append(union.variables(), new Variable("branch", SqlType.BIGINT)));
-    List<Ordering> keys = new ArrayList<>(List.of(Ordering.ascending(columns.getLast())));
-    List<List<Term>> outputs = new ArrayList<>();
-    for (Query branch : union.branches()) {
-      outputs.add(new ArrayList<>(append(branch.outputs(), Terms.bigint(outputs.size()))));
-    }
-    for (int owner = 0; owner < inputs.size(); owner++) {
-      for (Ordering key : inputs.get(owner).keys) {
-        columns.add(new Variable("position", key.value().type()));
-        keys.add(key.withValue(columns.getLast()));
-        for (int i = 0; i < inputs.size(); i++) {
-          outputs.get(i).add(i == owner ? key.value() : Terms.nullOf(key.value().type()));
-        }
-      }
-    }
-    List<Query> branches =
-        Streams.zip(inputs.stream().map(Ordered::rel), outputs.stream(), Query::new).toList();
+    RowOrigins.Traced all =
+        RowOrigins.byBranch(
+            union,
+            inputs.stream().map(Ordered::rel).toList(),
+            inputs.stream()
+                .map(input -> input.keys.stream().map(Ordering::value).toList())
+                .toList());
+    Stream<Ordering> directions =
+        Stream.concat(
+            Stream.of(all.order().getFirst()),
+            inputs.stream().flatMap(input -> input.keys.stream()));
     return Optional.of(
-        new Ordered(new Rel.SetOperation(union.kind(), branches, columns), keys, false));
-  }
-
-  private static <T> List<T> append(List<T> items, T last) {
-    return ImmutableList.<T>builder().addAll(items).add(last).build();
+        new Ordered(
+            all.rel(),
+            Streams.zip(directions, all.keys().stream(), Ordering::withValue).toList(),
+            false));
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,7 +99,6 @@ class LargeGroupsTest {
   }
 
   @Test
-  @KnownBug("Z520")
   void aWindowSortsItsTextsAsAGroupDoes() throws Exception {
     String query = "SELECT DISTINCT ai_agg(t, 'Themes?') %s FROM (VALUES %s) v(g, t)";
     for (String window : List.of("", "OVER (PARTITION BY g)", "OVER (PARTITION BY g ORDER BY g)")) {

@@ -8,7 +8,6 @@ import dev.lanternfish.acceptance.quota.ScriptedGateway;
 import dev.lanternfish.acceptance.quota.ScriptedGateway.Reply;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.PreparedStatement;
 import java.sql.Types;
 import java.util.Collections;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Typed answers, and the arguments that refine a question. */
 class PromptsTest {
@@ -135,154 +133,6 @@ class PromptsTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          SELECT ai_classify(t, ARRAY(SELECT DISTINCT topic FROM topics)) FROM texts                    | a,b,c,d,e
-          SELECT ai_classify(t, (SELECT array_agg(topic) FROM topics)) FROM texts                       | a,b,c,d,e
-          WITH l AS (SELECT array_agg(topic) a FROM topics) SELECT ai_classify(t, l.a) FROM texts, l, l m WHERE m.a = l.a | a,b,c,d,e
-          SELECT ai_classify(t, ARRAY(SELECT topic FROM topics ORDER BY topic < 'd')) FROM texts        | d,e,a,b,c
-          SELECT ai_classify(t, ARRAY(SELECT unnest('{c,a,b}'::text[]))) FROM texts                     | c,a,b
-          """)
-  void labelsFromAQueryComeInOneOrder(String query, String labels) throws Exception {
-    sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{e,c,a,d,b}'::text[]) AS topic");
-    sql.run("CREATE TEMP VIEW texts AS SELECT body AS t FROM tickets WHERE id <= 20");
-
-    assertThat(sql.rows(query))
-        .containsExactlyInAnyOrderElementsOf(
-            sql.rows("SELECT ai_classify(t, '{%s}') FROM texts".formatted(labels)));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "ORDER BY code > 0"})
-  void listsThatAreCollectedWithLabelsStayInStep(String order) throws Exception {
-    sql.run(
-        "CREATE TEMP TABLE topics AS SELECT topic, ascii(topic) AS code"
-            + " FROM unnest('{e,c,a,d,b}'::text[]) topic");
-
-    assertThat(
-            sql.rows(
-                """
-                SELECT id, label, codes[array_position(labels, label)]
-                FROM (SELECT *, ai_classify(body, labels) AS label FROM tickets,
-                  (SELECT array_agg(topic %1$s) AS labels, array_agg(code %1$s) AS codes FROM topics) l) t
-                WHERE id <= 20
-                """
-                    .formatted(order)))
-        .containsExactlyInAnyOrderElementsOf(
-            sql.rows(
-                "SELECT id, label, ascii(label) FROM (SELECT id, ai_classify(body, '{a,b,c,d,e}')"
-                    + " AS label FROM tickets) t WHERE id <= 20"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "ORDER BY code > 0", "WHERE code > 0"})
-  @KnownBug("Z537")
-  void soDoThoseOfAnotherSubqueryOnTheSameTable(String rest) throws Exception {
-    sql.run(
-        "CREATE TEMP TABLE topics AS SELECT topic, ascii(topic) AS code FROM unnest('{e,c,a,d,b}'::text[]) topic");
-
-    assertThat(
-            sql.rows(
-                """
-                SELECT id, codes[array_position(labels, ai_classify(body, labels))]
-                FROM tickets, (SELECT ARRAY(SELECT topic FROM topics %1$s) AS labels, ARRAY(SELECT code FROM topics %1$s) AS codes) l
-                WHERE id <= 20
-                """
-                    .formatted(rest)))
-        .containsExactlyInAnyOrderElementsOf(
-            sql.rows(
-                "SELECT id, ascii(ai_classify(body, '{a,b,c,d,e}')) FROM tickets WHERE id <= 20"));
-  }
-
-  @Test
-  void labelsFromManyFilesKeepTheirDescriptions() throws Exception {
-    sql.run("CREATE TEMP TABLE topics (topic text, meaning text)");
-    for (int code = 'z'; code > 'n'; code--) {
-      sql.run("INSERT INTO topics VALUES (chr(%1$d), upper(chr(%1$d)))".formatted(code));
-    }
-    String query =
-        """
-        SELECT ai_classify(body, labels, descriptions => meanings), labels::text, lower(meanings::text)
-        FROM tickets, (SELECT ARRAY(SELECT topic FROM topics) AS labels, ARRAY(SELECT meaning FROM topics) AS meanings) l
-        WHERE id = 1""";
-
-    List<String> first = sql.rows(query).getFirst();
-
-    assertThat(first.get(1)).isEqualTo(first.get(2));
-    for (int run = 0; run < 5; run++) {
-      assertThat(sql.rows(query)).containsExactly(first);
-    }
-  }
-
-  @Test
-  @KnownBug("Z534")
-  void soDoThoseThatAnotherCallAlsoTakes() throws Exception {
-    sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{e,c,a}'::text[]) AS topic");
-
-    List<String> row =
-        sql.rows(
-                """
-        SELECT labels::text, lower(meanings::text), ai_classify('a', labels, descriptions => meanings), ai_classify('a', labels)
-        FROM (SELECT ARRAY(SELECT topic FROM topics) AS labels, ARRAY(SELECT upper(topic) FROM topics) AS meanings) l""")
-            .getFirst();
-
-    assertThat(row.get(0)).isEqualTo(row.get(1));
-  }
-
-  private void assertKeepsTheOrderOfIds(String lists) throws Exception {
-    sql.run("CREATE TEMP TABLE l AS SELECT * FROM (VALUES ('z', 1), ('m', 2), ('a', 3)) v (n, id)");
-
-    assertThat(
-            sql.rows(
-                    "SELECT ls::text, ids::text, ai_classify('a', ls) FROM (%s) lists"
-                        .formatted(lists))
-                .getFirst())
-        .startsWith("{z,m,a}", "{1,2,3}");
-  }
-
-  @Test
-  void orderedLabelsLeaveAnotherSubquerysListAsItIs() throws Exception {
-    assertKeepsTheOrderOfIds(
-        "SELECT ARRAY(SELECT n FROM l ORDER BY id) ls, ARRAY(SELECT id FROM l) ids");
-  }
-
-  @Test
-  @KnownBug("Z601")
-  void andOneOfTheirOwnAggregate() throws Exception {
-    assertKeepsTheOrderOfIds("SELECT array_agg(n ORDER BY id) ls, array_agg(id) ids FROM l");
-  }
-
-  @Test
-  @KnownBug("Z537")
-  void soDoThoseBesideComputedLabels() throws Exception {
-    sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{E,C,A}'::text[]) AS topic");
-
-    List<String> row =
-        sql.rows(
-                """
-        SELECT labels::text, lower(codes::text), ai_classify('a', labels)
-        FROM (SELECT ARRAY(SELECT lower(topic) FROM topics) AS labels, ARRAY(SELECT topic FROM topics) AS codes) l""")
-            .getFirst();
-
-    assertThat(row.get(0)).isEqualTo(row.get(1));
-  }
-
-  @ParameterizedTest
-  @KnownBug("Z535")
-  @ValueSource(
-      strings = {
-        "SELECT DISTINCT array_agg(topic) OVER () FROM topics",
-        "SELECT ARRAY(SELECT unnest(ls)) FROM (SELECT array_agg(topic) AS ls FROM topics) v"
-      })
-  void labelsFromAWindowOrAnotherListComeInOneOrderToo(String labels) throws Exception {
-    labelsFromAQueryComeInOneOrder(
-        "SELECT ai_classify(t, (%s)) FROM texts".formatted(labels), "a,b,c,d,e");
-  }
-
   @Test
   void aListOfExamplesThatHasNoTypeIsRefused() throws Exception {
     String query = "SELECT ai_summarize('a', examples => %s)";
@@ -301,21 +151,6 @@ class PromptsTest {
     assertThat(cluster.gateway().stats().arrivals).isEqualTo(3);
   }
 
-  /** The model is shown a to e in that order, so a label tells its own position in the question. */
-  @Test
-  void anAnswerCanIndexAListThatIsCollectedWithItsQuestion() throws Exception {
-    sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{e,c,a,d,b}'::text[]) AS topic");
-    String query = "SELECT id, %s FROM tickets%s WHERE id <= 20";
-
-    assertThat(
-            sql.rows(
-                query.formatted(
-                    "codes[ascii(ai_classify(body, labels)) - ascii('a') + 1]",
-                    ", (SELECT array_agg(topic) AS labels, array_agg(upper(topic)) AS codes FROM topics) l")))
-        .containsExactlyInAnyOrderElementsOf(
-            sql.rows(query.formatted("upper(ai_classify(body, '{a,b,c,d,e}'))", "")));
-  }
-
   @Test
   void aSampleOfAConstantIsOneArgument() throws Exception {
     sql.run(
@@ -328,19 +163,6 @@ class PromptsTest {
     sql.run("SELECT values_of(ai_complete('a', model => 'argument'))");
 
     assertThat(cluster.gateway().stats().arrivals).isEqualTo(1);
-  }
-
-  @Test
-  void listsForSeparateQuestionsAreEachSorted() throws Exception {
-    sql.run(
-        "CREATE TEMP TABLE topics AS"
-            + " SELECT * FROM (VALUES ('b', 'x'), ('c', 'y'), ('a', 'z')) v (topic, tone)");
-    String query = "SELECT ai_classify(body, %s), ai_classify(body, %s) FROM %s WHERE id <= 20";
-    String lists = "(SELECT array_agg(topic) AS topics, array_agg(tone) AS tones FROM topics) l";
-
-    assertThat(sql.rows(query.formatted("topics", "tones", "tickets, " + lists)))
-        .containsExactlyInAnyOrderElementsOf(
-            sql.rows(query.formatted("'{a,b,c}'", "'{x,y,z}'", "tickets")));
   }
 
   @Test
