@@ -11,8 +11,8 @@ import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.gateway.Providers;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -62,8 +62,7 @@ final class ModelOptions {
    */
   static Model parse(ModelEntry entry, CatalogView catalog) {
     var given = new Options("model", entry.options());
-    Function<String, Gateway> gateways = name -> catalog.require(Keyspace.GATEWAYS, name);
-    Gateway gateway = given.required("gateway", gateways);
+    Pool pool = PoolOptions.parse(entry, given, catalog);
     Model.Kind kind = constant(given, "kind", Model.Kind.CHAT);
     Double temperature =
         given
@@ -73,11 +72,8 @@ final class ModelOptions {
     var model =
         new Model(
             entry.name(),
-            gateway,
-            given.optional("fallback_gateway", gateways).orElse(null),
+            pool,
             kind,
-            given.optional("name", ModelOptions::remoteName).orElse(entry.name()),
-            prices(given),
             temperature,
             given.optional("parameters", ModelOptions::parameters).orElse(Model.NO_PARAMETERS),
             given.optional("max_output_tokens", upTo(Integer.MAX_VALUE)).orElse(0),
@@ -101,31 +97,13 @@ final class ModelOptions {
         throw invalid("the option \"" + option + "\" does not apply to an embedding model");
       }
     }
-    if (gateway.equals(model.fallback())) {
-      throw invalid("a model's fallback_gateway must differ from its gateway");
-    }
     return model;
-  }
-
-  private static Model.Prices prices(Options given) {
-    Optional<Double> input = given.optional("input_price", Quantities::amount);
-    Optional<Double> output = given.optional("output_price", Quantities::amount);
-    return new Model.Prices(
-        input.orElse(0.0),
-        given.optional("cached_input_price", Quantities::amount).or(() -> input).orElse(0.0),
-        output.orElse(0.0),
-        input.isPresent() || output.isPresent());
   }
 
   private static <E extends Enum<E>> E constant(Options given, String name, E otherwise) {
     return given
         .optional(name, value -> Quantities.constant(value, otherwise.getDeclaringClass()))
         .orElse(otherwise);
-  }
-
-  private static String remoteName(String value) {
-    checkArgument(!value.isBlank(), "expected the gateway's name for the model");
-    return value;
   }
 
   private static Optional<Double> temperature(String value) {

@@ -77,7 +77,7 @@ public final class StageKey {
 
   private static Object identity(Model model) {
     return Arrays.asList(
-        model.remoteName(),
+        model.pool().baseName(),
         model.temperature(),
         model.parameters(),
         model.packRows(),

@@ -24,7 +24,7 @@ public final class AnswerIdentity {
         new ArrayList<>(
             Arrays.asList(
                 model.origin().url(),
-                model.remoteName(),
+                model.pool().baseName(),
                 model.temperature(),
                 model.packRows() > 1,
                 question.function(),

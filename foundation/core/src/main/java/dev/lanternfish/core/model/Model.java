@@ -3,13 +3,13 @@ package dev.lanternfish.core.model;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A CREATE MODEL.
+ * A CREATE MODEL. Its pool says where requests go and what they cost. The rest says what is asked
+ * and how answers are kept, and is the same on every route.
  *
- * @param fallback serves the same model while {@code gateway} is down
- * @param remoteName the gateway's name for it
  * @param temperature null is not sent
  * @param parameters a JSON object, with sorted keys, whose fields are added to each request
  * @param maxOutputTokens 0 leaves the cap to each function
@@ -23,11 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Model(
     String name,
-    Gateway gateway,
-    @Nullable Gateway fallback,
+    Pool pool,
     Kind kind,
-    String remoteName,
-    Prices prices,
     @Nullable Double temperature,
     String parameters,
     int maxOutputTokens,
@@ -62,13 +59,6 @@ public record Model(
     USER
   }
 
-  /**
-   * For a million tokens.
-   *
-   * @param stated false if they are zero only because nobody gave any
-   */
-  public record Prices(double input, double cachedInput, double output, boolean stated) {}
-
   public record Cache(long generation, Duration ttl) {}
 
   /**
@@ -100,11 +90,12 @@ public record Model(
       long cacheGeneration) {
     this(
         name,
-        gateway,
-        null,
+        new Pool(
+            name,
+            0,
+            remoteName,
+            List.of(new Route(gateway, remoteName, Prices.of(inputPrice, outputPrice), false))),
         kind,
-        remoteName,
-        new Prices(inputPrice, inputPrice, outputPrice, inputPrice + outputPrice > 0),
         temperature,
         NO_PARAMETERS,
         maxOutputTokens,
@@ -120,29 +111,49 @@ public record Model(
         Origin.NONE);
   }
 
-  /** The same model, with the same answers, behind its fallback gateway. */
-  public Model onFallback() {
-    return with(requireNonNull(fallback), null, new Cache(cacheGeneration, cacheTtl), common);
+  /** The same model, with the same answers, as a request on that route sees it. */
+  public Model via(Route route) {
+    return route.equals(route())
+        ? this
+        : with(pool.startingWith(route), new Cache(cacheGeneration, cacheTtl), common);
+  }
+
+  /** The route that {@link #via} chose, or else the pool's first. */
+  public Route route() {
+    return pool.routes().getFirst();
+  }
+
+  public Gateway gateway() {
+    return route().gateway();
+  }
+
+  public String remoteName() {
+    return route().remoteName();
+  }
+
+  public Prices prices() {
+    return route().prices();
+  }
+
+  public @Nullable Route fallback() {
+    return pool.routes().stream().skip(1).filter(Route::fallback).findAny().orElse(null);
   }
 
   /** The same model, which also keeps its answers in a cache of their own. */
   public Model keepingIn(Cache own) {
-    return with(gateway, fallback, own, new Cache(cacheGeneration, cacheTtl));
+    return with(pool, own, new Cache(cacheGeneration, cacheTtl));
   }
 
   /** The reverse of {@link #keepingIn}. */
   public Model inCommon() {
-    return with(gateway, fallback, requireNonNull(common), null);
+    return with(pool, requireNonNull(common), null);
   }
 
-  private Model with(Gateway first, @Nullable Gateway second, Cache own, @Nullable Cache other) {
+  private Model with(Pool routes, Cache own, @Nullable Cache other) {
     return new Model(
         name,
-        first,
-        second,
+        routes,
         kind,
-        remoteName,
-        prices,
         temperature,
         parameters,
         maxOutputTokens,
@@ -159,11 +170,11 @@ public record Model(
   }
 
   public double inputPrice() {
-    return prices.input();
+    return prices().input();
   }
 
   public double outputPrice() {
-    return prices.output();
+    return prices().output();
   }
 
   public double cost(long inputTokens, long outputTokens) {
@@ -172,9 +183,6 @@ public record Model(
 
   /** {@code cachedTokens} are part of {@code inputTokens}. */
   public double cost(long inputTokens, long cachedTokens, long outputTokens) {
-    return ((inputTokens - cachedTokens) * prices.input()
-            + cachedTokens * prices.cachedInput()
-            + outputTokens * prices.output())
-        / 1e6;
+    return prices().cost(inputTokens, cachedTokens, outputTokens);
   }
 }

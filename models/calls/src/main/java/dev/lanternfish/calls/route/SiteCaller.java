@@ -275,7 +275,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
 
   private void failOver() {
     if (fallback == null) {
-      fallback = site.withModel(site.model().onFallback());
+      fallback = site.withModel(site.model().via(site.model().pool().routes().getLast()));
     }
     failedOverAt = services.loop().nanos();
   }

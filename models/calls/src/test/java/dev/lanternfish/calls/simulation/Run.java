@@ -12,6 +12,9 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.Pool;
+import dev.lanternfish.core.model.Prices;
+import dev.lanternfish.core.model.Route;
 import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slices;
 import java.time.Duration;
@@ -91,6 +94,12 @@ final class Run {
     return this;
   }
 
+  private Pool pool() {
+    Route main = new Route(world.gateway("main"), remoteName, Prices.of(price, price), false);
+    Route spare = new Route(world.gateway("spare"), remoteName, main.prices(), true);
+    return new Pool("small", 0, remoteName, fallback ? List.of(main, spare) : List.of(main));
+  }
+
   Run start() {
     var settings =
         new ModelSettings(
@@ -100,11 +109,8 @@ final class Run {
     model =
         new Model(
             "small",
-            world.gateway("main"),
-            fallback ? world.gateway("spare") : null,
+            pool(),
             function.modelKind(),
-            remoteName,
-            new Model.Prices(price, price, price, price > 0),
             0.0,
             Model.NO_PARAMETERS,
             maxOutputTokens,

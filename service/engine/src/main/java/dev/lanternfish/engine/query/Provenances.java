@@ -48,7 +48,7 @@ public final class Provenances {
     Model model = call.model();
     return new Provenance.Call(
         model.name(),
-        model.remoteName(),
+        model.pool().baseName(),
         model.temperature(),
         model.parameters(),
         CallText.of(call, lineage, scope.caller().settings().timeZone()),

@@ -360,10 +360,7 @@ public final class StatementCatalog implements BinderCatalog {
     scope.requireWhileRunning(new RequiredPrivilege.ModelExists(entry.name()));
     Model model = entry.resolve(definitions);
 
-    effects.gateways.add(model.gateway().name());
-    if (model.fallback() != null) {
-      effects.gateways.add(model.fallback().name());
-    }
+    effects.gateways.addAll(model.pool().gatewayNames());
     Model kept =
         scope
             .refreshing()

@@ -70,7 +70,7 @@ final class DefinitionTables {
         .text("name", row -> row.model().name())
         .text("gateway", row -> row.model().gateway().name())
         .text("kind", row -> row.model().kind())
-        .text("remote_name", row -> row.model().remoteName())
+        .text("remote_name", row -> row.model().pool().baseName())
         .number("input_price", row -> row.model().inputPrice())
         .number("output_price", row -> row.model().outputPrice())
         .number("temperature", row -> row.model().temperature())

@@ -1,0 +1,59 @@
+package dev.lanternfish.catalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lanternfish.catalog.settings.Options;
+import dev.lanternfish.catalog.settings.Quantities;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Pool;
+import dev.lanternfish.core.model.Prices;
+import dev.lanternfish.core.model.Route;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Turns the options that name a model's gateways, remote names and prices into its pool. */
+final class PoolOptions {
+  private PoolOptions() {}
+
+  static Pool parse(ModelEntry entry, Options given, CatalogView catalog) {
+    Function<String, Gateway> gateways = name -> catalog.require(Keyspace.GATEWAYS, name);
+    String baseName = remoteName(given).orElse(entry.name());
+    Prices prices = prices(given);
+    List<Route> routes = new ArrayList<>();
+    routes.add(new Route(given.required("gateway", gateways), baseName, prices, false));
+    given
+        .optional("fallback_gateway", gateways)
+        .ifPresent(gateway -> routes.add(new Route(gateway, baseName, prices, true)));
+    var pool = new Pool(entry.origin().generation() + " " + entry.name(), 0, baseName, routes);
+    if (Set.copyOf(pool.gatewayNames()).size() < routes.size()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a model's fallback_gateway must differ from its gateway");
+    }
+    return pool;
+  }
+
+  private static Optional<String> remoteName(Options given) {
+    return given.optional(
+        "name",
+        value -> {
+          checkArgument(!value.isBlank(), "expected the gateway's name for the model");
+          return value;
+        });
+  }
+
+  private static Prices prices(Options given) {
+    Optional<Double> input = given.optional("input_price", Quantities::amount);
+    Optional<Double> output = given.optional("output_price", Quantities::amount);
+    return new Prices(
+        input.orElse(0.0),
+        given.optional("cached_input_price", Quantities::amount).or(() -> input).orElse(0.0),
+        output.orElse(0.0),
+        input.isPresent() || output.isPresent());
+  }
+}
