@@ -60,14 +60,35 @@ public sealed interface ScanSource {
       List<File> files,
       Map<String, String> options)
       implements ScanSource {
-    /** An option of this name and a column's says that the column is text for lack of values. */
-    public static final String NO_VALUES = "no values in ";
+    /** What is known of a column. A note is kept among the options. */
+    public enum Note {
+      /** It is text for lack of values. */
+      NO_VALUES("no values in "),
+      /** The files' paths give it. */
+      IN_PATH("path gives "),
+      /** Each of its values names another whole number, which may be padded with zeros. */
+      NUMERALS("numerals in ");
+
+      private final String prefix;
+
+      Note(String prefix) {
+        this.prefix = prefix;
+      }
+
+      public String key(Column column) {
+        return prefix + column.name();
+      }
+    }
+
+    public boolean has(Note note, Column column) {
+      return options.containsKey(note.key(column));
+    }
 
     /** Parquet's columns of nothing but NULL are text too, and are not told from others. */
     public boolean showsTypeOf(Column column) {
       return format == Format.PARQUET
           ? !column.type().equals(SqlType.TEXT)
-          : !options.containsKey(NO_VALUES + column.name());
+          : !has(Note.NO_VALUES, column);
     }
 
     public Files withColumns(List<Column> changed) {

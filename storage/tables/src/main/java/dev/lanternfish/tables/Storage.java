@@ -118,10 +118,7 @@ public final class Storage implements Scanner, AutoCloseable {
     return switch (format) {
       case "csv" -> textScanner.describe(ScanSource.Format.CSV, path, given);
       case "json" -> textScanner.describe(ScanSource.Format.JSON, path, given);
-      case "parquet" -> {
-        given.allowing();
-        yield parquetScanner.describe(path, locations.resolve(path).expand());
-      }
+      case "parquet" -> parquetScanner.describe(path, locations.resolve(path).expand(), given);
       case "iceberg" -> {
         given.allowing(ExternalTables.VERSION);
         yield ExternalTables.open(

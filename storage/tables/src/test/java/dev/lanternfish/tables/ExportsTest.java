@@ -9,7 +9,6 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.copy.ParquetExport;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -129,7 +128,9 @@ class ExportsTest extends FileReading {
             read(
                 "json",
                 file(
-                    "{\"a\": \"cut \\ud83d\", \"b\": \"x\\u0000y\", \"c\": [\"\\u0000\", \"\\\\u0000\"]}")))
+                    "{\"a\": \"cut \\ud83d\", \"b\": \"x\\u0000y\", \"c\": [\"\\u0000\", \"\\\\u0000\"]}"),
+                "lossy",
+                "true"))
         .endsWith("cut \uFFFD|x\uFFFDy|[\"\uFFFD\", \"\\\\u0000\"]");
   }
 
@@ -209,7 +210,6 @@ class ExportsTest extends FileReading {
   }
 
   @Test
-  @KnownBug("Z536")
   void aCodeInAFoldersNameKeepsItsZero() throws Exception {
     Python.run(
         directory,
@@ -239,7 +239,7 @@ class ExportsTest extends FileReading {
     pq.write_table(table, 'delta/a.parquet'); open('delta/_delta_log/0.json', 'w').write('{}')
     pandas.DataFrame({'id': [1, 2, 3], 'status': ['on hold/x', 'open', None], 'year': [2025, 2026, 2026]}).to_parquet('hive', partition_cols=['status', 'year'])
     """);
-    assertThat(read("parquet", directory.resolve("mixed")))
+    assertThat(read("parquet", directory.resolve("mixed"), "lossy", "true"))
         .endsWith("NULL|1|7.0", "a\uFFFDb|3|123456.5", "NULL|NULL|123456.5");
     assertThat(read("parquet", directory.resolve("nested")))
         .endsWith(

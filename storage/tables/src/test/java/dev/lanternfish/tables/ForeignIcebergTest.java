@@ -190,7 +190,7 @@ class ForeignIcebergTest extends FileReading {
 
   @Test
   void aReplacedZeroIsNotRuledOutByTheBoundsThatItHadBefore() {
-    ScanSource source = open("parquet", lake.resolve("zero.parquet"));
+    ScanSource source = open("parquet", lake.resolve("zero.parquet"), "lossy", "true");
 
     assertThat(where(source, "=", "a\uFFFDb")).contains(row("a\uFFFDb"));
     assertThat(where(source, ">", "aé")).contains(row("a\uFFFDb"));

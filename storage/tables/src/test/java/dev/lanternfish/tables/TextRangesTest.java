@@ -67,7 +67,7 @@ class TextRangesTest {
   void theTopOfTheFileSettlesHowLaterRangesAreRead() throws IOException {
     String top = "id;day;price\n0;31.01.2026;1,50\n";
     String rows = rows(5_000, id -> id + ";02.03.2026;7\n");
-    assertSameInRanges("csv", (top + rows + top + rows).getBytes(UTF_8), 10_002);
+    assertSameInRanges("csv", (top + rows + "\uFEFF" + top + rows).getBytes(UTF_8), 10_002);
   }
 
   @ParameterizedTest

@@ -125,6 +125,19 @@ class WorkbooksTest extends FileReading {
   }
 
   @Test
+  void aFormulaThatWasNeverCalculatedIsRefused() throws IOException {
+    for (String formula : List.of("<c r='A2'><f>1+1</f><v/></c>", "<c t='str'><f>B1</f></c>")) {
+      assertFails(() -> cell(formula), SqlState.BAD_COPY_FILE_FORMAT, "cell A2", "save");
+    }
+    assertThat(cell("<c><f>1+1</f><v>2</v></c>")).isEqualTo("2");
+    assertThat(
+            read(
+                "csv",
+                workbook(text("a") + text("b"), number("1") + "<c t='str'><f>T(1)</f><v/></c>")))
+        .endsWith("1|NULL");
+  }
+
+  @Test
   void datesMayCountFrom1904() throws IOException {
     format = "14";
     properties = "date1904='1'";

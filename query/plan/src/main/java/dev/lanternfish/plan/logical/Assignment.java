@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 /** The definition of a new variable. */
 public record Assignment(Variable variable, Term value) {
   public static Assignment of(String name, Term value) {
-    return new Assignment(new Variable(name, value.type()), value);
+    return new Assignment(Variable.holding(name, value), value);
   }
 
   /** Each variable with the value at its index. */

@@ -45,7 +45,7 @@ final class Grouping {
     if (!keys.contains(term)) {
       keys.add(term);
       keyVariables.add(
-          new Variable(term instanceof Variable column ? column.name() : "key", term.type()));
+          Variable.holding(term instanceof Variable column ? column.name() : "key", term));
     }
     return keys.indexOf(term);
   }

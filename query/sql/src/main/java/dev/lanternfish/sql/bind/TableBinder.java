@@ -183,9 +183,7 @@ final class TableBinder {
 
   static Output scan(ScanSource source) {
     List<Variable> variables =
-        source.columns().stream()
-            .map(column -> new Variable(column.name(), column.type()))
-            .toList();
+        source.columns().stream().map(column -> Numerals.variable(source, column)).toList();
     return Output.of(
         new Rel.Scan(source, variables, IntStream.range(0, variables.size()).boxed().toList()),
         variables);

@@ -175,7 +175,8 @@ record Target(Environment environment, Relation.Table table) {
   }
 
   private static Term assign(Environment environment, ColumnDefinition column, Term value) {
-    if (!Casts.allowed(value.type(), column.type(), CastContext.ASSIGNMENT)) {
+    if (!Casts.allowed(
+        Numerals.typeToward(column.type(), value), column.type(), CastContext.ASSIGNMENT)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "column \"%s\" is of type %s but expression is of type %s"

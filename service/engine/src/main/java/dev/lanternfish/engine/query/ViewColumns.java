@@ -68,7 +68,8 @@ final class ViewColumns {
   static Relation.Table byName(Relation.Table table, Dependency seen, String label) {
     ScanSource source =
         table.source() instanceof ScanSource.Files files
-            ? files.withColumns(files.columns().stream().map(each -> typed(each, seen)).toList())
+            ? files.withColumns(
+                files.columns().stream().map(each -> typed(each, files, seen)).toList())
             : table.source();
     List<Column> now = source.columns();
     List<Column> columns = now;
@@ -89,8 +90,15 @@ final class ViewColumns {
    * Numbers and times may change their precision with the files. Any other change would alter how
    * the column compares, so it is read as the type that it had, or fails.
    */
-  private static Column typed(Column now, Dependency seen) {
+  private static Column typed(Column now, ScanSource.Files files, Dependency seen) {
     SqlType then = seen.types().get(now.name());
+    // Parquet's text is not recorded, as it may stand for a column of NULLs. A folder's was text.
+    if (then == null
+        && files.format() == ScanSource.Format.PARQUET
+        && files.has(ScanSource.Files.Note.IN_PATH, now)
+        && seen.columns().contains(now.name())) {
+      then = SqlType.TEXT;
+    }
     return then == null || areAlike(then, now.type()) ? now : new Column(now.name(), then);
   }
 

@@ -65,6 +65,7 @@ public final class CopyFormat {
                       options,
                       "footer",
                       "sheet",
+                      "lossy",
                       "quote",
                       "escape",
                       "force_quote",
@@ -91,6 +92,7 @@ public final class CopyFormat {
               "encoding",
               "freeze",
               "date_order",
+              "repeated_header",
               "decimal",
               "on_error",
               "reject_limit",
@@ -108,6 +110,7 @@ public final class CopyFormat {
     }
     options.skips("empty_rows");
     options.skips("spaces");
+    options.skips("repeated_header");
     options.charset();
     hasHeader();
   }
@@ -147,6 +150,8 @@ public final class CopyFormat {
         "force_not_null",
         "date_order",
         "empty_rows",
+        "repeated_header",
+        "lossy",
         "spaces",
         "decimal",
         "footer",
@@ -174,7 +179,7 @@ public final class CopyFormat {
             : new EscapedLines(options.decode(input), delimiter(), nullText());
     TextOptions settled = lines instanceof CopyCsv found ? found.settle(options) : options;
     if (hasHeader()) {
-      lines = CopyHeader.skip(new Lookahead(lines), columns, mustMatchHeader());
+      lines = CopyHeader.skip(new Lookahead(lines), columns, mustMatchHeader(), options);
     }
     // Where a row has one column, an empty line is a row.
     if (columns.size() > 1) {

@@ -13,7 +13,7 @@ import java.util.List;
 final class CopyHeader {
   private CopyHeader() {}
 
-  static Lines skip(Lookahead lines, List<Column> columns, boolean mustMatch) {
+  static Lines skip(Lookahead lines, List<Column> columns, boolean mustMatch, TextOptions options) {
     List<Line> sample = lines.sample();
     if (sample.isEmpty()) {
       return lines;
@@ -58,16 +58,7 @@ final class CopyHeader {
     }
     lines.skipThrough(header.number());
     List<String> named = header.names();
-    Lines rows =
-        lines.without(
-            line -> {
-              if (line.repeats(named)) {
-                throw Line.malformed(
-                    line.number(),
-                    "this is the header again; load each of the joined files by itself");
-              }
-              return false;
-            });
+    Lines rows = lines.without(line -> line.isHeaderAgain(named, options));
     if (header.equals(written)) {
       return rows;
     }

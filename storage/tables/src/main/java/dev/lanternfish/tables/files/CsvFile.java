@@ -45,6 +45,7 @@ final class CsvFile implements TextFile {
     String nullText = options.text("null", "");
     String quote = String.valueOf(options.quote());
     long skip = options.count("skip", 0);
+    options.skips("repeated_header");
     boolean hasHeader = options.flag("header", true);
     records =
         CsvLines.open(
@@ -94,7 +95,8 @@ final class CsvFile implements TextFile {
   }
 
   private Lines data(Lines all) {
-    Lines rows = all.without(line -> line.isEmpty() ? !isRow(line) : line.repeats(written));
+    Lines rows =
+        all.without(line -> line.isEmpty() ? !isRow(line) : line.isHeaderAgain(written, settled));
     return names.size() > 1 ? rows.withoutFooter(settled) : rows;
   }
 
@@ -235,8 +237,12 @@ final class CsvFile implements TextFile {
     List<String> first = all.subList(0, ofFirstFile);
     int[] positions = all.stream().mapToInt(names::indexOf).toArray();
     // An export may gain or lose columns. One that does both is more likely another kind of file.
-    if (!names.containsAll(first) && !first.containsAll(names)) {
-      throw Line.malformed(headerLine, "the header does not have the columns of the other files");
+    if (!names.containsAll(withoutRepeats(first))
+        && !first.containsAll(withoutRepeats(names))
+        && !settled.flag("union_by_name", false)) {
+      throw Line.malformed(
+          headerLine,
+          "the header does not have the columns of the other files; if the file belongs with them, give union_by_name => true");
     }
     if (!all.containsAll(names)) {
       throw Line.malformed(
@@ -256,6 +262,22 @@ final class CsvFile implements TextFile {
       }
       return new Line(line.number(), fields);
     };
+  }
+
+  /** Leaves out labels_2 and so on, of which each page of an export has its own number. */
+  private static List<String> withoutRepeats(List<String> names) {
+    return names.stream()
+        .filter(
+            name -> {
+              String stem = name.replaceFirst("_\\d+$", "");
+              return stem.equals(name) || !names.contains(stem);
+            })
+        .toList();
+  }
+
+  @Override
+  public boolean mayLack(String column) {
+    return !names.contains(column);
   }
 
   private @Nullable Line next() {

@@ -16,11 +16,14 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.expr.value.JsonText;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.text.CsvLines;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
+import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import java.io.FilterInputStream;
@@ -32,7 +35,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +47,6 @@ final class JsonFile implements TextFile {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
-
-  private static final Pattern UNSTORABLE = Pattern.compile("[\\x00\\p{Cs}]");
 
   /** By words of Jackson's message. */
   private static final Map<String, String> CAUSES =
@@ -62,11 +62,15 @@ final class JsonFile implements TextFile {
   private final JsonParser parser;
 
   private final TextOptions options;
+  private final Loss loss;
+  private final @Nullable String nullText;
   private long line;
   private long rowCharacters;
 
   JsonFile(InputStream rows, TextOptions options) {
     this.options = options;
+    loss = Loss.of(options);
+    nullText = options.values().get("null");
     InputStream input = limited(rows);
     try {
       // Jackson reads bytes faster than characters, and knows the byte-order marks.
@@ -120,6 +124,11 @@ final class JsonFile implements TextFile {
   }
 
   @Override
+  public boolean mayLack(String column) {
+    return true;
+  }
+
+  @Override
   public RecordStarts recordStarts() {
     return new RecordStarts.OfJson();
   }
@@ -142,7 +151,7 @@ final class JsonFile implements TextFile {
               for (String key; (key = parser.nextFieldName()) != null; ) {
                 Integer position = asWritten.get(key);
                 if (position == null) {
-                  String name = Line.name(storable(key));
+                  String name = Line.name(loss.text(key));
                   position = positions.get(name);
                   if (position == null) {
                     throw Line.malformed(
@@ -171,27 +180,43 @@ final class JsonFile implements TextFile {
   }
 
   /** The value that the parser is at. */
-  private String field(Column column) throws IOException {
-    Kind kind = column.type().kind();
+  private @Nullable String field(Column column) throws IOException {
+    try {
+      return isNullText() ? null : field(column.type());
+    } catch (StoreException e) {
+      throw e;
+    } catch (SqlException e) {
+      throw new SqlException(
+          e.state(),
+          "line %d, column \"%s\": %s".formatted(line, column.name(), e.getMessage()),
+          e);
+    }
+  }
+
+  private boolean isNullText() throws IOException {
+    return nullText != null
+        && parser.hasToken(JsonToken.VALUE_STRING)
+        && parser.getText().equals(nullText);
+  }
+
+  private @Nullable String field(SqlType type) throws IOException {
+    Kind kind = type.kind();
     if (kind == Kind.JSONB) {
-      try {
-        return JsonText.normalize(parser, JsonFile::storable);
-      } catch (SqlException e) {
-        throw new SqlException(
-            e.state(),
-            "line %d, column \"%s\": %s".formatted(line, column.name(), e.getMessage()),
-            e);
-      }
+      return JsonText.normalize(parser, loss::text);
     }
     boolean textual = parser.hasToken(JsonToken.VALUE_STRING);
-    boolean quoted = Category.of(column.type()) != Category.NUMBER && kind != Kind.BOOLEAN;
+    if (textual && kind != Kind.TEXT && parser.getTextLength() == 0) {
+      return null;
+    }
+    boolean quoted = Category.of(type) != Category.NUMBER && kind != Kind.BOOLEAN;
     if (kind != Kind.TEXT && textual != quoted) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION,
-          "line %d, column \"%s\": the first rows made this column %s, and this value is of another kind; raise sample_rows"
-              .formatted(line, column.name(), column.type()));
+          "the first rows made this column "
+              + type
+              + ", and this value is of another kind; raise sample_rows");
     }
-    return storable(parser.currentToken().isScalarValue() ? parser.getText() : nestedAsText());
+    return loss.text(parser.currentToken().isScalarValue() ? parser.getText() : nestedAsText());
   }
 
   private String nestedAsText() throws IOException {
@@ -209,16 +234,6 @@ final class JsonFile implements TextFile {
     return text.toString();
   }
 
-  /** JSON can escape a zero or half of a character, which text cannot hold. */
-  private static String storable(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (text.charAt(i) == 0 || Character.isSurrogate(text.charAt(i))) {
-        return UNSTORABLE.matcher(text).replaceAll("\uFFFD");
-      }
-    }
-    return text;
-  }
-
   private @Nullable Map<String, JsonNode> next() {
     return nextRow(
         () -> {
@@ -231,7 +246,8 @@ final class JsonFile implements TextFile {
                     ? MAPPER.createArrayNode()
                     : MAPPER.readTree(parser);
             parser.skipChildren();
-            if (object.put(Line.name(storable(key)), value) != null) {
+            if (object.put(Line.name(loss.text(key)), isNullText() ? MAPPER.nullNode() : value)
+                != null) {
               throw sameKeys();
             }
           }

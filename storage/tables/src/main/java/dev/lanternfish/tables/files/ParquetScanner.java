@@ -21,9 +21,10 @@ import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.text.Loss;
+import dev.lanternfish.tables.text.TextOptions;
 import io.trino.parquet.metadata.BlockMetadata;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,8 @@ public final class ParquetScanner implements Scanner {
   }
 
   /** Takes every column of any of the files, in a type that holds the values of all. */
-  public ScanSource.Files describe(String path, List<ScanSource.File> files) {
+  public ScanSource.Files describe(String path, List<ScanSource.File> files, TextOptions options) {
+    FileColumns.allowOnly(options);
     List<List<Seen>> perFile = eachFile(files, this::columns);
     Map<String, Seen> seen = new LinkedHashMap<>();
     for (int i = 0; i < files.size(); i++) {
@@ -61,12 +63,9 @@ public final class ParquetScanner implements Scanner {
           .forEach(
               next -> seen.merge(next.column.name(), next, (known, _) -> united(known, next, uri)));
     }
-    FolderColumns.of(path, files)
-        .forEach(column -> seen.putIfAbsent(column.name(), new Seen(column, Shown.TYPE)));
-    Map<String, String> options = new HashMap<>();
-    List<Column> columns =
-        FileNaming.reachable(seen.values().stream().map(Seen::column).toList(), options);
-    return new ScanSource.Files(path, columns, ScanSource.Format.PARQUET, files, options);
+    FileColumns columns = new FileColumns(options);
+    seen.values().forEach(each -> columns.addDeclared(each.column));
+    return columns.source(ScanSource.Format.PARQUET, path, files);
   }
 
   /** How much a file's values say about their column's type, from least to most. */
@@ -163,14 +162,16 @@ public final class ParquetScanner implements Scanner {
   public PageSource open(Scan scan, Split split) {
     TableSchema schema = schema(scan);
     List<FileColumn> columns = locate(schema, split.file());
-    Map<Integer, Channel.Constant> constants = FolderColumns.constants(split.file(), columns);
+    Map<Integer, Channel.Constant> constants =
+        PathColumns.values(scan, split.file(), i -> columns.get(i).stored() == null);
     List<Channel> channels = new ArrayList<>(Channel.of(scan, columns));
     for (int i = 0; i < channels.size(); i++) {
       if (constants.get(scan.columns().get(i)) instanceof Channel constant) {
         channels.set(i, constant);
       }
     }
-    return parquet.read(split.file(), parquet.rowGroups(split), channels);
+    Loss loss = Loss.of(FileColumns.options((ScanSource.Files) scan.source()));
+    return parquet.read(split.file(), parquet.rowGroups(split), channels, loss);
   }
 
   @Override
@@ -190,8 +191,8 @@ public final class ParquetScanner implements Scanner {
     Footer footer = parquet.footer(file);
     List<FileColumn> columns = locate(schema, file);
     Expression filter = Pruning.of(scan, schema, List.of(), true);
-    Map<Integer, Channel.Constant> constants = FolderColumns.constants(file, columns);
-    if (!constants.isEmpty() && !RowGroupMetrics.mayMatch(schema, constants, filter)) {
+    if (!PathColumns.mayMatch(
+        scan, PathColumns.values(scan, file, i -> columns.get(i).stored() == null))) {
       return List.of();
     }
     // Its bounds are in the other calendar.

@@ -20,6 +20,9 @@ sealed interface TextFile permits CsvFile, JsonFile {
    */
   Lines lines(List<Column> columns, int ofFirstFile);
 
+  /** Whether a NULL in this column may mean that the file does not have the column. */
+  boolean mayLack(String column);
+
   /** The options, with what the file itself has settled. */
   TextOptions options();
 

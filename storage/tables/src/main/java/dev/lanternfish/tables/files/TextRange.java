@@ -85,7 +85,7 @@ final class TextRange implements PageSource {
               ? reading.parse(input)
               : first.continued(
                   new SequenceInputStream(new ByteArrayInputStream(new byte[] {'\n'}), input));
-      LinePages lines = reading.pages(rest, first);
+      LinePages lines = reading.pages(split.file(), rest, first);
       return new Pages(
           () ->
               TextReading.naming(split.file(), "", () -> Optional.ofNullable(lines.next()))

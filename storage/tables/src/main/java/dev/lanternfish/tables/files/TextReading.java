@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.text.FieldParser;
+import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.LinePages;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.Lookahead;
@@ -18,7 +20,10 @@ import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.unpack.Unpacking;
 import io.trino.spi.connector.SourcePage;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
@@ -53,7 +58,10 @@ record TextReading(Scan scan, TextOptions options) {
                   file,
                   partName,
                   () -> {
-                    pages = part == null ? requireNonNull(pages) : pages(parse(part.text()), null);
+                    pages =
+                        part == null
+                            ? requireNonNull(pages)
+                            : pages(file, parse(part.text()), null);
                     return Optional.ofNullable(pages.next());
                   });
           if (page.isPresent()) {
@@ -77,21 +85,30 @@ record TextReading(Scan scan, TextOptions options) {
   }
 
   /** If {@code top} is not null, its first values settle how dates and numbers are written. */
-  LinePages pages(TextFile file, @Nullable TextFile top) {
+  LinePages pages(ScanSource.File stored, TextFile file, @Nullable TextFile top) {
+    List<Column> columns = FileNaming.written(source());
+    Map<Integer, Object> defaults = new HashMap<>();
+    PathColumns.values(scan, stored, i -> file.mayLack(columns.get(i).name()))
+        .forEach((position, constant) -> defaults.compute(position, (_, _) -> constant.value()));
     Lookahead sampled = new Lookahead(lines(top == null ? file : top));
     return new LinePages(
-        top == null ? sampled : lines(file),
-        sampled.sample(),
-        TableColumn.of(source().columns()),
-        scan.columns(),
-        file.options(),
-        FieldParser.Types.GUESSED,
-        RejectedRows.of(options));
+            top == null ? sampled : lines(file),
+            sampled.sample(),
+            TableColumn.of(source().columns()),
+            scan.columns(),
+            file.options(),
+            FieldParser.Types.GUESSED,
+            RejectedRows.of(options))
+        .withDefaults(defaults);
   }
 
   private Lines lines(TextFile file) {
-    return file.lines(
-        FileNaming.written(source()), (int) options.count(FIRST_WIDTH, source().columns().size()));
+    List<Column> columns = FileNaming.written(source());
+    int own = PathColumns.ownColumns(source());
+    Lines lines = file.lines(columns.subList(0, own), (int) options.count(FIRST_WIDTH, own));
+    return own == columns.size()
+        ? lines
+        : () -> lines.next() instanceof Line line ? line.paddedTo(columns.size()) : null;
   }
 
   TextFile parse(InputStream input) {

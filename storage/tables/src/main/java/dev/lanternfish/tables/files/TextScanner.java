@@ -1,12 +1,9 @@
 package dev.lanternfish.tables.files;
 
 import static dev.lanternfish.tables.files.TextReading.naming;
-import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
@@ -19,19 +16,17 @@ import dev.lanternfish.tables.text.TypeGuess;
 import dev.lanternfish.tables.unpack.Unpacking;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Scans of read_csv and read_json. A large file of plain text is read in ranges. */
 public final class TextScanner implements Scanner {
-  private static final String ZONE = "time zone";
+
   private static final long LEAST_RANGE_BYTES = 32 << 20;
   private static final long MOST_RANGE_BYTES = 256 << 20;
   private static final int WANTED_RANGES = 64;
@@ -62,26 +57,27 @@ public final class TextScanner implements Scanner {
   }
 
   /** Finds the files, and their columns from the first rows. */
-  public ScanSource.Files describe(ScanSource.Format format, String path, TextOptions given) {
-    TextOptions options =
-        format == ScanSource.Format.CSV
-            ? given.allowing(
-                "header",
-                "delimiter",
-                "quote",
-                "escape",
-                "footer",
-                "sheet",
-                "decimal",
-                "null",
-                "skip",
-                "spaces",
-                "empty_rows",
-                "encoding",
-                "date_order",
-                "text_columns",
-                "sample_rows")
-            : given.allowing("encoding", "date_order", "text_columns", "sample_rows");
+  public ScanSource.Files describe(ScanSource.Format format, String path, TextOptions options) {
+    if (format == ScanSource.Format.CSV) {
+      FileColumns.allowOnly(
+          options,
+          "header",
+          "delimiter",
+          "quote",
+          "escape",
+          "footer",
+          "sheet",
+          "decimal",
+          "skip",
+          "spaces",
+          "empty_rows",
+          "repeated_header",
+          "union_by_name",
+          "encoding",
+          "sample_rows");
+    } else {
+      FileColumns.allowOnly(options, "encoding", "sample_rows");
+    }
     List<ScanSource.File> files = locations.resolve(path).expand();
     Map<String, TypeGuess> guesses = new LinkedHashMap<>();
     Map<String, String> values = new HashMap<>(options.values());
@@ -115,20 +111,9 @@ public final class TextScanner implements Scanner {
     if (guesses.isEmpty()) {
       throw new SqlException(SqlState.BAD_COPY_FILE_FORMAT, "\"" + path + "\" has no columns");
     }
-    Set<Integer> asText = options.listed("text_columns", List.copyOf(guesses.keySet()));
-    List<Column> columns = new ArrayList<>();
-    guesses.forEach(
-        (name, guess) ->
-            columns.add(
-                new Column(name, asText.contains(columns.size()) ? SqlType.TEXT : guess.type())));
-    values.put(ZONE, options.zone().getId());
-    List<Column> named = FileNaming.reachable(columns, values);
-    for (int i = 0; i < named.size(); i++) {
-      if (!asText.contains(i) && !requireNonNull(guesses.get(columns.get(i).name())).hasValues()) {
-        values.put(ScanSource.Files.NO_VALUES + named.get(i).name(), "");
-      }
-    }
-    return new ScanSource.Files(path, named, format, files, values);
+    FileColumns columns = new FileColumns(new TextOptions(values, options.zone()));
+    guesses.forEach(columns::addGuessed);
+    return columns.source(format, path, files);
   }
 
   @Override
@@ -136,7 +121,11 @@ public final class TextScanner implements Scanner {
     ScanSource.Files source = (ScanSource.Files) scan.source();
     boolean divisible = WHOLE_FILE_OPTIONS.stream().noneMatch(source.options()::containsKey);
     List<Split> splits = new ArrayList<>();
+    int own = PathColumns.ownColumns(source);
     for (ScanSource.File file : source.files()) {
+      if (!PathColumns.mayMatch(scan, PathColumns.values(scan, file, i -> i >= own))) {
+        continue;
+      }
       long most =
           divisible && PLAIN_NAME.matcher(file.uri()).find()
               ? Math.clamp(file.bytes() / WANTED_RANGES, LEAST_RANGE_BYTES, MOST_RANGE_BYTES)
@@ -160,8 +149,7 @@ public final class TextScanner implements Scanner {
   @Override
   public PageSource open(Scan scan, Split split) {
     ScanSource.Files source = (ScanSource.Files) scan.source();
-    TextOptions options = new TextOptions(source.options(), ZoneId.of(source.options().get(ZONE)));
-    TextReading reading = new TextReading(scan, options);
+    TextReading reading = new TextReading(scan, FileColumns.options(source));
     return split.length() == split.file().bytes()
         ? reading.whole(split.file(), stream(split.file()))
         : new TextRange(locations.resolve(split.file()), split, reading);

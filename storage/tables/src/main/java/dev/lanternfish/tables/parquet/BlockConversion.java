@@ -9,6 +9,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.DecimalVector;
 import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.tables.text.Loss;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.spi.block.ArrayBlock;
@@ -82,10 +83,9 @@ interface BlockConversion {
     };
   }
 
-  /** Refuses what is not UTF-8. Text cannot hold a zero, so each becomes U+FFFD. */
-  static BlockConversion foreignText() {
-    BlockConversion replacing =
-        eachSlice(text -> Slices.utf8Slice(text.toStringUtf8().replace('\0', '\uFFFD')));
+  /** Refuses what is not UTF-8. Text cannot hold a zero either. */
+  static BlockConversion foreignText(Loss loss) {
+    BlockConversion replacing = eachSlice(text -> Slices.utf8Slice(loss.text(text.toStringUtf8())));
     return new BlockConversion() {
       /** Pages share a dictionary, which is searched once. */
       private @Nullable Block clean;

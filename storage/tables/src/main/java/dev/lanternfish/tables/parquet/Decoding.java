@@ -12,6 +12,7 @@ import dev.lanternfish.core.type.Numerics;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.tables.schema.IcebergTypes;
+import dev.lanternfish.tables.text.Loss;
 import io.airlift.slice.Slice;
 import io.trino.parquet.ParquetTypeUtils;
 import io.trino.spi.block.Block;
@@ -21,11 +22,14 @@ import io.trino.spi.type.DateType;
 import io.trino.spi.type.DecimalType;
 import io.trino.spi.type.Decimals;
 import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.LongTimestamp;
 import io.trino.spi.type.TimeType;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.Type;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -62,7 +66,7 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
   /** In the column's own type. Empty for a rare primitive, or a nested value that holds one. */
   static Optional<Decoding> of(ColumnIO column, Origin origin) {
     return column.getType().isPrimitive() && !column.getType().isRepetition(Repetition.REPEATED)
-        ? of(column.getType().asPrimitiveType(), origin)
+        ? ofLeaf(column, origin)
         : element(column, origin)
             .map(Decoding::array)
             .or(() -> NestedJson.decoding(column, origin, null, null));
@@ -70,6 +74,15 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
 
   /** In the type that a table, or the other files of a scan, give the column. */
   static Optional<Decoding> of(ColumnIO stored, FileColumn column, Origin origin) {
+    // A table or a view may declare Arrow's times to be the integers that Parquet calls them.
+    return declared(stored, column, origin)
+        .or(
+            () ->
+                declared(stored, column, origin.withoutUnits())
+                    .filter(plain -> plain.type.kind() != Kind.JSONB));
+  }
+
+  private static Optional<Decoding> declared(ColumnIO stored, FileColumn column, Origin origin) {
     SqlType wanted = column.type();
     if (wanted.kind() == Kind.JSONB && !stored.getType().isPrimitive()) {
       return NestedJson.decoding(stored, origin, column.field(), column.mapping());
@@ -84,17 +97,23 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
         : of(stored, origin).flatMap(own -> own.as(wanted));
   }
 
-  static Optional<Decoding> of(PrimitiveType stored, Origin origin) {
-    return of(stored)
-        .map(
-            plain ->
-                plain.writtenBy(origin, stored.getPrimitiveTypeName() == PrimitiveTypeName.INT96));
+  static Optional<Decoding> ofLeaf(ColumnIO leaf, Origin origin) {
+    PrimitiveType stored = leaf.getType().asPrimitiveType();
+    ArrowTypes.Unit unit = origin.units().get(List.of(leaf.getFieldPath()));
+    Optional<Decoding> bare = of(stored, origin.loss());
+    if (unit != null && bare.filter(plain -> plain.type.equals(SqlType.BIGINT)).isPresent()) {
+      return Optional.ofNullable(counting(unit, origin.loss()));
+    }
+    return bare.map(
+        plain -> plain.writtenBy(origin, stored.getPrimitiveTypeName() == PrimitiveTypeName.INT96));
   }
 
   private Decoding writtenBy(Origin origin, boolean int96) {
     return switch (type.kind()) {
       case TEXT, JSON ->
-          origin.foreign() ? then(type, BlockConversion.foreignText(), comparableBounds) : this;
+          origin.foreign()
+              ? then(type, BlockConversion.foreignText(origin.loss()), comparableBounds)
+              : this;
       case DATE -> origin.julian() ? eachLong(type, Origin::gregorianDay) : this;
       case TIMESTAMP, TIMESTAMPTZ -> {
         SqlType meant = int96 && origin.spark() ? SqlType.TIMESTAMPTZ : type;
@@ -124,7 +143,7 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
   }
 
   private static Optional<Decoding> element(ColumnIO column, Origin origin) {
-    return elementOf(column).flatMap(element -> of(element.getType().asPrimitiveType(), origin));
+    return elementOf(column).flatMap(element -> ofLeaf(element, origin));
   }
 
   /** Empty unless the column is a list of primitives. */
@@ -138,11 +157,11 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
         : Optional.empty();
   }
 
-  private static Optional<Decoding> of(PrimitiveType stored) {
+  private static Optional<Decoding> of(PrimitiveType stored, Loss loss) {
     PrimitiveTypeName physical = stored.getPrimitiveTypeName();
     return Optional.ofNullable(
         switch (stored.getLogicalTypeAnnotation()) {
-          case null -> plain(physical);
+          case null -> plain(physical, loss);
           case StringLogicalTypeAnnotation _, EnumLogicalTypeAnnotation _ ->
               direct(SqlType.TEXT, VARBINARY);
           case JsonLogicalTypeAnnotation _ -> direct(SqlType.JSON, VARBINARY);
@@ -156,25 +175,76 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
           case TimeLogicalTypeAnnotation time ->
               time.getUnit() == LogicalTypeAnnotation.TimeUnit.MILLIS
                   ? scaled(SqlType.TIME, TimeType.TIME_MILLIS, picos -> picos / THOUSAND / THOUSAND)
-                  : micros(SqlType.TIME, time.getUnit());
+                  : micros(SqlType.TIME, time.getUnit(), loss);
           case TimestampLogicalTypeAnnotation time ->
-              micros(IcebergTypes.timestamp(time.isAdjustedToUTC()), time.getUnit());
+              micros(IcebergTypes.timestamp(time.isAdjustedToUTC()), time.getUnit(), loss);
           default -> null;
         });
   }
 
-  private static Decoding plain(PrimitiveTypeName physical) {
+  private static Decoding plain(PrimitiveTypeName physical, Loss loss) {
     return switch (physical) {
       case BOOLEAN -> direct(SqlType.BOOLEAN, BooleanType.BOOLEAN);
       case INT32 -> direct(SqlType.INTEGER, BIGINT);
       case INT64 -> direct(SqlType.BIGINT, BIGINT);
       case FLOAT -> direct(SqlType.REAL, DoubleType.DOUBLE);
       case DOUBLE -> direct(SqlType.DOUBLE, DoubleType.DOUBLE);
-      case INT96 ->
-          new Decoding(
-              SqlType.TIMESTAMP, TimestampType.TIMESTAMP_MICROS, BlockConversion.NONE, false);
+      case INT96 -> int96(loss);
       case BINARY, FIXED_LEN_BYTE_ARRAY -> direct(SqlType.BYTEA, VARBINARY);
     };
+  }
+
+  private static Decoding int96(Loss loss) {
+    Type read = TimestampType.TIMESTAMP_NANOS;
+    return new Decoding(
+        SqlType.TIMESTAMP,
+        read,
+        BlockConversion.eachValue(
+            BIGINT,
+            (block, position, out) -> {
+              var time = (LongTimestamp) read.getObject(block, position);
+              if (time.getPicosOfMicro() != 0) {
+                loss.cutNanoseconds();
+              }
+              BIGINT.writeLong(out, time.getEpochMicros());
+            }),
+        false);
+  }
+
+  /** A duration is an interval, and a period its first day. */
+  private static @Nullable Decoding counting(ArrowTypes.Unit unit, Loss loss) {
+    return switch (unit) {
+      case SECONDS -> duration(seconds -> Math.multiplyExact(seconds, THOUSAND * THOUSAND));
+      case MILLIS -> duration(millis -> Math.multiplyExact(millis, THOUSAND));
+      case MICROS -> duration(micros -> micros);
+      case NANOS -> duration(loss::micros);
+      case DAYS -> scaled(SqlType.DATE, BIGINT, days -> days);
+      case MONTHS -> period(1);
+      case QUARTERS -> period(3);
+      case YEARS -> period(12);
+      case OTHER_PERIODS -> null;
+    };
+  }
+
+  private static Decoding duration(LongUnaryOperator toMicros) {
+    return new Decoding(
+        SqlType.INTERVAL,
+        BIGINT,
+        BlockConversion.eachValue(
+            SqlType.INTERVAL.blockType(),
+            (block, position, out) ->
+                Values.write(
+                    SqlType.INTERVAL,
+                    out,
+                    new Interval(0, 0, toMicros.applyAsLong(BIGINT.getLong(block, position))))),
+        false);
+  }
+
+  private static Decoding period(int months) {
+    return scaled(
+        SqlType.DATE,
+        BIGINT,
+        count -> LocalDate.EPOCH.plusMonths(Math.multiplyExact(count, months)).toEpochDay());
   }
 
   private static Decoding integer(IntLogicalTypeAnnotation integer) {
@@ -213,11 +283,11 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
         true);
   }
 
-  private static Decoding micros(SqlType type, LogicalTypeAnnotation.TimeUnit unit) {
+  private static Decoding micros(SqlType type, LogicalTypeAnnotation.TimeUnit unit, Loss loss) {
     return switch (unit) {
       case MILLIS -> scaled(type, BIGINT, millis -> LongMath.saturatedMultiply(millis, THOUSAND));
       case MICROS -> direct(type, BIGINT);
-      case NANOS -> scaled(type, BIGINT, nanos -> Math.floorDiv(nanos, THOUSAND));
+      case NANOS -> scaled(type, BIGINT, loss::micros);
     };
   }
 

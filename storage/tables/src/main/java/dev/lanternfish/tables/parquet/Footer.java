@@ -6,6 +6,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.tables.text.Loss;
 import io.trino.parquet.ParquetTypeUtils;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.metadata.ParquetMetadata;
@@ -50,6 +51,11 @@ public record Footer(
                     : "")
             .map(Integer::valueOf)
             .collect(Collectors.toSet()));
+  }
+
+  Footer with(Loss loss) {
+    return new Footer(
+        schema, columns, rowGroups, createdBy, checksums, origin.with(loss), intervals);
   }
 
   /** The columns in their own types. Nested ones are jsonb, as is one that cannot be read. */

@@ -89,7 +89,7 @@ final class NestedJson {
 
   private Optional<Part> single(ColumnIO column) {
     if (!(column instanceof GroupColumnIO group)) {
-      return Decoding.of(column.getType().asPrimitiveType(), origin).map(NestedJson::scalar);
+      return Decoding.ofLeaf(column, origin).map(NestedJson::scalar);
     }
     return switch (group.getType().getLogicalTypeAnnotation()) {
       case null -> struct(group);

@@ -3,6 +3,7 @@ package dev.lanternfish.tables.parquet;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.expr.value.Times;
+import dev.lanternfish.tables.text.Loss;
 import io.trino.parquet.metadata.ParquetMetadata;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * @param zone the writer's
  * @param writtenNames each field's name in its own case, by its path in lower case
  * @param untyped the paths of the fields that were given no type because they hold only NULLs
+ * @param units what the integers at these paths count
+ * @param loss the choice of the scan that reads the file
  */
 public record Origin(
     boolean foreign,
@@ -42,9 +45,12 @@ public record Origin(
     boolean julianInt96,
     ZoneId zone,
     Map<List<String>, String> writtenNames,
-    Set<List<String>> untyped) {
+    Set<List<String>> untyped,
+    Map<List<String>, ArrowTypes.Unit> units,
+    Loss loss) {
   static final Origin OURS =
-      new Origin(false, false, false, false, ZoneOffset.UTC, Map.of(), Set.of());
+      new Origin(
+          false, false, false, false, ZoneOffset.UTC, Map.of(), Set.of(), Map.of(), Loss.ALLOWED);
 
   private static final String SPARK = "org.apache.spark.";
 
@@ -66,10 +72,22 @@ public record Origin(
             TimeZone.getTimeZone(requireNonNullElse(notes.get(SPARK + "timeZone"), "UTC"))
                 .toZoneId(),
             new HashMap<>(),
-            new HashSet<>());
+            new HashSet<>(),
+            ArrowTypes.units(notes, metadata.getFileMetaData().getSchema()),
+            Loss.ALLOWED);
     Iterator<SchemaElement> fields = metadata.getParquetMetadata().getSchema().iterator();
     origin.noteChildren(fields.next(), List.of(), fields);
     return origin;
+  }
+
+  Origin with(Loss chosen) {
+    return new Origin(
+        foreign, spark, julian, julianInt96, zone, writtenNames, untyped, units, chosen);
+  }
+
+  Origin withoutUnits() {
+    return new Origin(
+        foreign, spark, julian, julianInt96, zone, writtenNames, untyped, Map.of(), loss);
   }
 
   private void noteChildren(SchemaElement group, List<String> path, Iterator<SchemaElement> rest) {

@@ -13,6 +13,7 @@ import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.text.Loss;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.metadata.ParquetMetadata;
@@ -133,6 +134,11 @@ public final class ParquetFiles {
   public PageSource read(
       ScanSource.File file, List<BlockMetadata> rowGroups, List<Channel> channels) {
     return new ParquetPageSource(this, file, footer(file), rowGroups, channels);
+  }
+
+  public PageSource read(
+      ScanSource.File file, List<BlockMetadata> rowGroups, List<Channel> channels, Loss loss) {
+    return new ParquetPageSource(this, file, footer(file).with(loss), rowGroups, channels);
   }
 
   static SqlException failure(ScanSource.File file, Exception failure) {

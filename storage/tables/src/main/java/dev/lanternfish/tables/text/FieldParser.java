@@ -48,6 +48,7 @@ public final class FieldParser {
 
   private static final Pattern ARRAY_ELEMENT = Pattern.compile("[^{},\"]+");
   private static final Pattern LONG_FRACTION = Pattern.compile(",\\d{3}");
+  private static final Pattern NANOSECONDS = Pattern.compile("(\\.\\d{6})0*[1-9]\\d*");
   private static final Pattern ENDLESS = Pattern.compile("-?infinity");
 
   /** Three digits after the comma could be thousands. */
@@ -64,6 +65,8 @@ public final class FieldParser {
 
   private final SqlType type;
   private final ZoneId zone;
+  private final SharedAbbreviations abbreviations;
+  private final Loss loss;
   private final boolean isArray;
   private final boolean isDate;
   private final boolean orderGiven;
@@ -74,10 +77,12 @@ public final class FieldParser {
   private final boolean mayBeList;
   private Order order;
 
-  FieldParser(SqlType type, TextOptions options, Types types, List<String> sample) {
+  public FieldParser(SqlType type, TextOptions options, Types types, List<String> sample) {
     this.types = types;
     this.type = type;
     zone = options.zone();
+    abbreviations = new SharedAbbreviations(zone);
+    loss = Loss.of(options);
     isArray = type.kind() == Kind.ARRAY;
     isDate =
         Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ)
@@ -118,7 +123,20 @@ public final class FieldParser {
                 .allMatch(THOUSANDS_OR_DECIMAL.asMatchPredicate());
   }
 
-  Object parse(String field) {
+  public Object parse(String field) {
+    try {
+      return value(field);
+    } catch (SqlException e) {
+      throw field.isEmpty() || !TypeGuess.isMissing(field)
+          ? e
+          : new SqlException(
+              e.state(),
+              e.getMessage() + "; if this text stands for NULL, give it as the option null",
+              e);
+    }
+  }
+
+  private Object value(String field) {
     if (field.indexOf(TextOptions.UNDECODABLE) >= 0) {
       throw new SqlException(
           SqlState.CHARACTER_NOT_IN_REPERTOIRE,
@@ -128,7 +146,7 @@ public final class FieldParser {
     if (type.kind() == Kind.TEXT || (type.kind() == Kind.JSONB && types == Types.GUESSED)) {
       return field;
     }
-    String plain = !isDate ? number(field) : isArray ? dates(field) : monthFirst(date(field));
+    String plain = !isDate ? number(field) : isArray ? dates(field) : moment(field);
     Object value = TextFormat.parse(type, plain, zone);
     if (types == Types.GUESSED && !isOfType(plain)) {
       throw new SqlException(
@@ -201,7 +219,24 @@ public final class FieldParser {
   private String dates(String array) {
     return ARRAY_ELEMENT
         .matcher(array)
-        .replaceAll(element -> Matcher.quoteReplacement(monthFirst(date(element.group()))));
+        .replaceAll(element -> Matcher.quoteReplacement(moment(element.group())));
+  }
+
+  private String moment(String field) {
+    String plain = monthFirst(date(field));
+    if (types == Types.GUESSED && plain.indexOf('.') >= 0) {
+      plain =
+          NANOSECONDS
+              .matcher(plain)
+              .replaceFirst(
+                  _ -> {
+                    loss.cutNanoseconds();
+                    return "$1";
+                  });
+    }
+    return (isArray ? type.elementType() : type).kind() == Kind.TIMESTAMPTZ
+        ? abbreviations.settle(plain, types)
+        : plain;
   }
 
   private String date(String field) {

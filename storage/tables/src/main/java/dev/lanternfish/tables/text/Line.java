@@ -2,6 +2,7 @@ package dev.lanternfish.tables.text;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +48,36 @@ public record Line(long number, List<@Nullable String> fields) {
     return new Line(number, fields.subList(0, end));
   }
 
+  /** With NULLs after its fields. */
+  public Line paddedTo(int width) {
+    return new Line(number, Arrays.asList(fields.toArray(new String[width])));
+  }
+
   /** The fields as a header's column names. */
   public List<String> names() {
     return fields.stream().map(field -> field == null ? "" : name(field)).toList();
   }
 
-  /** Whether it is this header again, as where files were joined end to end. */
-  public boolean repeats(List<String> header) {
+  /**
+   * Whether it is the header of a file that was joined to the end of another. Only a byte-order
+   * mark proves that, so the option {@code repeated_header} must decide about any other such line.
+   */
+  public boolean isHeaderAgain(List<String> header, TextOptions options) {
+    if (!repeats(header)) {
+      return false;
+    }
+    if (options.has("repeated_header")) {
+      return options.skips("repeated_header");
+    }
+    if (String.valueOf(fields.getFirst()).startsWith("\uFEFF")) {
+      return true;
+    }
+    throw malformed(
+        number,
+        "this is the header again; say with the option repeated_header 'skip' or 'keep' whether such a row is data");
+  }
+
+  private boolean repeats(List<String> header) {
     String first = fields.getFirst();
     return header.size() > 1
         && first != null

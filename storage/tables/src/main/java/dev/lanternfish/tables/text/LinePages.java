@@ -9,6 +9,7 @@ import io.trino.spi.PageBuilder;
 import io.trino.spi.connector.SourcePage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class LinePages {
   private final List<FieldParser> parsers = new ArrayList<>();
   private final PageBuilder page;
   private final RejectedRows rejected;
+  private Map<Integer, Object> defaults = Map.of();
 
   /**
    * Only the wanted columns are parsed, and the pages hold them in that order. The sample settles
@@ -52,6 +54,12 @@ public final class LinePages {
     page =
         new PageBuilder(
             wanted.stream().map(position -> columns.get(position).type().blockType()).toList());
+  }
+
+  /** Gives columns, by position, a value to have in place of NULL. */
+  public LinePages withDefaults(Map<Integer, Object> values) {
+    defaults = values;
+    return this;
   }
 
   /** Null at the end. */
@@ -86,7 +94,8 @@ public final class LinePages {
           throw new SqlException(
               SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
         }
-        values[channel] = field == null ? null : parsers.get(channel).parse(field);
+        values[channel] =
+            field == null ? defaults.get(wanted.get(channel)) : parsers.get(channel).parse(field);
       } catch (SqlException e) {
         rejected.add(
             new SqlException(

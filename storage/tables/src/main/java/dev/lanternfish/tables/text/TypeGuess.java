@@ -78,8 +78,13 @@ public final class TypeGuess {
 
   private @Nullable SqlType type;
   private long leadOverText;
+  private boolean hasStrings;
+  private boolean hasOtherJson;
 
   public SqlType type() {
+    if (hasStrings && hasOtherJson) {
+      return SqlType.JSONB;
+    }
     return type == null || leadOverText < 0 ? SqlType.TEXT : type;
   }
 
@@ -87,27 +92,43 @@ public final class TypeGuess {
     return type != null || leadOverText != 0;
   }
 
+  /** Takes a field of a CSV file, or a folder's name. */
   public void addField(@Nullable String field) {
-    if (field == null || field.isEmpty() || MISSING.matcher(field).matches()) {
-      return;
-    }
-    SqlType seen = FORMATTED_NUMBER.matcher(field).matches() ? SqlType.NUMERIC : ofField(field);
-    leadOverText += seen.equals(SqlType.TEXT) ? -1 : 1;
-    if (!seen.equals(SqlType.TEXT) || CODE.matcher(field).matches()) {
-      add(seen, SqlType.TEXT);
+    if (field != null && !isMissing(field)) {
+      vote(FORMATTED_NUMBER.matcher(field).matches() ? SqlType.NUMERIC : ofField(field));
+      if (CODE.matcher(field).matches()) {
+        add(SqlType.TEXT, SqlType.TEXT);
+      }
     }
   }
 
-  /** Strings of any form mix into text, and other JSON values into jsonb. */
+  /** A string counts as a field does, but is never a number. Values of mixed kinds are jsonb. */
   public void addJson(JsonNode value) {
-    if (value.isTextual() && (type == null || isString(type))) {
-      add(SqlType.TEXT.equals(type) ? SqlType.TEXT : ofString(value.textValue()), SqlType.TEXT);
-    } else if (value.isNumber()) {
-      add(
-          value.isIntegralNumber() && value.canConvertToLong() ? SqlType.BIGINT : SqlType.NUMERIC,
-          SqlType.JSONB);
+    if (value.isTextual()) {
+      hasStrings |= !value.textValue().isEmpty();
+      if (!isMissing(value.textValue())) {
+        vote(ofString(value.textValue()));
+      }
     } else if (!value.isNull()) {
-      add(value.isBoolean() ? SqlType.BOOLEAN : SqlType.JSONB, SqlType.JSONB);
+      hasOtherJson = true;
+      SqlType number =
+          value.isIntegralNumber() && value.canConvertToLong() ? SqlType.BIGINT : SqlType.NUMERIC;
+      add(
+          value.isNumber() ? number : value.isBoolean() ? SqlType.BOOLEAN : SqlType.JSONB,
+          SqlType.JSONB);
+    }
+  }
+
+  static boolean isMissing(String field) {
+    return field.isEmpty() || MISSING.matcher(field).matches();
+  }
+
+  private void vote(SqlType seen) {
+    if (seen.equals(SqlType.TEXT)) {
+      leadOverText--;
+    } else {
+      leadOverText++;
+      add(seen, SqlType.TEXT);
     }
   }
 
@@ -157,10 +178,6 @@ public final class TypeGuess {
     } catch (SqlException e) {
       return SqlType.TEXT;
     }
-  }
-
-  private static boolean isString(SqlType type) {
-    return type.equals(SqlType.TEXT) || WIDENINGS.getLast().contains(type);
   }
 
   private void add(SqlType seen, SqlType mixture) {

@@ -21,6 +21,9 @@ final class Rows implements AutoCloseable {
   record Cell(String type, int style, String value) {
     static final Cell EMPTY = new Cell("n", 0, "");
 
+    /** A formula with no result, as libraries that write workbooks leave it. */
+    static final Cell UNCALCULATED = new Cell("formula", 0, "");
+
     boolean isNumber() {
       return type.equals("n");
     }
@@ -87,15 +90,28 @@ final class Rows implements AutoCloseable {
   private Cell cell() throws XMLStreamException {
     String type = xml.attribute("t", "n");
     int style = Integer.parseInt(xml.attribute("s", "0"));
-    String value = "";
+    String value = null;
+    boolean formula = false;
     while (xml.nextIn("c")) {
       if (xml.is("v")) {
-        value = Xml.unescape(xml.text());
+        value = xml.unescape(xml.text());
       } else if (xml.is("is")) {
         value = xml.richText();
+      } else {
+        formula |= xml.is("f");
       }
     }
-    return new Cell(type, style, value);
+    // Only a formula that gives text can have an empty result.
+    if (formula && (value == null || (value.isEmpty() && !type.equals("str")))) {
+      return Cell.UNCALCULATED;
+    }
+    return new Cell(type, style, value == null ? "" : value);
+  }
+
+  /** A column's name in a spreadsheet, where column 0 is A. */
+  static String letters(int column) {
+    return (column < LETTERS ? "" : letters(column / LETTERS - 1))
+        + (char) ('A' + column % LETTERS);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.workbook.Rows.Cell;
 import dev.lanternfish.tables.workbook.Rows.Row;
@@ -28,6 +29,7 @@ public final class SheetAsCsv extends InputStream {
   private final char delimiter;
   private final String nullText;
   private final boolean decimalComma;
+  private final long skipped;
   private int width;
   private int lastRow;
   private int written;
@@ -42,7 +44,7 @@ public final class SheetAsCsv extends InputStream {
         throw TextOptions.invalid(option, "does not apply to a workbook");
       }
     }
-    Workbook workbook = new Workbook();
+    Workbook workbook = new Workbook(Loss.of(options));
     try {
       workbook.load(input);
       return new SheetAsCsv(workbook, choose(workbook, options), options);
@@ -55,6 +57,7 @@ public final class SheetAsCsv extends InputStream {
   private SheetAsCsv(Workbook workbook, Sheet sheet, TextOptions options)
       throws IOException, XMLStreamException {
     this.workbook = workbook;
+    skipped = options.count("skip", 0);
     delimiter = options.character("delimiter", ',');
     nullText = options.text("null", "");
     decimalComma = options.text("decimal", "").equals(",");
@@ -127,6 +130,13 @@ public final class SheetAsCsv extends InputStream {
     written = row.number();
     int start = text.length();
     List<Cell> cells = row.cells();
+    int uncalculated = cells.indexOf(Cell.UNCALCULATED);
+    if (uncalculated >= 0 && row.number() > skipped) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "cell %s%d has a formula that was never calculated; open the workbook in a spreadsheet and save it"
+              .formatted(Rows.letters(uncalculated), row.number()));
+    }
     if (cells.stream().anyMatch(cell -> !cell.value().isEmpty()) || nullText.isEmpty()) {
       for (int column = 0; column < width; column++) {
         text.append(column == 0 ? "" : delimiter)

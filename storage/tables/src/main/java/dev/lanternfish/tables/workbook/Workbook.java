@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,6 +39,7 @@ final class Workbook implements AutoCloseable {
   private record Link(String id, String type, String part) {}
 
   private final FileChannel file;
+  private final Loss loss;
   private final SharedStrings strings = new SharedStrings();
   private final List<Sheet> sheets = new ArrayList<>();
   private final List<NumberFormat> styles = new ArrayList<>();
@@ -45,7 +47,8 @@ final class Workbook implements AutoCloseable {
   private boolean from1904;
   private long heldCharacters;
 
-  Workbook() throws IOException {
+  Workbook(Loss loss) throws IOException {
+    this.loss = loss;
     file = FileChannel.open(Files.createTempFile("workbook", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
@@ -99,7 +102,7 @@ final class Workbook implements AutoCloseable {
             .filter(found -> found.getName().equalsIgnoreCase(part))
             .findFirst()
             .orElseThrow();
-    return new Xml(zip.getInputStream(entry));
+    return new Xml(zip.getInputStream(entry), loss);
   }
 
   /** The parts that one refers to, or that the package does, given no name. */

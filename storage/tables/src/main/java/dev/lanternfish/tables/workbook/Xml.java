@@ -7,6 +7,7 @@ import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.tables.text.CsvLines;
+import dev.lanternfish.tables.text.Loss;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.regex.Matcher;
@@ -19,13 +20,14 @@ import org.apache.commons.io.input.ProxyInputStream;
 /** One part of a workbook, as a stream of elements. */
 final class Xml implements AutoCloseable {
   private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
-  private static final Pattern UNSTORABLE = Pattern.compile("[\\x00\\p{Cs}]");
 
   private final InputStream input;
   private final XMLStreamReader reader;
+  private final Loss loss;
   private long unparsedBytes;
 
-  Xml(InputStream part) throws XMLStreamException {
+  Xml(InputStream part, Loss loss) throws XMLStreamException {
+    this.loss = loss;
     // The parser holds a whole tag or comment, however long.
     input =
         new ProxyInputStream(part) {
@@ -107,7 +109,7 @@ final class Xml implements AutoCloseable {
   }
 
   /** Excel writes a character that XML would lose, such as a carriage return, as _x000D_. */
-  static String unescape(String text) {
+  String unescape(String text) {
     if (!text.contains("_x")) {
       return text;
     }
@@ -118,7 +120,7 @@ final class Xml implements AutoCloseable {
                 code ->
                     Matcher.quoteReplacement(
                         String.valueOf((char) Integer.parseInt(code.group(1), 16))));
-    return UNSTORABLE.matcher(plain).replaceAll("\uFFFD");
+    return loss.text(plain);
   }
 
   private int advance() throws XMLStreamException {

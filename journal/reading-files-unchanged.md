@@ -1,0 +1,51 @@
+# Reading files without changing them
+
+A tester fed the readers what pandas, Spark, Jira and ServiceNow write, and got six silent wrong answers (PR3 to PR8). Three had one cause:
+CSV, JSON and folders' names each had their own rule for guessing a type, and only CSV's had been hardened. The others fell back to text at the first odd value,
+and text compares wrongly without a word.
+
+## One rule
+
+`TypeGuess` now takes all three. The majority decides, empty values and marks such as `n/a` do not vote, and `FieldParser` fails on a value that the type would change.
+So `day=none` among dates fails where it used to make the column text, and every reader takes `null`, `date_order` and `text_columns`.
+
+Two differences remain. A JSON string is never a number, since JSON could have said so. And all of a folder column's values are known, so two names for one
+number (`1.1` and `1.10`) keep it text.
+
+## Padded numbers in folders (Z536)
+
+`month=06` and `state=06` look alike.
+
+| option | fault |
+|---|---|
+| a number, as before | the state loses its zero |
+| text | `month = 6` fails |
+| by the column's name | fails in another language |
+| a new SQL type | every function, stored plan and client must learn it |
+| **text, marked in the binder** | the mark does not pass through `UNION` or an aggregate, where a number then needs a cast |
+
+`Numerals` casts a marked column where no function takes it as text. We first thought that enough, but `month = '6'` and `month < '7'` would then have changed their
+answers silently. So a quoted number without padding is compared as a number too. A column with both `01` and `1` gets no mark. Files are ruled out by trying the filter on the text and on the number.
+
+## What the manual admitted
+
+| it said | judgement |
+|---|---|
+| A line equal to the header is skipped | A lost row (Z820). Refused, unless `repeated_header` decides or a byte-order mark starts the line |
+| A zero, or half a character, becomes U+FFFD | A silent change: two keys can become one. Refused, unless `lossy` is given |
+| Nanoseconds are cut | The same: two events get one time. CSV also rounded where Parquet cut. Refused if the digits are not zero, so pandas' usual timestamps load as before. Under `lossy` both cut |
+| A link to a deleted name in its own folder is skipped | Kept. No row stands behind it, and it cannot be a missing mount. Refusing it once broke folders with a stale `latest` (U11) |
+
+Iceberg tables still replace zeros and cut nanoseconds: an external table has no place for `lossy`, so a refusal would leave no way to read the column.
+COPY into a declared timestamp rounds, as PostgreSQL does.
+
+## Shared abbreviations (PR7)
+
+Of the abbreviations that we know, six have a second meaning in the tz database or in Java's names. Refusing them always would refuse a file that is read where it was written.
+So the session's zone decides. A North American session also takes its neighbours' names, since one export there often mixes them. COPY has a declared type and owes
+PostgreSQL's rows, so it departs from those only where the session's own zone has that name.
+
+## Arrow's schema (PR6)
+
+It is a FlatBuffer, which `arrow-format` reads without the rest of Arrow. pandas' own note in the footer is JSON and would have needed no library, but pyarrow and polars do not write it.
+A view or an Iceberg table that declares such a column `bigint` still gets the integer.
