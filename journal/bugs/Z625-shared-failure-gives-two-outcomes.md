@@ -1,9 +1,13 @@
 # Z625. When shards move while two statements share a failing call, one gets two outcomes for a text
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the fix of Z586
-Test: `SharedFailuresTest.eachHasOneOutcomeForAText`
+Test: `PeerWritersTest.twoStatementsThatShareFailingCallsEachHaveOneOutcomeWhileShardsMove`, `SharedFailuresTest.eachHasOneOutcomeForAText`
 
 Two sessions ran one write at once under the `null` policy, while the quota went back and forth. The gateway filtered half of the texts at their first request. In each of three runs, 4 to 46 of 3,084 texts had two outcomes in one table.
-With no change of quota, one statement, or no failures, none had.
 
-It is what [Z586](Z586-refused-call-bought-again-before-its-verdict.md) leaves. The cause is a guess: the second statement's call is queued again in the old flight, which a new owner is told not to wait for. No fix was tried.
+**Cause.** When two workers ask each other about one key, the one with the lower incarnation gives way. It did so even with its request open, if a second statement's look-up had just joined that flight.
+The new owner was then told not to wait, and bought the call again for the first statement.
+
+The first guess was wrong: that the second statement's call was queued again in the old flight. Six random loads in the simulation did not show the fault. A directed case did, in which one node still routes by the old assignment.
+
+**Fix.** A worker whose request is under way never gives way.

@@ -2,14 +2,15 @@ package dev.lanternfish.calls;
 
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
-import dev.lanternfish.calls.answers.Detours;
-import dev.lanternfish.calls.flight.AnswerStorage;
+import dev.lanternfish.calls.answers.DiskAnswers;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpace;
+import dev.lanternfish.calls.flight.VectorSpaces;
 import dev.lanternfish.calls.send.HttpTransmitter;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.calls.spending.Ledgers;
+import dev.lanternfish.calls.wire.Detours;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frames;
 import dev.lanternfish.calls.wire.Loop;
@@ -84,13 +85,17 @@ public final class CallService implements ModelCalls, AutoCloseable {
       long uploadBytes = config.queueBytes() / 4;
       var limits =
           new AnswerStore.Limits(config.answerMemoryBytes(), uploadBytes, config.answerDiskBytes());
-      AnswerStore kept =
+      var node =
+          new AnswerStore.Node(
+              loop, flusher, rpc, new Detours(rpc, cluster.membership()), cluster.membership());
+      var kept =
           new AnswerStore(
-              config.directory(), limits, store, thread, flusher, rpc, cluster.membership());
+              node, new DiskAnswers(config.directory(), limits, store, node), limits, spool);
       answers = kept;
       worker =
           new Owner.Resources(
-              AnswerStorage.of(kept, store),
+              kept,
+              new VectorSpaces(store, Thread::startVirtualThread),
               (gateway, onReady) ->
                   new HttpTransmitter(transport, gateway, config.environment(), onReady),
               spool,
@@ -107,7 +112,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
     }
     path = new CallPath(rpc, cluster, loop, flusher, spool, worker);
     rpc.receive(Frames.TOPIC, path, thread);
-    cluster.membership().onChange(_ -> loop.execute(this::assignmentsChanged));
+    cluster.membership().onChange(_ -> loop.execute(path::assignmentsChanged));
   }
 
   @Override
@@ -191,13 +196,6 @@ public final class CallService implements ModelCalls, AutoCloseable {
   @Override
   public long bufferedBytes() {
     return path.owner == null ? 0 : path.owner.bufferedBytes();
-  }
-
-  private void assignmentsChanged() {
-    path.assignmentsChanged();
-    if (answers != null) {
-      answers.assignmentsChanged();
-    }
   }
 
   @Override

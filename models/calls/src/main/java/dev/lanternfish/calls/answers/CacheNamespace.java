@@ -1,8 +1,11 @@
 package dev.lanternfish.calls.answers;
 
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.net.Peer;
+import java.util.BitSet;
 import java.util.HexFormat;
 
 /** The answers of one generation of one model, which are loaded and erased together. */
@@ -33,6 +36,17 @@ public record CacheNamespace(long id, String gateway) {
     }
     long salt = salt(model);
     return of(model.inCommon()).turn(of(model).turn(key, salt), salt);
+  }
+
+  /** The shards that a worker owns at present. */
+  public BitSet shardsOf(Peer worker, Membership membership) {
+    BitSet shards = new BitSet();
+    if (membership.assignment(gateway).orElse(null) instanceof ShardAssignment assignment) {
+      for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
+        shards.set(shard, assignment.owner(shard).equals(worker));
+      }
+    }
+    return shards;
   }
 
   private static long id(Model model, long generation) {

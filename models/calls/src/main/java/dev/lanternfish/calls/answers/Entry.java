@@ -14,11 +14,15 @@ record Entry(byte[] bytes) {
   private static final int WRITER = EXPIRES_AT + Long.BYTES;
   private static final int VALUE = WRITER + Long.BYTES;
 
+  /** A bit of the expiry that no time reaches, for {@link Stored#replaces}. */
+  private static final long REPLACES = 1L << 62;
+
   static Entry of(CallKey key, Stored stored) {
     ByteBuffer out = ByteBuffer.allocate(VALUE + stored.value().length).position(KEY);
     key.write(out)
         .putLong(stored.storedAtMillis())
-        .putLong(stored.expiresAtMillis())
+        .putLong(
+            Math.min(stored.expiresAtMillis(), REPLACES - 1) | (stored.replaces() ? REPLACES : 0))
         .putLong(stored.writer())
         .put(stored.value());
     Records.seal(out, 0, Records.Kind.ANSWER);
@@ -58,7 +62,11 @@ record Entry(byte[] bytes) {
   }
 
   long expiresAtMillis() {
-    return longAt(EXPIRES_AT);
+    return longAt(EXPIRES_AT) & ~REPLACES;
+  }
+
+  boolean replaces() {
+    return (longAt(EXPIRES_AT) & REPLACES) != 0;
   }
 
   Stored stored() {
@@ -66,7 +74,8 @@ record Entry(byte[] bytes) {
         storedAtMillis(),
         expiresAtMillis(),
         longAt(WRITER),
-        Arrays.copyOfRange(bytes, VALUE, bytes.length));
+        Arrays.copyOfRange(bytes, VALUE, bytes.length),
+        replaces());
   }
 
   private long longAt(int offset) {

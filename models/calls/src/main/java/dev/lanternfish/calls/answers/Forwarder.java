@@ -6,13 +6,14 @@ import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Rpc;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
  * Passes on the answers that this node bought for shards that it does not own: for an asker that
- * was routing around their owner, or with a request that outlasted a deal. An owner that has loaded
- * a shard does not look in the store again, and would pay for them a second time.
+ * was routing around their owner, or with a request that outlasted an assignment. An owner that has
+ * loaded a shard does not look in the store again, and would pay for them a second time.
  */
 final class Forwarder {
   private static final Method<Answers, Void> KEEP =
@@ -23,16 +24,11 @@ final class Forwarder {
   private final Rpc rpc;
   private final Membership membership;
 
-  /** {@code leader} takes what other nodes pass on, and may block. */
-  Forwarder(Rpc rpc, Membership membership, Consumer<Answers> leader) {
+  /** {@code keep} takes what other nodes pass on. */
+  Forwarder(Rpc rpc, Membership membership, Function<Answers, CompletableFuture<Void>> keep) {
     this.rpc = rpc;
     this.membership = membership;
-    rpc.handleBlocking(
-        KEEP,
-        (_, answers) -> {
-          leader.accept(answers);
-          return null;
-        });
+    rpc.handle(KEEP, (_, answers) -> keep.apply(answers));
   }
 
   /** Sent once: what an owner misses, it finds in the store when it next loads. */

@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.calls.answers.AnswerStore.Lookup;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.SqlException;
 
 /** A look-up that does something more with another's result. */
 abstract class ForwardingLookup implements Lookup {
@@ -34,6 +34,11 @@ abstract class ForwardingLookup implements Lookup {
   @Override
   public void unknown() {
     lookup.unknown();
+  }
+
+  @Override
+  public void unreadable(SqlException error) {
+    lookup.unreadable(error);
   }
 
   @Override

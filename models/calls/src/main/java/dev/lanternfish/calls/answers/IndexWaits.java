@@ -1,10 +1,8 @@
 package dev.lanternfish.calls.answers;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.lanternfish.calls.answers.AnswerStore.Lookup;
-import io.netty.channel.EventLoop;
+import dev.lanternfish.calls.wire.Loop;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,18 +22,18 @@ final class IndexWaits {
 
   private record Waiting(Lookup lookup, Runnable again, Runnable giveUp) {}
 
-  private final EventLoop loop;
+  private final Loop loop;
   private List<Waiting> waiting = new ArrayList<>();
   private long since;
-  private long lastHeldAt = System.nanoTime() - FORGOTTEN_AFTER;
+  private long lastHeldAt = -FORGOTTEN_AFTER;
   private boolean reviewing;
 
-  IndexWaits(EventLoop loop) {
+  IndexWaits(Loop loop) {
     this.loop = loop;
   }
 
   void hold(Lookup lookup, Runnable again, Runnable giveUp) {
-    long now = System.nanoTime();
+    long now = loop.nanos();
     since = now - lastHeldAt < FORGOTTEN_AFTER ? since : now;
     lastHeldAt = now;
     boolean patient = lookup.isOneOfMany() || lookup.needsCertainty();
@@ -46,7 +44,7 @@ final class IndexWaits {
     waiting.add(new Waiting(lookup, again, giveUp));
     if (!reviewing) {
       reviewing = true;
-      loop.schedule(this::review, REVIEW_EVERY, NANOSECONDS);
+      loop.schedule(this::review, REVIEW_EVERY);
     }
   }
 

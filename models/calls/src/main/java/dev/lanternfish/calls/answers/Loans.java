@@ -3,12 +3,12 @@ package dev.lanternfish.calls.answers;
 import com.google.common.collect.Lists;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.store.StoreException;
-import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,8 +40,7 @@ final class Loans implements NamespaceGate.Lenders, Flusher.Flushable {
 
   record Found(List<@Nullable Stored> answers) {}
 
-  private record Loan(CallKey key, CompletableFuture<@Nullable Stored> answer)
-      implements AnswerStore.Lookup {
+  private record Loan(CallKey key, CompletableFuture<@Nullable Stored> answer) implements Lookup {
     /** The borrower gives up on a slow lender by itself, and must not be told of a false miss. */
     @Override
     public boolean isOneOfMany() {
@@ -59,10 +58,10 @@ final class Loans implements NamespaceGate.Lenders, Flusher.Flushable {
     }
   }
 
-  private record Borrower(AnswerStore.Lookup lookup, Runnable ifLenderIsGone) {}
+  private record Borrower(Lookup lookup, Runnable ifLenderIsGone) {}
 
   private final Rpc rpc;
-  private final EventLoop loop;
+  private final Loop loop;
   private final Flusher flusher;
   private final CacheNamespace namespace;
   private final Supplier<Optional<ShardAssignment>> assignment;
@@ -71,7 +70,7 @@ final class Loans implements NamespaceGate.Lenders, Flusher.Flushable {
 
   Loans(
       Rpc rpc,
-      EventLoop loop,
+      Loop loop,
       Flusher flusher,
       CacheNamespace namespace,
       Supplier<Optional<ShardAssignment>> assignment) {
@@ -83,7 +82,7 @@ final class Loans implements NamespaceGate.Lenders, Flusher.Flushable {
   }
 
   /** The lender's side: looks up each key on the loop. */
-  static CompletableFuture<Found> lend(Keys wanted, Consumer<AnswerStore.Lookup> lookUp) {
+  static CompletableFuture<Found> lend(Keys wanted, Consumer<Lookup> lookUp) {
     List<Loan> loans =
         wanted.keys().stream().map(key -> new Loan(key, new CompletableFuture<>())).toList();
     loans.forEach(lookUp);
@@ -129,7 +128,7 @@ final class Loans implements NamespaceGate.Lenders, Flusher.Flushable {
   }
 
   @Override
-  public void borrow(AnswerStore.Lookup lookup, Runnable ifLenderIsGone) {
+  public void borrow(Lookup lookup, Runnable ifLenderIsGone) {
     Peer lender = lenders.get(lookup.key().shard());
     if (lender == null) {
       ifLenderIsGone.run();

@@ -1,15 +1,15 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.calls.answers.AnswerStore.Lookup;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Peer;
-import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * whether what it finds has been replaced while this node was away.
  *
  * <p>Paying would replace what it has found, so that waits for the load. If the load stands still
- * because some files are unreadable, they count as damaged, and the answer is used. If the whole
- * store is at fault, a small statement pays, and a large one does once a load has failed.
+ * because some files are unreadable, the answer is used, unless their names say that they replace
+ * answers. If the whole store is at fault, a small statement pays, and a large one does once a load
+ * has failed.
  */
 final class NamespaceGate {
   static final Duration ROUND = Duration.ofMillis(250);
@@ -56,6 +57,11 @@ final class NamespaceGate {
 
     /** How many the load in progress has listed and not yet read. */
     int segmentsLeft();
+
+    /** An error that names a file which it could not read, and which may replace this answer. */
+    default Optional<SqlException> unreadReplacement(int shard, Stored stored) {
+      return Optional.empty();
+    }
   }
 
   /** The nodes that have on their disks the shards that this one lacks. */
@@ -80,7 +86,7 @@ final class NamespaceGate {
     final BitSet owned;
 
     final CompletableFuture<Void> done;
-    final long beganAtMillis = System.currentTimeMillis();
+    final long beganAtMillis = loop.epochMillis();
 
     /** The look-ups that came before it began. */
     List<Lookup> earlier;
@@ -116,14 +122,17 @@ final class NamespaceGate {
     }
   }
 
-  private final EventLoop loop;
+  private final Loop loop;
   private final Duration round;
   private final Supplier<BitSet> owned;
   private final Loader loader;
   private final Lenders lenders;
   private final Consumer<Lookup> next;
   private final BitSet loaded = new BitSet();
-  private final List<Future<?>> catchUps = new ArrayList<>();
+
+  /** Raising it cancels the loads that are planned. */
+  private int catchUpPlan;
+
   private List<Lookup> held = new ArrayList<>();
   private @Nullable Load load;
 
@@ -131,7 +140,7 @@ final class NamespaceGate {
   private boolean lastLoadFailed;
 
   NamespaceGate(
-      EventLoop loop,
+      Loop loop,
       Duration round,
       Supplier<BitSet> owned,
       Loader loader,
@@ -202,11 +211,9 @@ final class NamespaceGate {
   }
 
   private void awaitRound(Load current) {
-    current
-        .done
-        .copy()
-        .completeOnTimeout(null, round.toNanos(), TimeUnit.NANOSECONDS)
-        .whenCompleteAsync((_, _) -> endRound(current), loop);
+    CompletableFuture<Void> over = current.done.copy();
+    loop.schedule(() -> over.complete(null), round.toNanos());
+    over.whenCompleteAsync((_, _) -> endRound(current), loop);
   }
 
   private void endRound(Load current) {
@@ -257,22 +264,21 @@ final class NamespaceGate {
   }
 
   void catchUpLater() {
-    close();
+    int plan = ++catchUpPlan;
     for (int seconds : CATCH_UP_SECONDS) {
-      catchUps.add(loop.schedule(this::catchUp, seconds, TimeUnit.SECONDS));
+      loop.schedule(() -> catchUp(plan), TimeUnit.SECONDS.toNanos(seconds));
     }
   }
 
-  private void catchUp() {
-    if (!loaded.isEmpty()) {
+  private void catchUp(int plan) {
+    if (plan == catchUpPlan && !loaded.isEmpty()) {
       loader.load((BitSet) loaded.clone());
     }
   }
 
   /** Starts no more loads of its own accord. */
   void close() {
-    catchUps.forEach(due -> due.cancel(false));
-    catchUps.clear();
+    catchUpPlan++;
   }
 
   /** Looks in an index that lacks some of the store's answers. */
@@ -290,8 +296,12 @@ final class NamespaceGate {
     public void found(@Nullable Stored stored) {
       if (stored == null || lookup.needsCertainty()) {
         lookup.unknown();
-      } else if (seesAllThatIsReadable || !pending.mayReplace(stored, lookup)) {
+      } else if (!pending.mayReplace(stored, lookup)) {
         lookup.found(stored);
+      } else if (seesAllThatIsReadable) {
+        loader
+            .unreadReplacement(key().shard(), stored)
+            .ifPresentOrElse(lookup::unreadable, () -> lookup.found(stored));
       } else if (lookup instanceof Doubting) {
         lookup.unknown();
       } else {

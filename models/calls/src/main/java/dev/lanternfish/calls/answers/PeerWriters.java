@@ -8,14 +8,14 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.calls.answers.AnswerStore.Contest;
-import dev.lanternfish.calls.answers.AnswerStore.Lookup;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Detours;
 import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
-import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerWriters implements Flusher.Flushable {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
-  private static final long ASK_AGAIN_MILLIS = 100;
+  private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RETRY_NANOS = SECONDS.toNanos(1);
   private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(120);
   private static final long LONGEST_WAIT_IF_SMALL_NANOS = SECONDS.toNanos(20);
   private static final long SHRINK_EVERY_NANOS = SECONDS.toNanos(1);
@@ -63,7 +64,7 @@ final class PeerWriters implements Flusher.Flushable {
   record Question(Claim claim, List<CallKey> keys) {}
 
   /**
-   * @param pursued for each key, whether to wait for the rival's call
+   * @param pursued for each key, whether to wait for the peer's call
    */
   record Reply(Claim claim, List<@Nullable Stored> answers, List<Boolean> pursued) {}
 
@@ -74,7 +75,7 @@ final class PeerWriters implements Flusher.Flushable {
     Replicas replicas();
 
     /** The calls, on any namespace, that this node is looking up, has queued or has sent. */
-    Map<CallKey, ? extends AnswerStore.Pursuit> pursued();
+    Map<CallKey, ? extends Pursuit> pursued();
 
     /** When the last upload that left nothing behind began. */
     long uploadedAtNanos();
@@ -104,10 +105,11 @@ final class PeerWriters implements Flusher.Flushable {
   private final Host host;
   private final Detours rpc;
   private final Membership membership;
-  private final EventLoop loop;
+  private final Loop loop;
   private final Flusher flusher;
   private final OwnClaim own = new OwnClaim();
   private final Set<Peer> told = new HashSet<>();
+  private final Set<Peer> outOfTouch = new HashSet<>();
   private final Map<Peer, PeerWriter> peerWriters = new HashMap<>();
   private final Multimap<CallKey, Inquiry> inquiries = ArrayListMultimap.create();
 
@@ -117,7 +119,7 @@ final class PeerWriters implements Flusher.Flushable {
   private final BitSet called = new BitSet();
   private final List<Inquiry> awaitingRollCall = new ArrayList<>();
 
-  /** The rivals that were lost since the last roll call began. */
+  /** The peers that were lost since the last roll call began. */
   private final Set<Peer> lost = new HashSet<>();
 
   private long epoch;
@@ -125,27 +127,21 @@ final class PeerWriters implements Flusher.Flushable {
 
   private boolean greeted;
   private long claims;
-  private long shrunkAtNanos = System.nanoTime();
+  private long shrunkAtNanos;
   private boolean untold;
 
-  PeerWriters(
-      long namespace,
-      Host host,
-      Detours rpc,
-      Membership membership,
-      EventLoop loop,
-      Flusher flusher) {
+  PeerWriters(long namespace, Host host, AnswerStore.Node node) {
     this.namespace = namespace;
     this.host = host;
-    this.rpc = rpc;
-    this.membership = membership;
-    this.loop = loop;
-    this.flusher = flusher;
+    rpc = node.detours();
+    membership = node.membership();
+    loop = node.loop();
+    flusher = node.flusher();
   }
 
   /** This node stores an answer in the shard, or may be about to buy one. */
   void claim(int shard) {
-    long now = System.nanoTime();
+    long now = loop.nanos();
     if (own.use(shard, now)) {
       own.add(shard, host.ownedShards(), now);
       told.clear();
@@ -269,17 +265,22 @@ final class PeerWriters implements Flusher.Flushable {
     return host.read(question.keys()).thenApply(answers -> new Reply(claim, answers, pursued));
   }
 
-  /** If two nodes ask each other about one key, a fixed one of them gives way and asks again. */
+  /**
+   * If two nodes ask each other about one key, a fixed one of them gives way and asks again. One
+   * that has sent its request never does, though a second statement's look-up may have joined it.
+   */
   private boolean keepsPursuing(CallKey key, Peer asker) {
-    if (inquiries.containsKey(key) && asker.incarnation() > rpc.self().incarnation()) {
+    Pursuit call = host.pursued().get(key);
+    boolean sent = call != null && call.isUnderWay();
+    if (!sent && inquiries.containsKey(key) && asker.incarnation() > rpc.self().incarnation()) {
       inquiries.get(key).forEach(inquiry -> inquiry.overtaken = true);
       return false;
     }
-    return host.pursued().get(key) instanceof AnswerStore.Pursuit call && call.isWorthAwaiting();
+    return call != null && call.isWorthAwaiting();
   }
 
   private void shrinkNowAndThen() {
-    long now = System.nanoTime();
+    long now = loop.nanos();
     if (now - shrunkAtNanos > SHRINK_EVERY_NANOS) {
       shrunkAtNanos = now;
       BitSet pursued = new BitSet();
@@ -309,7 +310,7 @@ final class PeerWriters implements Flusher.Flushable {
   public void flush() {
     if (untold && !own.shards().isEmpty()) {
       Claim claim = ownClaim();
-      otherWorkers().stream().filter(told::add).forEach(peer -> rpc.call(peer, CLAIM, claim));
+      otherWorkers().stream().filter(told::add).forEach(peer -> tell(peer, claim));
     }
     untold = false;
     peerWriters.forEach(
@@ -320,6 +321,40 @@ final class PeerWriters implements Flusher.Flushable {
         });
   }
 
+  private void tell(Peer peer, Claim claim) {
+    rpc.call(peer, CLAIM, claim)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                exchangeClaimsLater(peer);
+              }
+            },
+            loop);
+  }
+
+  /** After a failed call, either side may lack the other's claim, and would buy the same keys. */
+  private void exchangeClaimsLater(Peer peer) {
+    if (outOfTouch.add(peer)) {
+      loop.schedule(() -> exchangeClaims(peer), RETRY_NANOS);
+    }
+  }
+
+  private void exchangeClaims(Peer peer) {
+    outOfTouch.remove(peer);
+    if (otherWorkers().contains(peer)) {
+      rpc.call(peer, RollCall.CALL, ownClaim())
+          .whenCompleteAsync(
+              (presence, failure) -> {
+                if (failure == null) {
+                  heard(peer, presence.claim());
+                } else {
+                  exchangeClaimsLater(peer);
+                }
+              },
+              loop);
+    }
+  }
+
   private void send(Peer peer, PeerWriter peerWriter, List<Inquiry> some) {
     List<CallKey> keys = some.stream().map(inquiry -> inquiry.lookup.key()).toList();
     rpc.call(peer, ASK, new Question(ownClaim(), keys))
@@ -328,6 +363,7 @@ final class PeerWriters implements Flusher.Flushable {
               if (failure != null) {
                 if (peerWriter == peerWriters.get(peer)) {
                   lose(peer);
+                  exchangeClaimsLater(peer);
                 }
                 some.forEach(Inquiry::lostPeerWriter);
                 return;
@@ -340,7 +376,7 @@ final class PeerWriters implements Flusher.Flushable {
             loop);
   }
 
-  /** Stops asking about the shards that a rival has given up, once they are loaded. */
+  /** Stops asking about the shards that a peer has given up, once they are loaded. */
   private void settle(Peer peer, PeerWriter peerWriter, Claim claim) {
     boolean isLatest = claim.number() > peerWriter.lastClaim;
     if (peerWriter != peerWriters.get(peer) || !isLatest) {
@@ -385,7 +421,7 @@ final class PeerWriters implements Flusher.Flushable {
     }
   }
 
-  /** One look-up's rounds of questions to the rivals that claim its shard. */
+  /** One look-up's rounds of questions to the peers that claim its shard. */
   private final class Inquiry {
     private final Lookup lookup;
     private final boolean certain;
@@ -446,7 +482,7 @@ final class PeerWriters implements Flusher.Flushable {
         startOver();
       } else if (overtaken && (newest == null || !lookup.accepts(newest)) && mayWait()) {
         lookup.held();
-        loop.schedule(this::askAgain, ASK_AGAIN_MILLIS, MILLISECONDS);
+        loop.schedule(this::askAgain, ASK_AGAIN_NANOS);
       } else {
         inquiries.remove(lookup.key(), this);
         answer();
@@ -454,7 +490,7 @@ final class PeerWriters implements Flusher.Flushable {
     }
 
     private boolean mayWait() {
-      long now = System.nanoTime();
+      long now = loop.nanos();
       firstWaitNanos = waited ? firstWaitNanos : now;
       waited = true;
       return !lookup.needsCertainty()

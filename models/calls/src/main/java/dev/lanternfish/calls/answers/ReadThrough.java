@@ -3,9 +3,8 @@ package dev.lanternfish.calls.answers;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
-import dev.lanternfish.calls.answers.AnswerStore.Lookup;
 import dev.lanternfish.calls.wire.CallKey;
-import io.netty.channel.EventLoop;
+import dev.lanternfish.calls.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +46,7 @@ final class ReadThrough {
     CompletableFuture<Map<CallKey, Stored>> read(long series, Set<CallKey> keys);
   }
 
-  private final EventLoop loop;
+  private final Loop loop;
   private final Duration round;
   private final Source source;
   private final Relay relay;
@@ -67,7 +65,7 @@ final class ReadThrough {
   private boolean counting;
 
   /** {@code again} looks on the disk once more. */
-  ReadThrough(EventLoop loop, Duration round, Source source, Relay relay, Consumer<Lookup> again) {
+  ReadThrough(Loop loop, Duration round, Source source, Relay relay, Consumer<Lookup> again) {
     this.loop = loop;
     this.round = round;
     this.source = source;
@@ -91,7 +89,7 @@ final class ReadThrough {
     }
     if (!counting && !(waiting.isEmpty() && reading.isEmpty())) {
       counting = true;
-      loop.schedule(this::endRound, round.toNanos(), TimeUnit.NANOSECONDS);
+      loop.schedule(this::endRound, round.toNanos());
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Bytes;
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -11,7 +12,6 @@ import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import io.airlift.slice.Slices;
-import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -53,7 +53,7 @@ final class Replicas {
 
   private final Rpc rpc;
   private final Texts texts;
-  private final EventLoop loop;
+  private final Loop loop;
   private final long mostBytes;
   private final Consumer<Held> adopter;
   private final Map<Peer, Deque<Held>> byBuyer = new HashMap<>();
@@ -66,7 +66,7 @@ final class Replicas {
    */
   Replicas(
       Rpc rpc,
-      EventLoop loop,
+      Loop loop,
       Texts texts,
       long mostBytes,
       LongSupplier uploadedAtNanos,
@@ -129,8 +129,7 @@ final class Replicas {
         () ->
             rpc.call(buyer, UPLOADED, "")
                 .whenCompleteAsync((uploadedAt, _) -> heard(buyer, uploadedAt), loop),
-        1,
-        SECONDS);
+        SECONDS.toNanos(1));
   }
 
   private void heard(Peer buyer, @Nullable Long uploadedAtNanos) {

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.answers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
@@ -22,16 +23,18 @@ final class Replicator {
 
   private final Rpc rpc;
   private final Membership membership;
+  private final Loop loop;
   private final Map<Peer, Long> silentSince = new ConcurrentHashMap<>();
 
-  Replicator(Rpc rpc, Membership membership) {
+  Replicator(Rpc rpc, Membership membership, Loop loop) {
+    this.loop = loop;
     this.rpc = rpc;
     this.membership = membership;
   }
 
   /** Takes answers that are in the spool. Completes once a worker has them, or none answers. */
   CompletableFuture<Void> replicate(CacheNamespace namespace, List<Entry> entries) {
-    long now = System.nanoTime();
+    long now = loop.nanos();
     silentSince.values().removeIf(since -> now - since > AVOID_NANOS);
     return send(new Replicas.Batch(namespace, entries, now), MOST_TRIES);
   }
@@ -49,7 +52,7 @@ final class Replicator {
     }
     return held.exceptionallyCompose(
         _ -> {
-          silentSince.put(holder, System.nanoTime());
+          silentSince.put(holder, loop.nanos());
           return send(batch, tries - 1);
         });
   }

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.answers;
 import static java.util.concurrent.CompletableFuture.allOf;
 
 import dev.lanternfish.calls.answers.PeerWriters.Claim;
+import dev.lanternfish.calls.wire.Detours;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import java.time.Duration;

@@ -33,10 +33,11 @@ final class Segment {
    * @param series shared by the small segments that one writer adds in a row and by what it merges
    *     them into. An index points to the series, so a merge changes no index
    * @param shards a bit for each shard, and one after those. Version 1 lacks that, and folds them
-   *     in half
+   *     in half. A further bit marks a file that replaces answers
    */
   record Name(long createdAtMillis, long expiresAtMillis, long series, BitSet shards) {
     private static final int FOLDED_BITS = 512;
+    private static final int REPLACES = ShardAssignment.SHARDS + 1;
     private static final BaseEncoding BITS = BaseEncoding.base64Url().omitPadding();
     private static final Pattern FORM =
         Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-([\\w-]*)");
@@ -45,6 +46,7 @@ final class Segment {
       BitSet shards = new BitSet();
       entries.forEach(entry -> shards.set(entry.key().shard()));
       shards.set(ShardAssignment.SHARDS);
+      shards.set(REPLACES, entries.stream().anyMatch(Entry::replaces));
       long expiresAt = entries.stream().mapToLong(Entry::expiresAtMillis).max().orElse(0);
       return new Name(createdAtMillis, expiresAt, series, shards);
     }
@@ -60,6 +62,14 @@ final class Segment {
               Long.parseLong(parts.group(2)),
               Long.parseLong(parts.group(3)),
               BitSet.valueOf(BITS.decode(parts.group(4)))));
+    }
+
+    boolean replaces() {
+      return shards.get(REPLACES);
+    }
+
+    boolean mayReplace(int shard, Stored stored) {
+      return replaces() && shards.get(shard) && stored.storedAtMillis() < createdAtMillis;
     }
 
     boolean mayHoldAny(BitSet wanted) {

@@ -1,17 +1,21 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.answers.AnswerIndex.Addition;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -42,6 +46,10 @@ final class SegmentLoader implements NamespaceGate.Loader {
   private final long namespace;
   private final SegmentListing listing;
   private final AtomicInteger segmentsLeft = new AtomicInteger();
+
+  /** The segments with replacements whose last read failed. */
+  private final Map<Segment.Name, SqlException> unreadReplacements = new ConcurrentHashMap<>();
+
   private volatile String lastFailure = "";
   private volatile boolean closed;
 
@@ -63,6 +71,14 @@ final class SegmentLoader implements NamespaceGate.Loader {
   @Override
   public int segmentsLeft() {
     return segmentsLeft.get();
+  }
+
+  @Override
+  public Optional<SqlException> unreadReplacement(int shard, Stored stored) {
+    return unreadReplacements.entrySet().stream()
+        .filter(each -> each.getKey().mayReplace(shard, stored))
+        .map(Map.Entry::getValue)
+        .findAny();
   }
 
   void close() {
@@ -92,6 +108,7 @@ final class SegmentLoader implements NamespaceGate.Loader {
           listing.refresh().stream().filter(each -> each.name().expiresAtMillis() > now).toList();
       List<Listed> unread = listed.stream().filter(each -> isUnread(each, shards)).toList();
       segmentsLeft.set(unread.size());
+      unreadReplacements.keySet().retainAll(Lists.transform(unread, Listed::name));
       Batch batch = new Batch(shards);
       unread.stream()
           .gather(Gatherers.mapConcurrent(READS_AT_ONCE, each -> read(each, shards)))
@@ -127,15 +144,31 @@ final class SegmentLoader implements NamespaceGate.Loader {
     }
     try {
       var pairs = ImmutableLongArray.builder();
-      new SegmentReader(store, segment.file())
-          .fingerprints(
-              missing(shards, index.taken(namespace, segment.name())),
-              some -> some.forEach(each -> pairs.add(each.bits()).add(each.storedAtMillis())));
+      boolean whole =
+          new SegmentReader(store, segment.file())
+              .fingerprints(
+                  missing(shards, index.taken(namespace, segment.name())),
+                  some -> some.forEach(each -> pairs.add(each.bits()).add(each.storedAtMillis())));
+      if (!whole && segment.name().replaces()) {
+        throw StoreException.damaged(store.uri(segment.file().key()), null);
+      }
+      unreadReplacements.remove(segment.name());
       return Optional.of(new Read(segment.name(), pairs.build().trimmed()));
     } catch (RuntimeException e) {
       lastFailure = String.valueOf(e.getMessage());
+      if (segment.name().replaces()) {
+        unreadReplacements.put(segment.name(), doubt(segment, SqlException.from(e)));
+      }
       return Optional.empty();
     }
+  }
+
+  private SqlException doubt(Listed segment, SqlException cause) {
+    return new SqlException(
+        cause.state(),
+        ("a stored answer may have been replaced by one in \"%s\", which cannot be read: %s;"
+                + " restore the file, ask afresh with model_cache = 'off', or delete the file to use the older answers")
+            .formatted(store.uri(segment.file().key()), cause.getMessage()));
   }
 
   /** Gathers many segments, since the index takes a large batch fastest. */

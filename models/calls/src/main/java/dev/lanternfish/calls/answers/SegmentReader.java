@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.answers;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.ByteBuffer;
@@ -59,8 +60,13 @@ final class SegmentReader {
     }
   }
 
-  /** Hands over the fingerprints of the shards, and of no others. One may come twice. */
-  void fingerprints(BitSet shards, Consumer<List<Fingerprint>> reader) {
+  /**
+   * Hands over the fingerprints of the shards, and of no others. One may come twice.
+   *
+   * @return false if damage may have cost some
+   */
+  @CanIgnoreReturnValue
+  boolean fingerprints(BitSet shards, Consumer<List<Fingerprint>> reader) {
     boolean sound = fingerprintOffsets.length > 0;
     for (Range range : ranges(fingerprintOffsets, shards)) {
       byte[] bytes = read(range);
@@ -74,20 +80,24 @@ final class SegmentReader {
       }
       reader.accept(found);
     }
-    if (!sound) {
-      entries(
-          shards,
-          entries ->
-              reader.accept(
-                  entries.stream()
-                      .filter(entry -> shards.get(entry.key().shard()))
-                      .map(Fingerprint::of)
-                      .toList()));
-    }
+    return sound
+        || entries(
+            shards,
+            entries ->
+                reader.accept(
+                    entries.stream()
+                        .filter(entry -> shards.get(entry.key().shard()))
+                        .map(Fingerprint::of)
+                        .toList()));
   }
 
-  /** Hands over the answers of the shards, and any that are read with them. One may come twice. */
-  void entries(BitSet shards, Consumer<List<Entry>> reader) {
+  /**
+   * Hands over the answers of the shards, and any that are read with them. One may come twice.
+   *
+   * @return false if damage may have cost some
+   */
+  @CanIgnoreReturnValue
+  boolean entries(BitSet shards, Consumer<List<Entry>> reader) {
     boolean sound = answerOffsets.length > 0;
     for (Range range :
         ranges(answerOffsets, head.length == file.size() ? Segment.allShards() : shards)) {
@@ -100,6 +110,7 @@ final class SegmentReader {
       List<Entry> all = Entry.salvage(read(new Range(0, Math.toIntExact(file.size()))));
       Lists.partition(all, 4096).forEach(reader);
     }
+    return sound;
   }
 
   boolean isSound() {

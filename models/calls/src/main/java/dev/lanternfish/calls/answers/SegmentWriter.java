@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -158,13 +159,25 @@ final class SegmentWriter {
     }
   }
 
-  /** Returns the segment's name, or none if there was nothing to write. */
+  /**
+   * Replacements get a segment of their own. If that becomes unreadable, it casts doubt only on the
+   * shards that they are in.
+   */
   private List<Segment.Name> write(long namespace, long series, List<Entry> entries) {
-    if (entries.isEmpty() || retired.test(namespace)) {
-      return List.of();
+    List<Segment.Name> names = new ArrayList<>();
+    for (List<Entry> kind :
+        entries.stream().collect(Collectors.partitioningBy(Entry::replaces)).values()) {
+      if (!kind.isEmpty() && !retired.test(namespace)) {
+        names.add(writeSegment(namespace, series, kind));
+      }
     }
-    // No two of a series may have one name, whatever the clock does.
-    lastCreated = Math.max(lastCreated + 1, System.currentTimeMillis());
+    return names;
+  }
+
+  private Segment.Name writeSegment(long namespace, long series, List<Entry> entries) {
+    long newest = entries.stream().mapToLong(Entry::storedAtMillis).max().orElseThrow();
+    // Whatever the clock does, each name is new, and no older than its answers.
+    lastCreated = Math.max(lastCreated + 1, Math.max(newest, System.currentTimeMillis()));
     Segment.Name name = Segment.Name.of(lastCreated, series, entries);
     try {
       store.put(CacheNamespace.prefix(namespace) + name, Segment.encode(entries));
@@ -173,7 +186,7 @@ final class SegmentWriter {
     }
     local.index.noteTaken(namespace, name, Segment.allShards());
     segments.incrementAndGet();
-    return List.of(name);
+    return name;
   }
 
   /** A failure leaves parts that expire in time. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Reads back answers that the index has and the disk lacks, and keeps their neighbours too. */
 final class SeriesReader implements ReadThrough.Source {
@@ -51,7 +52,11 @@ final class SeriesReader implements ReadThrough.Source {
         }
       }
     }
-    return found;
+    // Where the newest answer is damaged, the series may still have the one that it replaced.
+    List<Entry> entries =
+        found.entrySet().stream().map(each -> Entry.of(each.getKey(), each.getValue())).toList();
+    return local.unreplaced(namespace, entries).stream()
+        .collect(Collectors.toMap(Entry::key, Entry::stored));
   }
 
   /** Only the answer that the index knows is restored, and a later segment may have that one. */

@@ -5,5 +5,11 @@ package dev.lanternfish.calls.answers;
  *
  * @param expiresAtMillis when it may be deleted; a reader applies its own model's cache_ttl
  * @param writer a hash of the id of the statement that paid for it
+ * @param replaces whether it takes the place of an answer that had not expired
  */
-public record Stored(long storedAtMillis, long expiresAtMillis, long writer, byte[] value) {}
+public record Stored(
+    long storedAtMillis, long expiresAtMillis, long writer, byte[] value, boolean replaces) {
+  public Stored(long storedAtMillis, long expiresAtMillis, long writer, byte[] value) {
+    this(storedAtMillis, expiresAtMillis, writer, value, false);
+  }
+}

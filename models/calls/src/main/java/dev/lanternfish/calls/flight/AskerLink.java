@@ -2,6 +2,7 @@ package dev.lanternfish.calls.flight;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
@@ -36,7 +37,7 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   private final Loop loop;
   private final Outbox outbox;
   private final Flusher flusher;
-  private final AnswerStorage storage;
+  private final AnswerStore storage;
 
   /** What is done once the puts so far are replicated. */
   private List<Runnable> unreplicated = new ArrayList<>();
@@ -45,7 +46,7 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   private boolean replicating;
   private boolean flushedMeanwhile;
 
-  AskerLink(Link link, Loop loop, Flusher flusher, AnswerStorage storage) {
+  AskerLink(Link link, Loop loop, Flusher flusher, AnswerStore storage) {
     this.storage = storage;
     this.link = link;
     this.loop = loop;

@@ -3,8 +3,8 @@ package dev.lanternfish.calls.flight;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Pursuit;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.request.Call;
 import dev.lanternfish.calls.request.SiteQueue;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * each site that wants it, and the first to reach it pays. A value goes to them all. A failure goes
  * only to the statement that met it, and the others then ask for themselves.
  */
-final class Flight implements AnswerStore.Pursuit {
+final class Flight implements Pursuit {
   static final int BYTES = 256;
 
   /** A call that is not sent by then may be waiting out an outage. */
@@ -188,7 +188,8 @@ final class Flight implements AnswerStore.Pursuit {
     return null;
   }
 
-  private boolean isUnderWay() {
+  @Override
+  public boolean isUnderWay() {
     for (Interest interest : interests) {
       if (interest.state() == Call.State.FAILED) {
         return true;

@@ -6,6 +6,7 @@ import com.google.common.collect.Multimap;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Lookup;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.request.Call;
 import dev.lanternfish.calls.wire.CallKey;
@@ -87,7 +88,8 @@ final class Outcomes implements Flusher.Flushable {
     default void held() {}
   }
 
-  private final AnswerStorage storage;
+  private final AnswerStore storage;
+  private final VectorSpaces spaces;
   private final Multimap<Long, Outcomes> open;
   private final Loop loop;
   private final Flusher flusher;
@@ -123,7 +125,8 @@ final class Outcomes implements Flusher.Flushable {
    * @param open all of this owner's, by namespace, among which this one stays until it is closed
    */
   Outcomes(
-      AnswerStorage storage,
+      AnswerStore storage,
+      VectorSpaces spaces,
       Multimap<Long, Outcomes> open,
       Loop loop,
       Flusher flusher,
@@ -131,6 +134,7 @@ final class Outcomes implements Flusher.Flushable {
       Room.Share share,
       Model model) {
     this.storage = storage;
+    this.spaces = spaces;
     this.open = open;
     this.loop = loop;
     this.flusher = flusher;
@@ -145,7 +149,7 @@ final class Outcomes implements Flusher.Flushable {
         model.sharing() == Model.Sharing.USER && statement.models().answersOf() != null;
     common =
         model.common() != null && model.reuseAnswers() && !foreign
-            ? new Outcomes(storage, open, loop, flusher, statement, share, model.inCommon())
+            ? new Outcomes(storage, spaces, open, loop, flusher, statement, share, model.inCommon())
             : null;
     writer = ShardAssignment.hash(statement.id());
     // A failure under one cap says nothing about another.
@@ -239,7 +243,7 @@ final class Outcomes implements Flusher.Flushable {
   private CompletableFuture<VectorSpace> namespaceSpace(VectorSpace offered) {
     if (vectorSpace == null) {
       vectorSpace =
-          storage.fix(VectorSpace.key(model), offered).whenCompleteAsync((_, _) -> {}, loop);
+          spaces.fix(VectorSpace.key(model), offered).whenCompleteAsync((_, _) -> {}, loop);
     }
     return vectorSpace;
   }
@@ -293,7 +297,8 @@ final class Outcomes implements Flusher.Flushable {
     Stored old = replaced.on(namespace);
     // The newest answer wins everywhere, whatever the clock of the old one's worker said.
     long stamp = Math.max(atMillis, old == null ? 0 : old.storedAtMillis() + 1);
-    var stored = new Stored(stamp, expiry(), writer, value.bytes());
+    boolean replaces = old != null && stamp - old.storedAtMillis() < model.cacheTtl().toMillis();
+    var stored = new Stored(stamp, expiry(), writer, value.bytes(), replaces);
     for (Outcomes other : open.get(namespace.id())) {
       if (other.writer != writer) {
         other.keepWhatItSaw(key, old, stored);
@@ -417,7 +422,7 @@ final class Outcomes implements Flusher.Flushable {
   private void get(CallKey key, Consumer<@Nullable Stored> listener) {
     storage.lookUp(
         namespace,
-        new AnswerStore.Lookup() {
+        new Lookup() {
           @Override
           public CallKey key() {
             return key;
@@ -574,7 +579,7 @@ final class Outcomes implements Flusher.Flushable {
   }
 
   /** The run's own failure outranks a value that another statement has bought since. */
-  private final class Search implements AnswerStore.Lookup {
+  private final class Search implements Lookup {
     private final CallKey key;
     private final Question question;
     private final Reader reader;

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.flight;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Multimap;
+import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.send.Senders;
@@ -36,7 +37,8 @@ final class OwnedStatement implements Account.Spender {
   record Services(
       Loop loop,
       Flusher flusher,
-      AnswerStorage storage,
+      AnswerStore storage,
+      VectorSpaces vectorSpaces,
       Multimap<Long, Outcomes> openOutcomes,
       Senders senders,
       Membership membership,
@@ -86,6 +88,7 @@ final class OwnedStatement implements Account.Spender {
             model ->
                 new Outcomes(
                     services.storage(),
+                    services.vectorSpaces(),
                     services.openOutcomes(),
                     services.loop(),
                     services.flusher(),

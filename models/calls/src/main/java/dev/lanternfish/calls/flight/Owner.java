@@ -2,6 +2,7 @@ package dev.lanternfish.calls.flight;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.LinkedHashMultimap;
+import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.send.Transmitter;
@@ -46,7 +47,11 @@ public final class Owner {
 
   /** What only a worker has. */
   public record Resources(
-      AnswerStorage storage, Transmitter.Factory transmitters, Spool spool, long memoryBytes) {}
+      AnswerStore storage,
+      VectorSpaces vectorSpaces,
+      Transmitter.Factory transmitters,
+      Spool spool,
+      long memoryBytes) {}
 
   public Owner(
       Loop loop,
@@ -66,6 +71,7 @@ public final class Owner {
             loop,
             flusher,
             resources.storage(),
+            resources.vectorSpaces(),
             LinkedHashMultimap.create(),
             new Senders(loop, cluster, resources.transmitters(), resources.storage()::isImpaired),
             cluster.membership(),
@@ -86,6 +92,7 @@ public final class Owner {
 
   public void assignmentsChanged() {
     statements.values().forEach(OwnedStatement::assignmentsChanged);
+    services.storage().assignmentsChanged();
   }
 
   public void receive(Link from, List<Frame> frames) {

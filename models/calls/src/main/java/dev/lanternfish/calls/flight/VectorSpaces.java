@@ -6,29 +6,34 @@ import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The store's record of each {@link VectorSpace}. A worker reads each once. */
-final class VectorSpaces {
+public final class VectorSpaces {
   private static final Logger LOG = LoggerFactory.getLogger(VectorSpaces.class);
 
   private final ObjectStore store;
+  private final Executor blocking;
   private final Map<String, CompletableFuture<VectorSpace>> known =
       CacheBuilder.newBuilder()
           .maximumSize(1000)
           .<String, CompletableFuture<VectorSpace>>build()
           .asMap();
 
-  VectorSpaces(ObjectStore store) {
+  /**
+   * @param blocking runs what waits for the store
+   */
+  public VectorSpaces(ObjectStore store, Executor blocking) {
+    this.blocking = blocking;
     this.store = store;
   }
 
   CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
     known.computeIfPresent(key, (_, read) -> read.isCompletedExceptionally() ? null : read);
     return known.computeIfAbsent(
-        key,
-        _ -> CompletableFuture.supplyAsync(() -> settle(key, offered), Thread::startVirtualThread));
+        key, _ -> CompletableFuture.supplyAsync(() -> settle(key, offered), blocking));
   }
 
   /**

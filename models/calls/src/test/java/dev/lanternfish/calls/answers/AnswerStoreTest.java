@@ -4,11 +4,11 @@ import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
@@ -202,20 +202,49 @@ class AnswerStoreTest {
   }
 
   @Test
-  @KnownBug("Z455")
   void aReplacedAnswerDoesNotStandInForOneThatCannotBeRead() {
-    List<Entry> old = stored(samples.entries(100, 100));
-    List<ObjectStore.Listed> readable = store.list(CacheNamespace.ROOT);
-    try (Worker other = start("other", LARGE_DISK)) {
-      other.put(old.stream().map(AnswerStoreTest::replacing).toList());
-    }
-    store.list(CacheNamespace.ROOT).stream()
-        .filter(file -> !readable.contains(file))
-        .forEach(file -> store.unreadableKey = file.key());
+    List<Entry> old = stored(samples.entries(3, 100));
+    String damaged = fileThatReplaces(old.get(0));
+    store.put(damaged, new byte[100]);
+    store.unreadableKey = fileThatReplaces(old.get(1));
 
     try (Worker wiped = start("b", LARGE_DISK)) {
-      assertThat(wiped.find(old, true).join().size()).as("replaced answers found").isZero();
+      var found = old.stream().map(entry -> wiped.find(List.of(entry), true)).toList();
+
+      assertThatThrownBy(found.get(0)::join).hasMessageContaining(damaged);
+      assertThatThrownBy(found.get(1)::join).hasMessageContaining(store.unreadableKey);
+      assertThat(found.get(2).join()).as("an answer in another shard").hasSize(1);
+
+      store.delete(damaged);
+      store.unreadableKey = "";
+      List<Entry> current = List.of(old.get(0), replacing(old.get(1)));
+      await().ignoreExceptions().until(() -> wiped.find(current).equals(current));
     }
+  }
+
+  private String fileThatReplaces(Entry old) {
+    List<ObjectStore.Listed> before = store.list(CacheNamespace.ROOT);
+    stored(List.of(replacing(old)));
+    return store.list(CacheNamespace.ROOT).stream()
+        .filter(file -> !before.contains(file))
+        .findAny()
+        .orElseThrow()
+        .key();
+  }
+
+  @Test
+  void aReplacedAnswerDoesNotStandInForADamagedOneOfTheSameSeries() {
+    Entry old = samples.entries(1, 100).getFirst();
+    stored(List.of(old, replacing(old)));
+    for (SegmentListing.Listed segment : SegmentListing.list(store, CacheNamespace.ROOT)) {
+      if (segment.name().replaces()) {
+        byte[] bytes = store.get(segment.file().key()).orElseThrow();
+        bytes[bytes.length - 1] ^= 1;
+        store.put(segment.file().key(), bytes);
+      }
+    }
+
+    assertThat(foundByANewWorker(List.of(old, replacing(old)))).isEmpty();
   }
 
   @Test
@@ -331,7 +360,7 @@ class AnswerStoreTest {
   }
 
   private static Entry replacing(Entry old) {
-    return Entry.of(old.key(), new Stored(NOW + 1, NOW + DAY, 2, new byte[1]));
+    return Entry.of(old.key(), new Stored(NOW + 1, NOW + DAY, 2, new byte[1], true));
   }
 
   @Test

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Transport;
-import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -25,7 +25,7 @@ class NamespaceGateTest {
   private static final Probe SMALL = new Probe(new CallKey(1, 0, 0, 0), false);
   private static final Probe LARGE = new Probe(new CallKey(2, 0, 0, 0), true);
 
-  private record Probe(CallKey key, boolean isOneOfMany) implements AnswerStore.Lookup {
+  private record Probe(CallKey key, boolean isOneOfMany) implements Lookup {
     @Override
     public void found(Stored stored) {}
   }
@@ -33,8 +33,7 @@ class NamespaceGateTest {
   private static final Stored OLDER = new Stored(1, Long.MAX_VALUE, 1, new byte[1]);
   private static final Stored NEWER = new Stored(2, Long.MAX_VALUE, 2, new byte[2]);
 
-  private record Awaited(boolean isOneOfMany, CompletableFuture<Stored> answer)
-      implements AnswerStore.Lookup {
+  private record Awaited(boolean isOneOfMany, CompletableFuture<Stored> answer) implements Lookup {
     @Override
     public CallKey key() {
       return SMALL.key();
@@ -47,9 +46,9 @@ class NamespaceGateTest {
   }
 
   @AutoClose private final Transport transport = new Transport("test", 1);
-  private final EventLoop loop = transport.group().next();
-  private final Map<AnswerStore.Lookup, Integer> passedInRound = new ConcurrentHashMap<>();
-  private final List<AnswerStore.Lookup> passed = new CopyOnWriteArrayList<>();
+  private final Loop loop = Loop.on(transport.group().next());
+  private final Map<Lookup, Integer> passedInRound = new ConcurrentHashMap<>();
+  private final List<Lookup> passed = new CopyOnWriteArrayList<>();
   private final AtomicInteger round = new AtomicInteger();
 
   @Test
@@ -213,7 +212,7 @@ class NamespaceGateTest {
     }
 
     @Override
-    public void borrow(AnswerStore.Lookup lookup, Runnable ifLenderIsGone) {
+    public void borrow(Lookup lookup, Runnable ifLenderIsGone) {
       lookup.found(NEWER);
     }
   }
@@ -228,7 +227,7 @@ class NamespaceGateTest {
     }
 
     @Override
-    public void borrow(AnswerStore.Lookup lookup, Runnable ifLenderIsGone) {
+    public void borrow(Lookup lookup, Runnable ifLenderIsGone) {
       throw new AssertionError();
     }
 

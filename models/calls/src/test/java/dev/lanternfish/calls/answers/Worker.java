@@ -4,12 +4,15 @@ import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 
 import com.google.common.reflect.Reflection;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Detours;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.net.Rpc;
@@ -31,14 +34,20 @@ import java.util.stream.Stream;
 /** An answer store with a loop and a port of its own. It owns every shard unless told otherwise. */
 final class Worker implements Membership, AutoCloseable {
   private record Asked(CallKey key, boolean isOneOfMany, CompletableFuture<Stored> answer)
-      implements AnswerStore.Lookup {
+      implements Lookup {
     @Override
     public void found(Stored stored) {
       answer.complete(stored);
     }
+
+    @Override
+    public void unreadable(SqlException error) {
+      answer.completeExceptionally(error);
+    }
   }
 
   final AnswerStore answers;
+  private final Spool scratch;
   private final Transport transport = new Transport("test", 1);
   private final EventLoop loop = transport.group().next();
   private final RpcServer rpc =
@@ -58,8 +67,13 @@ final class Worker implements Membership, AutoCloseable {
                     ? CompletableFuture.failedFuture(
                         new PeerLostException((Peer) arguments[0], "cut"))
                     : method.invoke(rpc, arguments));
+    Loop clocked = Loop.on(loop);
+    var node =
+        new AnswerStore.Node(
+            clocked, new Flusher(clocked), cuttable, new Detours(cuttable, this), this);
+    scratch = new Spool(directory.resolveSibling(directory.getFileName() + "-scratch"));
     answers =
-        new AnswerStore(directory, limits, store, loop, new Flusher(Loop.on(loop)), cuttable, this);
+        new AnswerStore(node, new DiskAnswers(directory, limits, store, node), limits, scratch);
   }
 
   /** They can then reach each other only through their leader. */
@@ -171,5 +185,6 @@ final class Worker implements Membership, AutoCloseable {
     rpc.close();
     transport.close();
     answers.close();
+    scratch.close();
   }
 }

@@ -87,7 +87,12 @@ class BlameTest extends Simulated {
 
     assertThat(gateway.arrivals)
         .noneMatch(Service.Arrival::isProbe)
-        .hasSizeLessThan(20_000 + 100 * 4);
+        .filteredOn(each -> each.status == 200)
+        .hasSize(19_900);
+    long[] tries =
+        texts.stream().filter(Service::isBad).mapToLong(gateway::requestsFor).sorted().toArray();
+    assertThat(tries[95]).as("the tries of nearly every bad row").isLessThanOrEqualTo(5);
+    assertThat(tries[99]).as("the most tries").isLessThanOrEqualTo(6);
   }
 
   @ParameterizedTest

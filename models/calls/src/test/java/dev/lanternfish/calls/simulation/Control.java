@@ -24,6 +24,9 @@ final class Control extends FakeCluster {
   /** A low quota has few owners. */
   int mostOwners = Integer.MAX_VALUE;
 
+  /** By gateway, the owners that a test has chosen. */
+  final Map<String, List<Peer>> owners = new HashMap<>();
+
   /** Whether any shard has had two owners. */
   boolean shardsMoved;
 
@@ -54,6 +57,7 @@ final class Control extends FakeCluster {
                 (able.isEmpty() ? workers : able).stream().limit(mostOwners).toList()));
       }
     }
+    owners.forEach((gateway, chosen) -> assignments.put(gateway, new ShardAssignment(chosen)));
     shardsMoved |= time.now() > 0;
     super.changed();
   }

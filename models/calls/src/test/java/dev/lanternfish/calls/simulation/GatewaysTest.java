@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Pursuit;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.Model;
@@ -57,7 +58,7 @@ class GatewaysTest extends Simulated {
         world.job(rows("row", 200)).with(run -> run.function = ModelFunction.COMPLETE).start();
     world.time.run(5);
     Stored model =
-        world.store.values().stream()
+        world.store.answers.values().stream()
             .filter(each -> each.value().length > 5)
             .findAny()
             .orElseThrow();
@@ -65,13 +66,13 @@ class GatewaysTest extends Simulated {
         new Stored(model.storedAtMillis(), model.expiresAtMillis(), 1, "theirs".getBytes(UTF_8));
 
     Set<CallKey> overtaken = new HashSet<>();
-    world
-        .pursuits
-        .getLast()
+    AnswerStore answers = world.workers.getLast().answers;
+    answers
+        .pursued()
         .forEach(
             (key, call) -> {
               if (!call.isWorthAwaiting() && overtaken.add(key) && overtaken.size() % 2 == 0) {
-                world.store.put(key, theirs);
+                answers.put(CacheNamespace.of(job.site(0).model()), key, theirs);
               }
             });
     job.finish();
@@ -107,7 +108,7 @@ class GatewaysTest extends Simulated {
     Run view =
         world.job(TEXTS).with(run -> run.view = new Model.Cache(7, Duration.ofDays(365))).start();
     world.time.run(0.6);
-    world.lookUpNanos = Timeline.nanos(1);
+    world.store.lookUpNanos = Timeline.nanos(1);
 
     world.job(TEXTS).finish().assertRight();
     view.finish().assertRight();
@@ -119,12 +120,16 @@ class GatewaysTest extends Simulated {
   @Test
   void theFirstGatewaysOwnersLoadWhatTheFallbackBought() {
     world.query(rows("earlier", 100)).with(run -> run.fallback = true).finish();
-    assertThat(world.reloadedNamespaces).isEmpty();
-
+    world.control.owners.put("spare", List.of(world.workers.getLast().member.peer()));
+    world.control.changed();
     gateway.failShare = 1;
-    Run query = world.query(TEXTS).with(run -> run.fallback = true).finish().assertRight();
+    world.query(TEXTS).with(run -> run.fallback = true).finish().assertRight();
+    gateway.failShare = 0;
 
-    assertThat(world.reloadedNamespaces).containsExactly(CacheNamespace.of(query.site(0).model()));
+    Run again = world.query(TEXTS).with(run -> run.fallback = true).finish().assertRight();
+
+    assertThat(world.spare.arrivals).extracting(each -> each.worker).containsOnly("worker-2");
+    assertThat(again.stats().calls()).isZero();
   }
 
   @Test
@@ -259,22 +264,23 @@ class GatewaysTest extends Simulated {
 
   @Test
   void askingAfreshReplacesAnswersThatWereStoredWhileAClockWasAhead() {
-    world.query(TEXTS).finish();
     long ahead = Duration.ofHours(2).toMillis();
-    world.store.replaceAll(
-        (_, old) -> new Stored(ahead, old.expiresAtMillis(), old.writer(), old.value()));
+    world.time.clockSkewMillis = ahead;
+    world.query(TEXTS).finish();
+    world.time.clockSkewMillis = 0;
 
     Run afresh = world.query(TEXTS).with(run -> run.cache = ModelSettings.Cache.OFF).finish();
 
     assertThat(afresh.assertRight().stats().calls()).isEqualTo(TEXTS.size());
-    assertThat(world.store.values())
-        .filteredOn(stored -> stored.storedAtMillis() > ahead)
+    world.time.run(1);
+    assertThat(world.store.answers.values())
+        .filteredOn(stored -> stored.replaces() && stored.storedAtMillis() > ahead)
         .hasSize(TEXTS.size());
   }
 
   @Test
   void aVectorThatWaitsForTheStoreIsNotAskedForAgain() {
-    world.vectorSpaceNanos = Timeline.nanos(20);
+    world.storeNanos = Timeline.nanos(20);
 
     world
         .query(TEXTS)
@@ -299,8 +305,9 @@ class GatewaysTest extends Simulated {
     gateway.slowdown = _ -> 30;
     world.job(List.of("row")).finish().assertRight();
     long receivedAt = world.time.loop(() -> true).epochMillis();
+    world.time.run(1);
 
-    assertThat(world.store.values())
+    assertThat(world.store.answers.values())
         .filteredOn(stored -> stored.value().length > 1)
         .singleElement()
         .matches(stored -> stored.storedAtMillis() < receivedAt - 29_000);
@@ -312,10 +319,7 @@ class GatewaysTest extends Simulated {
     world.job(TEXTS).start();
     world.time.run(10);
 
-    assertThat(
-            world.pursuits.stream().<AnswerStore.Pursuit>flatMap(calls -> calls.values().stream()))
-        .hasSize(TEXTS.size())
-        .noneMatch(AnswerStore.Pursuit::isWorthAwaiting);
+    assertThat(world.pursuits()).hasSize(TEXTS.size()).noneMatch(Pursuit::isWorthAwaiting);
   }
 
   @ParameterizedTest

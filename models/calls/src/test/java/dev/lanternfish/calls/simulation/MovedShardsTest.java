@@ -14,7 +14,9 @@ class MovedShardsTest extends Simulated {
   void theNewOwnerHedgesSlowOnes() {
     Run query = strand(Long.MAX_VALUE).finish().assertRight();
 
-    assertThat(query.seconds).isLessThan(3);
+    // The last hedges that are granted wait for nine medians. Unhedged, a call takes 20 to 40 s.
+    assertThat(query.seconds).isLessThan(4);
+    assertThat(gateway.arrivals.subList(100, 100 + ROWS)).noneMatch(Service.Arrival::wasRead);
     assertThat(query.stats().calls()).isEqualTo(2 * ROWS);
     assertThat(query.stats().hedges()).isEqualTo(ROWS);
   }
@@ -32,12 +34,7 @@ class MovedShardsTest extends Simulated {
     Run job = world.job(with(rows("row", ROWS), "CUTOFF row")).start();
 
     boolean toldToBuy =
-        world.time.runUntil(
-            () ->
-                world.pursuits.stream()
-                    .flatMap(calls -> calls.values().stream())
-                    .anyMatch(call -> !call.isWorthAwaiting()),
-            60);
+        world.time.runUntil(() -> world.pursuits().anyMatch(call -> !call.isWorthAwaiting()), 60);
 
     job.finish().assertRight();
     assertThat(toldToBuy).as("a rival is told to buy a call that was paid for").isFalse();
@@ -45,7 +42,7 @@ class MovedShardsTest extends Simulated {
 
   @Test
   void aWorkerThatCannotLookUpAnswersGivesUpItsShards() {
-    world.workers.getFirst().impaired = true;
+    world.workers.getFirst().disk.impaired = true;
 
     world.job(rows("row", 5000)).finish().assertRight();
 
@@ -56,24 +53,24 @@ class MovedShardsTest extends Simulated {
   /** The unsent calls are what a task keeps few of, so these would soon stop all its others. */
   @Test
   void aJobsCallsThatWaitForALoadAreNotCountedAsUnsent() {
-    world.loadingShards = ShardAssignment.SHARDS / 8;
+    world.store.loadingShards = ShardAssignment.SHARDS / 8;
     Run job = world.job(rows("row", 800)).start();
     world.time.run(10);
 
     assertThat(job.answered).isBetween(600, 750);
     assertThat(job.caller.unsent(job.site(0))).isZero();
-    world.loadingShards = 0;
+    world.store.loadingShards = 0;
     assertThat(job.finish().assertRight().stats().calls()).isEqualTo(800);
   }
 
   @Test
   void norAreTheyAtAnOwnerThatHasNothingToSend() {
-    world.loadingShards = ShardAssignment.SHARDS;
+    world.store.loadingShards = ShardAssignment.SHARDS;
     Run job = world.job(rows("row", 100)).start();
     world.time.run(0.5);
 
     assertThat(job.caller.unsent(job.site(0))).isZero();
-    world.loadingShards = 0;
+    world.store.loadingShards = 0;
     job.finish().assertRight();
   }
 

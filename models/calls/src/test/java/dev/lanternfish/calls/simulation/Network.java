@@ -2,6 +2,7 @@ package dev.lanternfish.calls.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.lanternfish.core.Json;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -33,8 +35,8 @@ final class Network {
   /** The nodes that each method was called on, by its name. */
   final ListMultimap<String, String> called = ArrayListMultimap.create();
 
-  /** The name of a method whose calls never arrive. */
-  String lost = "";
+  /** The names of the methods whose calls never arrive. */
+  Set<String> lost = Set.of();
 
   long requestBytes;
   long mostQueuedBytes;
@@ -94,15 +96,24 @@ final class Network {
       time.after(
           delay(),
           () -> {
-            if (!method.name().equals(lost) && ports.get(to) instanceof Port port) {
+            if (!ports.containsKey(to)) {
+              reply.completeExceptionally(new PeerLostException(to, "its port is closed"));
+            } else if (!lost.contains(method.name()) && ports.get(to) instanceof Port port) {
               CompletableFuture<byte[]> handled =
                   port.handlers.get(method.name()).apply(self, body);
               // A handler's broken invariant must stop the simulation, not pass for a lost call.
               handled.whenComplete(
-                  (_, _) ->
+                  (_, failure) ->
                       time.after(
                           delay(),
-                          () -> reply.complete(Json.read(handled.join(), method.response()))));
+                          () -> {
+                            if (failure != null
+                                && Throwables.getRootCause(failure) instanceof SqlException e) {
+                              reply.completeExceptionally(e);
+                            } else {
+                              reply.complete(Json.read(handled.join(), method.response()));
+                            }
+                          }));
             }
           });
       return reply;

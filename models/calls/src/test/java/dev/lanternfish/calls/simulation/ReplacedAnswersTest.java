@@ -69,6 +69,7 @@ class ReplacedAnswersTest extends Simulated {
 
   private void assertKeepsItsOutcomes(Run run) {
     List<Answer> first = ask(run);
+    world.time.run(1);
     for (World.Node worker : List.copyOf(world.workers)) {
       world.addWorker();
       world.kill(worker);

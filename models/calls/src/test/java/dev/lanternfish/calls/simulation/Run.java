@@ -63,6 +63,9 @@ final class Run {
   /** The rows go to so many call sites in turn. */
   int sites = 1;
 
+  /** The rows are on the coordinator and on these nodes, in turn. */
+  List<World.Node> alsoOn = List.of();
+
   @Nullable Throwable error;
   int answered;
   double seconds;
@@ -71,6 +74,7 @@ final class Run {
   Ledgers.Open ledger;
   final List<CompletableFuture<Answer>> asks = new ArrayList<>();
   private final World world;
+  private final List<ModelCaller> callers = new ArrayList<>();
   private StatementLeases.Grant grant;
   private Model model;
   private double startedAt;
@@ -130,6 +134,8 @@ final class Run {
     ledger = world.coordinator.path.ledgers.open(context, maxHedges);
     ledger.isSmallUpTo(smallUpTo);
     caller = world.coordinator.path.router.caller(context);
+    callers.add(caller);
+    alsoOn.forEach(node -> callers.add(node.path.router.caller(context)));
     askMore();
     return this;
   }
@@ -191,6 +197,21 @@ final class Run {
     return caller.ask(site(site), List.of(Slices.utf8Slice(text), "max_tokens", maxTokens), 0);
   }
 
+  /** Asks about more rows from another node. */
+  CompletableFuture<List<Answer>> askOn(World.Node node, List<String> more) {
+    ModelCaller other = node.path.router.caller(context);
+    callers.add(other);
+    var asked =
+        more.stream().map(text -> other.ask(site(0), List.of(Slices.utf8Slice(text)), 0)).toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> asked.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Starts it, and keeps it going until it is cancelled. */
+  Run keptOpen() {
+    return awaits(new CompletableFuture<>()).start();
+  }
+
   void cancel() {
     end(new CancellationException());
   }
@@ -200,10 +221,13 @@ final class Run {
       int row = asks.size();
       String text = texts.get(row);
       var asked =
-          caller.ask(
-              site(row % sites),
-              Stream.concat(Stream.<Object>of(Slices.utf8Slice(text)), arguments.stream()).toList(),
-              row);
+          callers
+              .get(row % callers.size())
+              .ask(
+                  site(row % sites),
+                  Stream.concat(Stream.<Object>of(Slices.utf8Slice(text)), arguments.stream())
+                      .toList(),
+                  row);
       asks.add(asked);
       asked.whenComplete(
           (answer, failure) -> world.time.after(0, () -> took(text, answer, failure)));
@@ -231,7 +255,7 @@ final class Run {
       ending = true;
       error = failure;
       seconds = world.time.seconds() - startedAt;
-      caller.close();
+      callers.forEach(ModelCaller::close);
       grant.close();
       ledger.settle().thenRun(() -> settled = true);
     }

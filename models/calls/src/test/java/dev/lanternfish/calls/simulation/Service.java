@@ -99,6 +99,9 @@ final class Service {
   /** What it adds to each answer to a single text, so that later answers can differ. */
   String suffix = "";
 
+  /** Whether it refuses every other text at its first request, and answers any later one. */
+  boolean refusesAtFirst;
+
   /** The share that fail with a 500 when their answer is due, however long that took. */
   double lateFailShare;
 
@@ -208,7 +211,14 @@ final class Service {
             ? new String(Json.write(Map.of("answers", rows)), UTF_8)
             : answerTo(asked) + suffix;
     Object message =
-        texts.stream().anyMatch(text -> text.startsWith("REFUSED"))
+        texts.stream()
+                .anyMatch(
+                    text ->
+                        text.startsWith("REFUSED")
+                            || (refusesAtFirst
+                                && !arrival.isProbe()
+                                && text.hashCode() % 2 == 0
+                                && requestsFor(text) == 1))
             ? Map.of("refusal", "no")
             : Map.of("content", thought + (cut ? content.substring(0, 3) : content));
     return Map.of(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Quota;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Whom a statement's end involves. */
@@ -23,7 +24,7 @@ class SettlementTest extends Simulated {
     start(20, new Quota(15_000, 0, 0, 0));
     List<String> texts = rows("row", 200);
     world.query(texts).finish().assertRight();
-    world.network.lost = "calls.report-2";
+    world.network.lost = Set.of("calls.report-2");
 
     assertThat(world.query(texts).finish().assertRight().stats().cacheHits()).isEqualTo(200);
   }

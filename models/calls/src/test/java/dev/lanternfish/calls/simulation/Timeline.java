@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -64,6 +65,11 @@ final class Timeline {
       next.task().run();
     }
     return true;
+  }
+
+  <T> T await(CompletableFuture<T> result) {
+    checkState(runUntil(result::isDone, 120), "it does not end");
+    return result.join();
   }
 
   /** A node's loop, which runs nothing once the node is dead. */

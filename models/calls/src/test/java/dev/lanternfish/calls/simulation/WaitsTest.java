@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,7 +133,7 @@ class WaitsTest extends Simulated {
   @Test
   void aQueryEndsThoughItsOwnerKeepsLosingItsLease() {
     start(1, new Quota(100, 0, 0, 0));
-    world.network.lost = "calls.report-2";
+    world.network.lost = Set.of("calls.report-2");
     Run query = world.query(rows("row", 50)).start();
     for (int second = 4; second < 600; second += 4) {
       world.time.after(Timeline.nanos(second), () -> world.control.leases.lapse(query.id));

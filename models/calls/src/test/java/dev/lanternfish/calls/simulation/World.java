@@ -2,17 +2,19 @@ package dev.lanternfish.calls.simulation;
 
 import dev.lanternfish.calls.CallPath;
 import dev.lanternfish.calls.answers.AnswerStore;
-import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Pursuit;
+import dev.lanternfish.calls.answers.SimulatedDisk;
 import dev.lanternfish.calls.answers.Stored;
-import dev.lanternfish.calls.flight.AnswerStorage;
 import dev.lanternfish.calls.flight.Owner;
-import dev.lanternfish.calls.flight.VectorSpace;
+import dev.lanternfish.calls.flight.VectorSpaces;
 import dev.lanternfish.calls.spending.DailySpending;
-import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Detours;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frames;
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Gateway;
@@ -20,16 +22,13 @@ import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
+import dev.lanternfish.store.InMemoryStore;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real call path on a coordinator and some workers, in simulated time. */
@@ -48,22 +47,16 @@ final class World implements AutoCloseable {
   /** What the ledgers passed on to the daily totals. */
   CallStats daily = CallStats.ZERO;
 
-  /** Each worker's calls, as other workers would see them. */
-  final List<Map<CallKey, ? extends AnswerStore.Pursuit>> pursuits = new ArrayList<>();
-
   Bug bug = Bug.NONE;
 
-  /** How long the store takes to say whose vectors a model has. */
-  long vectorSpaceNanos = 20_000_000;
+  /** The longest that a node goes on routing by the last assignment of shards. */
+  long newsNanos = 20_000_000;
 
-  /** The look-ups of this many shards are held, as behind a long load. */
-  int loadingShards;
+  /** How long the store takes for anything but answers. */
+  long storeNanos = 20_000_000;
 
-  final Set<CacheNamespace> reloadedNamespaces = new HashSet<>();
-
-  long lookUpNanos;
-  final Map<CallKey, Stored> store = new HashMap<>();
-  private final Map<String, VectorSpace> spaces = new HashMap<>();
+  final InMemoryStore objects = new InMemoryStore();
+  final SimulatedDisk.Store store = new SimulatedDisk.Store();
   private final Spool spool;
   private int started;
 
@@ -74,6 +67,7 @@ final class World implements AutoCloseable {
     main = new Service(time);
     spare = new Service(time);
     spool = new Spool(directory);
+    store.delayNanos = this::plantedDelay;
     control.quotas.put("main", new Allowance(time, quota));
     control.quotas.put("spare", new Allowance(time, quota));
     coordinator = new Node("coordinator", Member.Role.COORDINATOR);
@@ -81,6 +75,16 @@ final class World implements AutoCloseable {
     for (int i = 0; i < workerCount; i++) {
       addWorker();
     }
+  }
+
+  private long plantedDelay(Stored stored) {
+    boolean forgotten = bug == Bug.FAILURES_FORGOTTEN && stored.value()[0] == '{';
+    return Timeline.nanos(bug == Bug.LATE_PUTS ? 1 : forgotten ? 1e6 : 0);
+  }
+
+  /** All workers' calls, as other workers see them. */
+  Stream<Pursuit> pursuits() {
+    return workers.stream().flatMap(worker -> worker.answers.pursued().values().stream());
   }
 
   Allowance quota() {
@@ -126,108 +130,51 @@ final class World implements AutoCloseable {
     spool.close();
   }
 
-  final class Node implements AnswerStorage {
+  final class Node {
     final Member member;
     final CallPath path;
     private final Loop loop;
-    boolean impaired;
+    SimulatedDisk disk;
+    AnswerStore answers;
     private boolean alive = true;
-    private long puts;
-    private long replicatedPuts;
 
     Node(String name, Member.Role role) {
-      member = new Member(new Peer(name, 0, name, 0), role, Member.State.ACTIVE, 0, 0);
+      member = new Member(new Peer(name, started, name, 0), role, Member.State.ACTIVE, 0, 0);
       loop = time.loop(() -> alive);
       Rpc rpc = network.attach(member.peer());
-      var resources =
-          new Owner.Resources(
-              this,
-              (gateway, _) -> (gateway.name().equals("main") ? main : spare).connect(name, loop),
-              spool,
-              MEMORY_BYTES);
-      path =
-          new CallPath(
-              rpc,
-              control.seenBy(member),
-              loop,
-              new Flusher(loop),
-              spool,
-              role == Member.Role.WORKER ? resources : null);
+      Cluster cluster = control.seenBy(member);
+      var flusher = new Flusher(loop);
+      Owner.Resources resources = null;
+      if (role == Member.Role.WORKER) {
+        Membership membership = cluster.membership();
+        disk = new SimulatedDisk(store, loop);
+        answers =
+            new AnswerStore(
+                new AnswerStore.Node(loop, flusher, rpc, new Detours(rpc, membership), membership),
+                disk,
+                new AnswerStore.Limits(0, MEMORY_BYTES, 1 << 30),
+                spool);
+        resources =
+            new Owner.Resources(
+                answers,
+                new VectorSpaces(objects, this::useStore),
+                (gateway, _) -> (gateway.name().equals("main") ? main : spare).connect(name, loop),
+                spool,
+                MEMORY_BYTES);
+      } else {
+        Detours.forwardOn(rpc);
+      }
+      path = new CallPath(rpc, cluster, loop, flusher, spool, resources);
       rpc.receive(Frames.TOPIC, path);
       control
           .seenBy(member)
           .membership()
-          .onChange(_ -> loop.schedule(path::assignmentsChanged, time.random.nextLong(20_000_000)));
+          .onChange(_ -> loop.schedule(path::assignmentsChanged, time.random.nextLong(newsNanos)));
       control.join(member);
     }
 
-    /** Look-ups come back in any order, as those that must read the store do. */
-    @Override
-    public void lookUp(CacheNamespace namespace, AnswerStore.Lookup lookup) {
-      if (lookup.key().shard() < loadingShards) {
-        lookup.held();
-        loop.schedule(() -> lookUp(namespace, lookup), Timeline.nanos(1));
-        return;
-      }
-      Stored found = store.get(lookup.key());
-      loop.schedule(
-          () -> lookup.found(found), lookUpNanos + time.random.nextLong(100_000, 5_000_000));
-    }
-
-    @Override
-    public boolean isReplicated() {
-      return replicatedPuts == puts;
-    }
-
-    @Override
-    public CompletableFuture<Void> replicate() {
-      long upTo = puts;
-      CompletableFuture<Void> replicated = new CompletableFuture<>();
-      loop.schedule(
-          () -> {
-            replicatedPuts = upTo;
-            replicated.complete(null);
-          },
-          1_000_000);
-      return replicated;
-    }
-
-    @Override
-    public void put(CacheNamespace namespace, CallKey key, Stored stored) {
-      puts++;
-      if (bug == Bug.LATE_PUTS) {
-        loop.schedule(() -> store.put(key, stored), Timeline.nanos(1));
-      } else if (bug != Bug.FAILURES_FORGOTTEN || stored.value()[0] != '{') {
-        store.put(key, stored);
-      }
-    }
-
-    @Override
-    public CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
-      CompletableFuture<VectorSpace> fixed = new CompletableFuture<>();
-      loop.schedule(
-          () -> fixed.complete(spaces.computeIfAbsent(key, _ -> offered)), vectorSpaceNanos);
-      return fixed;
-    }
-
-    @Override
-    public void pursues(Map<CallKey, ? extends AnswerStore.Pursuit> calls) {
-      pursuits.add(calls);
-    }
-
-    @Override
-    public void expectOthers(CacheNamespace namespace) {
-      reloadedNamespaces.add(namespace);
-    }
-
-    @Override
-    public boolean isImpaired() {
-      return impaired;
-    }
-
-    @Override
-    public boolean hasRoom() {
-      return true;
+    private void useStore(Runnable task) {
+      loop.schedule(task, storeNanos);
     }
   }
 

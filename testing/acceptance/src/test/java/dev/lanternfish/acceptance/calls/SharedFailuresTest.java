@@ -9,7 +9,6 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.quota.ScriptedGateway;
 import dev.lanternfish.acceptance.quota.ScriptedGateway.Reply;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,6 @@ class SharedFailuresTest {
   }
 
   @Test
-  @KnownBug(value = "Z625", intermittent = true)
   void eachHasOneOutcomeForAText() throws Exception {
     sql.run(
         "CREATE GATEWAY slow WITH (url = '%s', http = '1.1', requests_per_second = 400)"

@@ -1,4 +1,4 @@
-package dev.lanternfish.calls.answers;
+package dev.lanternfish.calls.wire;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -42,7 +42,7 @@ public final class Detours {
   private final Set<Peer> pinged = ConcurrentHashMap.newKeySet();
 
   /** Registers its handlers. */
-  Detours(Rpc rpc, Membership membership) {
+  public Detours(Rpc rpc, Membership membership) {
     this.rpc = rpc;
     this.membership = membership;
     rpc.handle(PING, (_, _) -> completedFuture(null));
@@ -57,11 +57,12 @@ public final class Detours {
     rpc.handle(FORWARD, (_, sent) -> rpc.call(sent.to(), DELIVER, sent));
   }
 
-  Peer self() {
+  public Peer self() {
     return rpc.self();
   }
 
-  <Q, R> void handle(Method<Q, R> method, BiFunction<Peer, Q, CompletableFuture<R>> handler) {
+  public <Q, R> void handle(
+      Method<Q, R> method, BiFunction<Peer, Q, CompletableFuture<R>> handler) {
     rpc.handle(method, handler);
     handlers.put(
         method.name(),
@@ -69,7 +70,7 @@ public final class Detours {
             handler.apply(from, Json.read(request, method.request())).thenApply(Json::write));
   }
 
-  <Q, R> CompletableFuture<R> call(Peer to, Method<Q, R> method, Q request) {
+  public <Q, R> CompletableFuture<R> call(Peer to, Method<Q, R> method, Q request) {
     if (cutOff.contains(to) && leader() instanceof Peer leader) {
       pingIfIdle(to);
       return detour(leader, to, method, request);

@@ -1,0 +1,44 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.SqlException;
+import org.jspecify.annotations.Nullable;
+
+/** A search for the stored answer under one key. It hears the result on the loop. */
+public interface Lookup {
+  CallKey key();
+
+  /** Whether its statement is large enough to wait for a long load. */
+  boolean isOneOfMany();
+
+  /** Whether a false miss would give a wrong result, and not just cost a call. */
+  default boolean needsCertainty() {
+    return false;
+  }
+
+  /** Whether this answer would spare it a call. */
+  default boolean accepts(Stored stored) {
+    return true;
+  }
+
+  /** Whether it would use this answer, and be wrong to if another statement has replaced it. */
+  default boolean needsNewest(Stored stored) {
+    return true;
+  }
+
+  /** Null if there is no answer. */
+  void found(@Nullable Stored stored);
+
+  /** The store did not say in time whether it has an answer. */
+  default void unknown() {
+    found(null);
+  }
+
+  /** There is an answer, but a file that may hold its replacement cannot be read. */
+  default void unreadable(SqlException error) {
+    unknown();
+  }
+
+  /** Its shard's index is being loaded, which may take long. It may hear this more than once. */
+  default void held() {}
+}

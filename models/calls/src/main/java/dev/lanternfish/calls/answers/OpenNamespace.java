@@ -1,0 +1,149 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.cluster.ShardAssignment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One namespace's puts and look-ups, which go to the disk in groups. A look-up passes the gate, the
+ * disk and the other writers, in that order.
+ */
+final class OpenNamespace implements Flusher.Flushable {
+  private static final int LOOKUPS_AT_ONCE = 1024;
+  private static final int PUT_BYTES_AT_ONCE = 1 << 20;
+
+  final SharedNamespace whole;
+  final AnswerDisk.Reader reader;
+  final NamespaceGate gate;
+  private final AnswerStore store;
+  private final AnswerStore.Node node;
+  private final CacheNamespace namespace;
+  private final IndexWaits indexWaits;
+  private List<Entry> puts = new ArrayList<>();
+  private long putBytes;
+  private List<Lookup> lookups = new ArrayList<>();
+
+  OpenNamespace(AnswerStore store, SharedNamespace whole, CacheNamespace namespace) {
+    this.store = store;
+    this.whole = whole;
+    this.namespace = namespace;
+    node = store.node;
+    whole.byGateway.add(this);
+    reader = store.disk.open(namespace, this::enqueue);
+    var loans = new Loans(node.rpc(), node.loop(), node.flusher(), namespace, this::assignment);
+    gate =
+        new NamespaceGate(
+            node.loop(), NamespaceGate.ROUND, this::ownedShards, reader, loans, this::enqueue);
+    indexWaits = new IndexWaits(node.loop());
+  }
+
+  void lookUp(Lookup lookup) {
+    whole.peerWriters.greet();
+    new Contested(lookup).start();
+  }
+
+  void put(CallKey key, Stored stored) {
+    whole.peerWriters.claim(key.shard());
+    Entry entry = Entry.of(key, stored);
+    puts.add(entry);
+    putBytes += entry.bytes().length;
+    if (putBytes >= PUT_BYTES_AT_ONCE) {
+      flush();
+    } else if (puts.size() == 1) {
+      node.flusher().later(this);
+    }
+  }
+
+  /** Looks on this node alone, whether or not the key's shard is loaded. */
+  void enqueue(Lookup lookup) {
+    lookups.add(lookup);
+    if (lookups.size() == 1) {
+      whole.byGateway.stream().filter(other -> other != this).forEach(OpenNamespace::flush);
+      node.flusher().soon(this);
+    } else if (lookups.size() == LOOKUPS_AT_ONCE) {
+      flush();
+    }
+  }
+
+  @Override
+  public void flush() {
+    flushPuts();
+    if (!lookups.isEmpty()) {
+      List<Lookup> due = lookups;
+      lookups = new ArrayList<>();
+      reader.lookUp(due);
+    }
+  }
+
+  void flushPuts() {
+    if (!puts.isEmpty()) {
+      List<Entry> due = puts;
+      puts = new ArrayList<>();
+      putBytes = 0;
+      store.write(namespace, due);
+    }
+  }
+
+  void indexReplaced() {
+    gate.unload(Segment.allShards());
+    indexWaits.indexReplaced();
+  }
+
+  private Optional<ShardAssignment> assignment() {
+    return node.membership().assignment(namespace.gateway());
+  }
+
+  BitSet ownedShards() {
+    return namespace.shardsOf(node.rpc().self(), node.membership());
+  }
+
+  void close() {
+    gate.close();
+    reader.close();
+  }
+
+  /** Goes on to the namespace's {@link PeerWriters} with what this node has found. */
+  private final class Contested extends ForwardingLookup {
+    private long epoch;
+    private int generation;
+
+    Contested(Lookup lookup) {
+      super(lookup);
+    }
+
+    void start() {
+      epoch = whole.peerWriters.epoch();
+      generation = store.indexGeneration();
+      gate.pass(this);
+    }
+
+    @Override
+    public void found(@Nullable Stored stored) {
+      if (stored != null || store.disk.isSound(generation)) {
+        whole.peerWriters.complete(lookup, stored, true, epoch, this::start);
+      } else {
+        unknown();
+      }
+    }
+
+    @Override
+    public void unknown() {
+      if (store.disk.isSound(generation)) {
+        giveUp();
+      } else if (store.disk.isSound(store.indexGeneration())) {
+        start();
+      } else {
+        indexWaits.hold(lookup, this::start, this::giveUp);
+      }
+    }
+
+    private void giveUp() {
+      whole.peerWriters.complete(lookup, null, false, epoch, this::start);
+    }
+  }
+}

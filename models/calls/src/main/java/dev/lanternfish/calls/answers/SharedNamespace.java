@@ -1,0 +1,65 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.calls.wire.CallKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One namespace under all the gateways that this node has used it with, and its other writers. */
+final class SharedNamespace implements PeerWriters.Host {
+  final List<OpenNamespace> byGateway = new ArrayList<>();
+  final PeerWriters peerWriters;
+  private final AnswerStore store;
+  private final long id;
+
+  SharedNamespace(AnswerStore store, long id) {
+    this.store = store;
+    this.id = id;
+    peerWriters = new PeerWriters(id, this, store.node);
+  }
+
+  @Override
+  public BitSet ownedShards() {
+    BitSet shards = new BitSet();
+    byGateway.forEach(namespace -> shards.or(namespace.ownedShards()));
+    return shards;
+  }
+
+  @Override
+  public Map<CallKey, ? extends Pursuit> pursued() {
+    return store.pursued();
+  }
+
+  @Override
+  public Replicas replicas() {
+    return store.replicas;
+  }
+
+  @Override
+  public long uploadedAtNanos() {
+    return store.disk.uploadedAtNanos();
+  }
+
+  /** Another worker may give these to rows, so they must be replicated first. */
+  @Override
+  public CompletableFuture<List<@Nullable Stored>> read(List<CallKey> keys) {
+    CompletableFuture<Void> safe = store.replicate();
+    return store.disk.read(id, keys).thenCombine(safe, (answers, _) -> answers);
+  }
+
+  @Override
+  public CompletableFuture<Void> load(BitSet shards) {
+    shards.and(ownedShards());
+    return shards.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : byGateway.getFirst().reader.load(shards);
+  }
+
+  @Override
+  public void unload(BitSet shards) {
+    byGateway.forEach(namespace -> namespace.gate.unload(shards));
+  }
+}

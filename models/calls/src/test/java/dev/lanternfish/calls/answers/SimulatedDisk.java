@@ -1,0 +1,189 @@
+package dev.lanternfish.calls.answers;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Maps;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Loop;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
+
+/**
+ * A worker's answers in a map. It knows only what it was given or has loaded, and what it spools
+ * reaches the store with its next upload, so a kill loses up to a second of that.
+ */
+public final class SimulatedDisk implements AnswerDisk {
+  /** What all workers' disks share. Keys differ between namespaces, so one map serves them all. */
+  public static final class Store {
+    public final Map<CallKey, Stored> answers = new HashMap<>();
+    public boolean refusesUploads;
+
+    /** The look-ups of this many shards are held, as behind a long load. */
+    public int loadingShards;
+
+    public long lookUpNanos;
+
+    /** For planted bugs: how long after its write an answer can be found. */
+    public ToLongFunction<Stored> delayNanos = _ -> 0;
+  }
+
+  public boolean impaired;
+  private final Store store;
+  private final Loop loop;
+  private final Map<CallKey, Stored> known = new HashMap<>();
+  private final List<Entry> spooled = new ArrayList<>();
+  private long uploadedAtNanos;
+
+  public SimulatedDisk(Store store, Loop loop) {
+    this.store = store;
+    this.loop = loop;
+    loop.repeat(this::upload, SECONDS.toNanos(1));
+  }
+
+  private void upload() {
+    if (!store.refusesUploads) {
+      spooled.forEach(entry -> keep(store.answers, entry.key(), entry.stored()));
+      spooled.clear();
+      uploadedAtNanos = loop.nanos();
+    }
+  }
+
+  private static void keep(Map<CallKey, Stored> map, CallKey key, Stored stored) {
+    map.merge(
+        key, stored, (old, _) -> old.storedAtMillis() > stored.storedAtMillis() ? old : stored);
+  }
+
+  private <T> CompletableFuture<T> within(long nanos, T result) {
+    CompletableFuture<T> done = new CompletableFuture<>();
+    loop.schedule(() -> done.complete(result), loop.random().nextLong(100_000, nanos));
+    return done;
+  }
+
+  @Override
+  public Reader open(CacheNamespace namespace, Consumer<Lookup> again) {
+    return new Reader() {
+      /** It finds what the store had when it began, as a listing does. */
+      @Override
+      public CompletableFuture<Void> load(BitSet shards, Runnable ifSomeAreUnreadable) {
+        return within(
+                20_000_000,
+                new HashMap<>(Maps.filterKeys(store.answers, key -> shards.get(key.shard()))))
+            .thenAccept(listed -> listed.forEach((key, stored) -> keep(known, key, stored)));
+      }
+
+      /** Look-ups come back in any order, as those that must read the store do. */
+      @Override
+      public void lookUp(List<Lookup> lookups) {
+        for (Lookup lookup : lookups) {
+          if (lookup.key().shard() < store.loadingShards) {
+            lookup.held();
+            loop.schedule(() -> again.accept(lookup), SECONDS.toNanos(1));
+          } else {
+            Stored found = known.get(lookup.key());
+            loop.schedule(
+                () -> lookup.found(found),
+                store.lookUpNanos + loop.random().nextLong(100_000, 5_000_000));
+          }
+        }
+      }
+
+      @Override
+      public int segmentsLeft() {
+        return 0;
+      }
+
+      @Override
+      public CompletableFuture<RelayedReads.Found> readFor(RelayedReads.Wanted wanted) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public CompletableFuture<Long> spool(long namespace, List<Entry> entries) {
+    for (Entry entry : entries) {
+      Runnable write =
+          () -> {
+            known.put(entry.key(), entry.stored());
+            spooled.add(entry);
+          };
+      long delay = store.delayNanos.applyAsLong(entry.stored());
+      if (delay == 0) {
+        write.run();
+      } else {
+        loop.schedule(write, delay);
+      }
+    }
+    return within(500_000, 0L);
+  }
+
+  @Override
+  public void adopt(Replicas.Held replica) {
+    for (Entry entry : Entry.salvage(replica.records().read())) {
+      keep(known, entry.key(), entry.stored());
+      spooled.add(entry);
+    }
+    replica.release();
+  }
+
+  @Override
+  public CompletableFuture<Void> copy(Forwarder.Answers answers) {
+    answers.entries().forEach(entry -> keep(known, entry.key(), entry.stored()));
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<List<Stored>> read(long namespace, List<CallKey> keys) {
+    return within(500_000, keys.stream().map(known::get).toList());
+  }
+
+  @Override
+  public long uploadedAtNanos() {
+    return uploadedAtNanos;
+  }
+
+  @Override
+  public CompletableFuture<Void> uploaded() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public boolean isImpaired() {
+    return impaired;
+  }
+
+  @Override
+  public boolean isSound(int generation) {
+    return true;
+  }
+
+  @Override
+  public void onIndexReplaced(IntConsumer listener) {}
+
+  @Override
+  public CompletableFuture<Void> erase(long namespace) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void checkForErasures() {}
+
+  @Override
+  public void close() {}
+}
