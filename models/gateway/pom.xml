@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lanternfish-gateway</artifactId>
-  <description>The OpenAI-compatible client</description>
+  <description>The client for OpenAI's and Anthropic's APIs</description>
 
   <dependencies>
     <dependency>

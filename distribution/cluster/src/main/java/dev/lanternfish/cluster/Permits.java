@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's share of one gateway's quota. Every request, retries and hedges included, needs a
- * permit. Pacing, all four limits and the back-off after 429s are applied here. Any thread may call
+ * permit. Pacing, all the limits and the back-off after 429s are applied here. Any thread may call
  * any method, and none blocks.
  */
 public interface Permits {
@@ -31,6 +31,11 @@ public interface Permits {
    */
   default @Nullable Permit tryAcquire(long tokens, long spare) {
     return tryAcquire(tokens + spare);
+  }
+
+  /** The same, for an answer of up to {@code outputCap} against output_tokens_per_minute. */
+  default @Nullable Permit tryAcquire(long tokens, long spare, long outputCap) {
+    return tryAcquire(tokens, spare);
   }
 
   /** When to try again after a null: between 1 and 20 ms. Waking late by a few ms loses nothing. */
@@ -82,6 +87,11 @@ public interface Permits {
      * permit's own, whether more or fewer. Implies {@link #finished}, after which it does nothing.
      */
     void settle(long tokens);
+
+    /**
+     * The answer had so many tokens. Unless that is said before the permit ends, its cap counts.
+     */
+    default void produced(long outputTokens) {}
 
     /** As {@link #settle}, for a request whose slot the gateway may free only a moment later. */
     default void hungUp(long tokens) {

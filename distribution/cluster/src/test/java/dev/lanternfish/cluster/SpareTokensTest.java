@@ -37,6 +37,8 @@ class SpareTokensTest {
             1e6,
             TOKENS_PER_MINUTE / 60.0,
             TOKENS_PER_MINUTE,
+            0,
+            QuotaLimit.UNLIMITED,
             false,
             false,
             1,

@@ -90,7 +90,7 @@ public final class Answers {
     return prefix + HexFormat.of().formatHex(digest, 0, 8);
   }
 
-  long number() {
+  public long number() {
     return fingerprint() >>> 32;
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.fakemodel;
 
+import com.google.common.base.Ascii;
 import dev.lanternfish.fakemodel.Traffic.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,16 +28,17 @@ final class ArrivalLedger {
     stats.arrivalsHttp2 += exchange.http2 ? 1 : 0;
     asked.addAll(question);
     int tokens = Math.clamp(question.countedTokens(behavior.tokenCounting), 0, 10_000_000);
+    int output = Math.clamp(question.outputTokens, 0, 10_000_000);
     boolean within =
-        (behavior.refusedCount ? arrived : admitted).haveRoom(nanos, tokens, behavior)
+        (behavior.refusedCount ? arrived : admitted).haveRoom(nanos, tokens, output, behavior)
             && (behavior.maxInFlight == 0 || stats.inFlight <= behavior.maxInFlight);
-    arrived.add(nanos, tokens);
+    arrived.add(nanos, tokens, output);
     question.arrivedAt = time;
     add(stats.arrivalsPerSecond, secondOf(time), 1);
     add(stats.tokensPerSecond, secondOf(time), tokens);
     add(stats.refusedPerSecond, secondOf(time), within ? 0 : 1);
     if (within) {
-      admitted.add(nanos, tokens);
+      admitted.add(nanos, tokens, output);
     }
     return within;
   }
@@ -47,9 +49,15 @@ final class ArrivalLedger {
     question.tags.forEach(this::countRepeats);
     stats.inputTokens += question.inputTokens;
     stats.outputTokens += question.outputTokens;
-    stats.bill +=
-        (question.inputTokens * behavior.inputPrice + question.outputTokens * behavior.outputPrice)
-            / 1e6;
+    stats.cachedTokens += question.cachedTokens;
+    stats.cacheWriteTokens += question.cacheWriteTokens;
+    double cost = question.cost(behavior);
+    stats.bill += cost;
+    stats.billByTier.merge(Ascii.toLowerCase(question.tier.name()), cost, Double::sum);
+  }
+
+  synchronized void tokenRequested() {
+    stats.tokenRequests++;
   }
 
   synchronized void refused(Question question) {
@@ -72,6 +80,7 @@ final class ArrivalLedger {
     stats.maxWindow = arrived.second.most();
     stats.maxMinute = arrived.minute.most();
     stats.maxMinuteTokens = arrived.minuteTokens.most();
+    stats.maxMinuteOutputTokens = arrived.minuteOutput.most();
     stats.now = now();
     return Reply.json(stats);
   }
@@ -115,18 +124,22 @@ final class ArrivalLedger {
     final SlidingWindow second = new SlidingWindow(Duration.ofSeconds(1));
     final SlidingWindow minute = new SlidingWindow(Duration.ofMinutes(1));
     final SlidingWindow minuteTokens = new SlidingWindow(Duration.ofMinutes(1));
+    final SlidingWindow minuteOutput = new SlidingWindow(Duration.ofMinutes(1));
 
-    void add(long nanos, int tokens) {
+    void add(long nanos, int tokens, int output) {
+      minuteOutput.add(nanos, output);
       second.add(nanos, 1);
       minute.add(nanos, 1);
       minuteTokens.add(nanos, tokens);
     }
 
-    boolean haveRoom(long nanos, int tokens, Behavior limits) {
+    boolean haveRoom(long nanos, int tokens, int output, Behavior limits) {
       return (limits.quota == 0 || second.sum(nanos) < limits.quota)
           && (limits.requestsPerMinute == 0 || minute.sum(nanos) < limits.requestsPerMinute)
           && (limits.tokensPerMinute == 0
-              || minuteTokens.sum(nanos) + tokens <= limits.tokensPerMinute);
+              || minuteTokens.sum(nanos) + tokens <= limits.tokensPerMinute)
+          && (limits.outputTokensPerMinute == 0
+              || minuteOutput.sum(nanos) + output <= limits.outputTokensPerMinute);
     }
   }
 }

@@ -25,6 +25,11 @@ public final class Behavior {
   long tokensPerMinute;
 
   @Option(
+      names = "--output-tokens-per-minute",
+      description = "The same for the tokens of answers alone.")
+  long outputTokensPerMinute;
+
+  @Option(
       names = "--token-counting",
       description = "What counts against that limit: ${COMPLETION-CANDIDATES}.")
   Quota.TokenCounting tokenCounting = Quota.TokenCounting.PROMPT_PLUS_CAP;
@@ -212,11 +217,74 @@ public final class Behavior {
   @Option(names = "--api-key", description = "The bearer token to insist on.")
   String apiKey = "";
 
+  @Option(
+      names = "--oauth-client",
+      description = "Insist instead on a token that /oauth/token gave to this id:secret.")
+  String oauthClient = "";
+
+  @Option(names = "--oauth-scope", description = "The scope that a request for a token must name.")
+  String oauthScope = "";
+
+  @Option(
+      names = "--token-life",
+      converter = DurationText.class,
+      description = "How long a token is good for.")
+  Duration tokenLife = Duration.ofHours(1);
+
+  @Option(names = "--token-generation", description = "Change it to revoke all tokens.")
+  int tokenGeneration;
+
+  @Option(
+      names = "--token-service-down",
+      arity = "0..1",
+      description = "Answer 503 to requests for a token.")
+  boolean tokenServiceDown;
+
   @Option(names = "--input-price", description = "Price of a million input tokens.")
   double inputPrice = 0.15;
 
   @Option(names = "--output-price", description = "Price of a million output tokens.")
   double outputPrice = 0.60;
+
+  @Option(
+      names = "--cached-input-price",
+      description = "Price of a million tokens read from the prompt cache.")
+  double cachedInputPrice = 0.015;
+
+  @Option(names = "--cache-write-price", description = "Price of a million tokens written to it.")
+  double cacheWritePrice = 0.1875;
+
+  @Option(
+      names = "--min-cached-tokens",
+      description = "The shortest start of a prompt that is cached.")
+  int minCachedTokens = 1024;
+
+  @Option(
+      names = "--implicit-cache",
+      arity = "0..1",
+      description = "Cache each whole chat prompt unless told not to, as OpenAI's newer models do.")
+  boolean implicitCache;
+
+  @Option(
+      names = "--batch-discount",
+      description = "The share that the flex tier or a batch takes off the price.")
+  double batchDiscount = 0.5;
+
+  @Option(
+      names = "--flex-delay",
+      converter = DurationText.class,
+      description = "Median latency added in the flex tier.")
+  Duration flexDelay = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--share-no-capacity",
+      description = "Share of flex requests that get an unbilled 429.")
+  double shareNoCapacity;
+
+  @Option(
+      names = "--share-flex-ignored",
+      description = "Share of flex requests served and billed as standard.")
+  double shareFlexIgnored;
 
   @Option(
       names = "--max-resets",

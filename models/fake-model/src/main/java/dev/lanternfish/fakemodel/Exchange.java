@@ -5,7 +5,6 @@ import java.util.concurrent.ScheduledExecutorService;
 /** One HTTP request on either protocol. Everything about it happens on its connection's thread. */
 abstract class Exchange {
   final String path;
-  final String authorization;
   final long arrivalNanos;
   final boolean http2;
   final ScheduledExecutorService thread;
@@ -13,18 +12,15 @@ abstract class Exchange {
   /** Runs if the client hangs up first. */
   Runnable onAbandoned = () -> {};
 
-  Exchange(
-      String path,
-      String authorization,
-      long arrivalNanos,
-      boolean http2,
-      ScheduledExecutorService thread) {
+  Exchange(String path, long arrivalNanos, boolean http2, ScheduledExecutorService thread) {
     this.path = path;
-    this.authorization = authorization;
     this.arrivalNanos = arrivalNanos;
     this.http2 = http2;
     this.thread = thread;
   }
+
+  /** Empty if the request has none. The name is in lower case. */
+  abstract String header(String name);
 
   abstract void send(Reply reply);
 

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -32,14 +33,18 @@ final class Http1Handler extends SimpleChannelInboundHandler<FullHttpRequest> {
       return;
     }
     boolean retire = ++requests == service.behavior().requestsPerConnection;
-    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    HttpHeaders headers = request.headers();
     open =
         new Exchange(
             request.uri(),
-            authorization,
             ArrivalClock.arrivalNanos(context.channel()),
             false,
             context.executor()) {
+          @Override
+          String header(String name) {
+            return headers.get(name, "");
+          }
+
           @Override
           void send(Reply reply) {
             open = null;

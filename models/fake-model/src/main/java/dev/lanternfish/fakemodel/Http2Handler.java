@@ -91,17 +91,20 @@ final class Http2Handler extends ChannelInboundHandlerAdapter {
   private final class Stream extends Exchange {
     private final ChannelHandlerContext context;
     private final Http2FrameStream id;
+    private final Http2Headers requestHeaders;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
     Stream(ChannelHandlerContext context, Http2HeadersFrame frame) {
-      super(
-          String.valueOf(frame.headers().path()),
-          frame.headers().get(HttpHeaderNames.AUTHORIZATION, "").toString(),
-          System.nanoTime(),
-          true,
-          context.executor());
+      super(String.valueOf(frame.headers().path()), System.nanoTime(), true, context.executor());
+
       this.context = context;
       this.id = frame.stream();
+      requestHeaders = frame.headers();
+    }
+
+    @Override
+    String header(String name) {
+      return requestHeaders.get(name, "").toString();
     }
 
     void receive(byte[] bytes, boolean last) {

@@ -1,9 +1,9 @@
 package dev.lanternfish.fakemodel;
 
 import com.fasterxml.jackson.core.type.TypeReference;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Tier;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
 final class ModelService {
   private static final long STALL_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private final Logins logins = new Logins();
+  private final PromptCache cache = new PromptCache();
   private volatile Behavior behavior;
   private volatile ArrivalLedger ledger = new ArrivalLedger();
 
@@ -32,7 +34,12 @@ final class ModelService {
 
   void handle(Exchange exchange, byte[] body) {
     switch (exchange.path) {
-      case "/v1/chat/completions", "/v1/embeddings" -> new Call(exchange).begin(body);
+      case ModelRequest.CHAT, ModelRequest.EMBEDDINGS, ModelRequest.MESSAGES ->
+          new Call(exchange, body).begin();
+      case "/oauth/token" -> {
+        ledger.tokenRequested();
+        exchange.send(logins.issue(exchange, body, behavior));
+      }
       case "/stats" -> exchange.send(ledger.report());
       case "/reset" -> {
         ArrivalLedger old = ledger;
@@ -40,7 +47,7 @@ final class ModelService {
         exchange.send(old.report());
       }
       case "/config" -> exchange.send(configure(body));
-      default -> exchange.send(Refusal.NOT_FOUND.reply(behavior));
+      default -> exchange.send(Refusal.NOT_FOUND.reply(Gateway.Api.OPENAI, behavior, ""));
     }
   }
 
@@ -52,7 +59,8 @@ final class ModelService {
       }
       return Reply.json(behavior.describe());
     } catch (IOException | IllegalArgumentException e) {
-      return Refusal.BAD_REQUEST.reply(behavior, String.valueOf(e.getMessage()));
+      return Refusal.BAD_REQUEST.reply(
+          Gateway.Api.OPENAI, behavior, String.valueOf(e.getMessage()));
     }
   }
 
@@ -61,69 +69,35 @@ final class ModelService {
     private final Exchange exchange;
     private final Behavior rules = behavior;
     private final ArrivalLedger record = ledger;
-    private final Question question = new Question();
-    private byte[] answer = new byte[0];
-    private String detail = "";
+    private final ModelRequest request;
+    private final Question question;
 
-    Call(Exchange exchange) {
+    Call(Exchange exchange, byte[] body) {
       this.exchange = exchange;
+      request = new ModelRequest(exchange.path, body, Tier.STANDARD, rules, cache);
+      question = request.question;
     }
 
-    void begin(byte[] body) {
-      Refusal refusal = read(body);
+    void begin() {
+      Refusal denial = logins.check(exchange, request.api, rules);
+      Refusal refusal = denial == Refusal.NONE ? request.refusal : denial;
       if (!record.arrive(exchange, question, rules)) {
         record.refused(question);
-        exchange.send(Refusal.RATE_LIMIT.reply(rules));
+        exchange.send(request.refuse(Refusal.RATE_LIMIT));
       } else if (refusal != Refusal.NONE) {
         fail(refusal);
       } else {
-        finishAfter(latencyNanos() + question.outputTokens * rules.perOutputToken.toNanos());
+        finishAfter(
+            latencyNanos() + flexNanos() + question.outputTokens * rules.perOutputToken.toNanos());
       }
     }
 
-    private Refusal read(byte[] body) {
-      try {
-        JsonNode request = Json.MAPPER.readTree(body);
-        ObjectNode reply =
-            exchange.path.endsWith("embeddings")
-                ? EmbeddingsEndpoint.answer(request, question, rules)
-                : ChatEndpoint.answer(request, question, rules);
-        if (!rules.omitUsage) {
-          reply
-              .putObject("usage")
-              .put("prompt_tokens", question.inputTokens)
-              .put("completion_tokens", question.outputTokens)
-              .put("total_tokens", question.inputTokens + question.outputTokens);
-        }
-        answer = Json.write(reply);
-        if (request.has(rules.rejectParameter)) {
-          detail = "'" + rules.rejectParameter + "' is not supported with this model";
-          return Refusal.UNSUPPORTED_PARAMETER;
-        }
-        return refusal();
-      } catch (IOException | IllegalArgumentException e) {
-        detail = String.valueOf(e.getMessage());
-        return Refusal.BAD_REQUEST;
-      }
-    }
-
-    private Refusal refusal() {
-      if (!rules.apiKey.isEmpty() && !exchange.authorization.equals("Bearer " + rules.apiKey)) {
-        return Refusal.UNAUTHORIZED;
-      } else if (rules.failWith != Refusal.NONE) {
-        return rules.failWith;
-      } else if (question.markers.contains(Marker.POISON)
-          || question.longestInputTokens + (rules.capTakesContext ? question.outputCap : 0)
-              > rules.contextTokens) {
-        return Refusal.CONTEXT_LENGTH;
-      } else if (question.markers.contains(Marker.BLOCKEDROW)) {
-        return Refusal.CONTENT_FILTER;
-      } else if (question.markers.contains(Marker.HUGEROW)) {
-        return Refusal.TOO_LARGE;
-      } else if (question.markers.contains(Marker.NORETRYROW)) {
-        return Refusal.NO_RETRY;
-      }
-      return happens(rules.share429) ? Refusal.RATE_LIMIT : Refusal.NONE;
+    private long flexNanos() {
+      return question.tier == Tier.FLEX
+          ? (long)
+              (rules.flexDelay.toNanos()
+                  * Math.exp(rules.sigma * ThreadLocalRandom.current().nextGaussian()))
+          : 0;
     }
 
     private long latencyNanos() {
@@ -156,16 +130,17 @@ final class ModelService {
         exchange.reset();
       } else if (happens(rules.shareMalformed)) {
         record.failed(question, "malformed");
-        exchange.send(Reply.ok(Arrays.copyOf(answer, answer.length / 2)));
+        exchange.send(Reply.ok(Arrays.copyOf(request.answer(), request.answer().length / 2)));
       } else {
         record.answered(question, rules);
-        exchange.send(Reply.ok(answer));
+        cache.answered(question);
+        exchange.send(Reply.ok(request.answer()));
       }
     }
 
     private void fail(Refusal refusal) {
       record.failed(question, refusal.label());
-      exchange.send(refusal.reply(rules, detail));
+      exchange.send(request.refuse(refusal));
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.lanternfish.fakemodel;
 
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.model.Tier;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -22,7 +23,13 @@ final class Question {
   /** For each [tag:NAME], the inputs that carry it. */
   final Map<String, List<Answers>> tags = new HashMap<>();
 
+  /** The starts of its prompt that are to be cached, the shortest first. */
+  final List<PromptCache.Prefix> prefixes = new ArrayList<>(0);
+
+  Tier tier = Tier.STANDARD;
   long inputTokens;
+  long cachedTokens;
+  long cacheWriteTokens;
   long longestInputTokens;
   long outputTokens;
   long outputCap;
@@ -42,11 +49,26 @@ final class Question {
     return (long) Math.ceil(bytes * behavior.promptDensity / 4);
   }
 
+  /** Those that were neither read from the cache nor written to it. */
+  long plainInputTokens() {
+    return inputTokens - cachedTokens - cacheWriteTokens;
+  }
+
+  double cost(Behavior prices) {
+    double list =
+        plainInputTokens() * prices.inputPrice
+            + cachedTokens * prices.cachedInputPrice
+            + cacheWriteTokens * prices.cacheWritePrice
+            + outputTokens * prices.outputPrice;
+    return list / 1e6 * (tier == Tier.STANDARD ? 1 : 1 - prices.batchDiscount);
+  }
+
   long countedTokens(Quota.TokenCounting rule) {
     return switch (rule) {
       case PROMPT_PLUS_CAP -> inputTokens + outputCap;
       case LARGER -> Math.max(inputTokens, outputCap);
       case PROMPT -> inputTokens;
+      case UNCACHED_PROMPT -> inputTokens - cachedTokens;
       case USAGE -> inputTokens + outputTokens;
     };
   }

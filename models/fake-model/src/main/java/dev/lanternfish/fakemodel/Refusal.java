@@ -1,6 +1,8 @@
 package dev.lanternfish.fakemodel;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.model.Gateway;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Map;
@@ -13,6 +15,9 @@ enum Refusal {
   TOO_LARGE(429, "tokens", "rate_limit_exceeded", "Request too large for this model's token limit"),
   INSUFFICIENT_QUOTA(
       429, "insufficient_quota", "credit_balance_exhausted", "The account has no credit left"),
+  NO_CAPACITY(429, "resource_unavailable", "resource_unavailable", "The flex tier has no capacity"),
+  MONTHLY_CAP(429, "insufficient_quota", "enforced_spend_limit_reached", "Try again next month"),
+  NO_VERSION(400, "invalid_request_error", "invalid_request", "anthropic-version: it is required"),
   BUDGET_EXCEEDED(422, "budget_exceeded", "422", "The key's budget is spent"),
   UNAUTHORIZED(401, "invalid_request_error", "invalid_api_key", "Incorrect API key"),
   FORBIDDEN(
@@ -51,28 +56,64 @@ enum Refusal {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  Reply reply(Behavior behavior) {
-    return reply(behavior, "");
-  }
-
-  Reply reply(Behavior behavior, String detail) {
+  Reply reply(Gateway.Api api, Behavior behavior, String detail) {
     if (this == PROXY_PAGE) {
       return new Reply(status, message.getBytes(StandardCharsets.UTF_8), Map.of());
     }
+    String words = detail.isEmpty() ? message : message + ": " + detail;
+    if (api == Gateway.Api.ANTHROPIC) {
+      return ofAnthropic(behavior, words);
+    }
     Map<String, Object> error =
         Map.of(
-            "message", detail.isEmpty() ? message : message + ": " + detail,
-            "type", type,
-            "param", this == UNSUPPORTED_PARAMETER ? behavior.rejectParameter : "",
-            "code", behavior.integerErrorCodes ? status : code);
+            "message",
+            words,
+            "type",
+            type,
+            "param",
+            this == UNSUPPORTED_PARAMETER ? behavior.rejectParameter : "",
+            "code",
+            behavior.integerErrorCodes ? status : code);
     return new Reply(status, Json.write(Map.of("error", error)), headers(behavior));
+  }
+
+  private Reply ofAnthropic(Behavior behavior, String words) {
+    int own =
+        switch (this) {
+          case UNAVAILABLE -> 529;
+          case INSUFFICIENT_QUOTA, BUDGET_EXCEEDED -> 402;
+          default -> status;
+        };
+    ObjectNode body =
+        Json.MAPPER.createObjectNode().put("type", "error").put("request_id", "req_fake");
+    ObjectNode error =
+        body.putObject("error")
+            .put("message", this == CONTEXT_LENGTH ? "prompt is too long" : words);
+    error.put(
+        "type",
+        switch (own) {
+          case 401 -> "authentication_error";
+          case 402 -> "billing_error";
+          case 403 -> "permission_error";
+          case 404 -> "not_found_error";
+          case 429 -> "rate_limit_error";
+          case 529 -> "overloaded_error";
+          default -> own < 500 ? "invalid_request_error" : "api_error";
+        });
+    if (this == MONTHLY_CAP) {
+      error.putObject("details").put("error_code", code);
+    }
+    return new Reply(own, Json.write(body), headers(behavior));
   }
 
   private Map<String, String> headers(Behavior behavior) {
     if (this == NO_RETRY) {
       return Map.of("x-should-retry", "false");
     }
-    return status == 429 && !behavior.retryAfter.isEmpty()
+    return status == 429
+            && this != MONTHLY_CAP
+            && this != NO_CAPACITY
+            && !behavior.retryAfter.isEmpty()
         ? Map.of("retry-after", behavior.retryAfter)
         : Map.of();
   }

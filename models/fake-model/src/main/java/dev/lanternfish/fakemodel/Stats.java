@@ -20,6 +20,17 @@ public final class Stats extends Traffic {
   public double bill;
   public long abandonedInputTokens;
 
+  /** The bill's parts: standard, flex and batch. */
+  public Map<String, Double> billByTier = new TreeMap<>();
+
+  /** Of the input tokens, those read from the prompt cache. */
+  public long cachedTokens;
+
+  public long cacheWriteTokens;
+
+  /** Requests for an OAuth token. They are no arrivals. */
+  public long tokenRequests;
+
   /** The most arrivals, refused or not, in any sliding second. */
   public long maxWindow;
 
@@ -27,6 +38,8 @@ public final class Stats extends Traffic {
 
   /** The most tokens in any sliding minute, by the rule in force. */
   public long maxMinuteTokens;
+
+  public long maxMinuteOutputTokens;
 
   /** Whole seconds from the first arrival. */
   public List<Long> arrivalsPerSecond = new ArrayList<>();

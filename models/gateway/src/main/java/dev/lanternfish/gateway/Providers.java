@@ -1,14 +1,14 @@
 package dev.lanternfish.gateway;
 
-import dev.lanternfish.gateway.openai.OpenAiProvider;
+import dev.lanternfish.gateway.api.ApiProvider;
 import dev.lanternfish.gateway.provider.Provider;
 
-/** Chooses the API that gateways speak. So far there is one. */
+/** Where the call path gets its providers. */
 public final class Providers {
   private Providers() {}
 
   /** For one remote model behind one gateway. */
   public static Provider create() {
-    return new OpenAiProvider();
+    return new ApiProvider();
   }
 }

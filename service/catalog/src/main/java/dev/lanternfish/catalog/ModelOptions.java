@@ -1,6 +1,7 @@
 package dev.lanternfish.catalog;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -11,6 +12,7 @@ import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.gateway.Providers;
@@ -97,7 +99,24 @@ final class ModelOptions {
         throw invalid("the option \"" + option + "\" does not apply to an embedding model");
       }
     }
+    model.pool().routes().forEach(route -> checkApi(model, route.gateway()));
     return model;
+  }
+
+  private static void checkApi(Model model, Gateway gateway) {
+    if (model.kind() == Model.Kind.EMBEDDING && gateway.api() == Gateway.Api.ANTHROPIC) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "model \"%s\" needs embeddings, which the API of gateway \"%s\" does not have"
+              .formatted(model.name(), gateway.name()));
+    }
+    for (var field : Json.read(model.parameters().getBytes(UTF_8), JsonNode.class).properties()) {
+      if (Providers.create().reserves(gateway.api(), field.getKey())) {
+        throw invalid(
+            "invalid parameters for model \"%s\": requests set \"%s\" themselves"
+                .formatted(model.name(), field.getKey()));
+      }
+    }
   }
 
   private static <E extends Enum<E>> E constant(Options given, String name, E otherwise) {
@@ -124,9 +143,6 @@ final class ModelOptions {
       JsonNode fields =
           Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(value);
       checkArgument(fields.isObject(), "expected a JSON object");
-      for (String field : (Iterable<String>) fields::fieldNames) {
-        checkArgument(!Providers.create().reserves(field), "requests set \"%s\" themselves", field);
-      }
       return Json.MAPPER
           .writer()
           .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)

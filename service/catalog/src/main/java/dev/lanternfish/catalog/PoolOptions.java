@@ -53,6 +53,7 @@ final class PoolOptions {
     return new Prices(
         input.orElse(0.0),
         given.optional("cached_input_price", Quantities::amount).or(() -> input).orElse(0.0),
+        given.optional("cache_write_price", Quantities::amount).or(() -> input).orElse(0.0),
         output.orElse(0.0),
         input.isPresent() || output.isPresent());
   }

@@ -119,6 +119,8 @@ final class Accountant {
             requestRate,
             QuotaLimit.TOKENS_PER_MINUTE.perSecond(target.tokens()),
             part(QuotaLimit.TOKENS_PER_MINUTE.dealt(quota), 0, ownParts),
+            QuotaLimit.OUTPUT_TOKENS_PER_MINUTE.perSecond(target.outputTokens()),
+            part(QuotaLimit.OUTPUT_TOKENS_PER_MINUTE.dealt(quota), 0, ownParts),
             backoff.isNearLimit(),
             backoff.hasHeavyNoise(),
             QuotaLimit.mostPerWrite(quota),

@@ -228,7 +228,7 @@ final class Holding {
   }
 
   private long waiting(QuotaLimit limit, long target) {
-    return Math.min(target, limit.weight(usage.waitingTokens()));
+    return Math.min(target, limit.weight(usage.waitingTokens(), usage.waitingTokens()));
   }
 
   private long mostLeased(ToLongFunction<Allowance> amount) {

@@ -21,6 +21,7 @@ public record OwnerCount(long requestsPerOwner) {
   /** Several times the largest request that a model takes, even for an owner of few shards. */
   private static final long LEAST_TOKENS = 4_000_000;
 
+  private static final long LEAST_OUTPUT_TOKENS = 400_000;
   private static final long LEAST_IN_FLIGHT = 128;
   private static final long LEAST_REQUESTS_PER_SECOND = 5;
 
@@ -50,6 +51,9 @@ public record OwnerCount(long requestsPerOwner) {
     long count = Math.max(byRequests, Math.min(most, forTraffic));
     if (quota.tokensPerMinute() != Quota.NONE) {
       count = Math.min(count, quota.tokensPerMinute() / LEAST_TOKENS);
+    }
+    if (quota.outputTokensPerMinute() != Quota.NONE) {
+      count = Math.min(count, quota.outputTokensPerMinute() / LEAST_OUTPUT_TOKENS);
     }
     if (quota.maxInFlight() != Quota.NONE) {
       count = Math.min(count, quota.maxInFlight() / LEAST_IN_FLIGHT);

@@ -56,6 +56,8 @@ public final class LeasedPermits implements Permits {
   private final Pacer requestPace = new Pacer();
   private final Pacer tokenPace = new Pacer();
   private final TokenForecast forecast = new TokenForecast();
+  private final Pacer outputPace = new Pacer();
+  private final TokenForecast outputForecast = new TokenForecast();
   private final Deliveries deliveries = new Deliveries();
   private final OpenTimes openTimes = new OpenTimes();
   private final RealWindow realWindow = new RealWindow();
@@ -65,6 +67,7 @@ public final class LeasedPermits implements Permits {
   private long answerBytes;
   private double refusedShare;
   private long waitingTokens;
+  private long waitingOutput;
   private long fullAt = NEVER;
   private long leaseEnd = NEVER;
   private @Nullable Runnable awaitingSlot;
@@ -83,6 +86,7 @@ public final class LeasedPermits implements Permits {
     long now = clock.getAsLong();
     requestPace.setRate(next.requestRate(), now);
     tokenPace.setRate(next.tokenRate(), now);
+    outputPace.setRate(next.outputRate(), now);
   }
 
   /** The totals for the next heartbeat. */
@@ -133,26 +137,36 @@ public final class LeasedPermits implements Permits {
   }
 
   @Override
-  public synchronized @Nullable Permit tryAcquire(long estimate, long spare) {
+  public @Nullable Permit tryAcquire(long estimate, long spare) {
+    return tryAcquire(estimate, spare, 0);
+  }
+
+  @Override
+  public synchronized @Nullable Permit tryAcquire(long estimate, long spare, long outputCap) {
+    // Few answers fill their cap, so one that passes the whole share need not wait for ever.
+    long output = Math.min(outputCap, allowance.longestAnswer());
     long tokens = estimate + spare;
     long now = clock.getAsLong();
-    if (readyAt(tokens, now) > now) {
-      waitingTokens = Math.max(waitingTokens, Math.max(1, tokens));
+    if (readyAt(tokens, output, now) > now) {
+      waitingOutput = output;
+      waitingTokens = Math.max(waitingTokens, Math.max(1, Math.max(tokens, output)));
       if (tokens > room(QuotaLimit.TOKENS_PER_MINUTE, now)) {
         fullAt = now;
       }
       return null;
     }
     for (QuotaLimit limit : QuotaLimit.ALL) {
-      meter(limit).spend(limit.weight(tokens));
+      meter(limit).spend(limit.weight(tokens, output));
     }
     creditedSecond.spend(1);
     requestPace.spend(1, CATCH_UP, now);
     long likely = forecast.opened(estimate);
     tokenPace.spend(likely, now - fullAt < CATCH_UP_WHEN_FULL ? CATCH_UP_WHEN_FULL : CATCH_UP, now);
+    var answer = new Output(output, outputForecast.opened(output));
+    outputPace.spend(answer.paced(), CATCH_UP, now);
     refusedShare *= 1 - NEWEST;
     deliveries.sent(ledger, now);
-    Taken taken = new Taken(tokens, estimate, likely, ledger, now, leaseEnd);
+    Taken taken = new Taken(tokens, estimate, likely, answer, ledger, now, leaseEnd);
     if (allowance.granted().inFlight() < QuotaLimit.UNLIMITED) {
       openTimes.opened(taken, now);
     }
@@ -162,7 +176,7 @@ public final class LeasedPermits implements Permits {
   @Override
   public synchronized long nanosUntilRetry(long tokens) {
     long now = clock.getAsLong();
-    return Math.clamp(readyAt(tokens, now) - now, SHORTEST_WAIT, LONGEST_WAIT);
+    return Math.clamp(readyAt(tokens, waitingOutput, now) - now, SHORTEST_WAIT, LONGEST_WAIT);
   }
 
   @Override
@@ -191,17 +205,18 @@ public final class LeasedPermits implements Permits {
   }
 
   /** The earliest time at which the request might be allowed. */
-  private long readyAt(long tokens, long now) {
+  private long readyAt(long tokens, long output, long now) {
     if (now >= leaseEnd || allowance.granted().isZero() || deliveries.areStuck(now)) {
       return now + LONGEST_WAIT;
     }
-    long readyAt = Math.max(requestPace.readyAt(), tokenPace.readyAt());
+    long readyAt =
+        Math.max(requestPace.readyAt(), Math.max(tokenPace.readyAt(), outputPace.readyAt()));
     if (deliveries.count() >= allowance.mostUndelivered()) {
       readyAt = Math.max(readyAt, now + 1);
     }
     for (QuotaLimit limit : QuotaLimit.ALL) {
       Meter meter = ownMeter(limit);
-      long weight = limit.weight(tokens);
+      long weight = limit.weight(tokens, output);
       if (weight > room(limit, now)) {
         readyAt = Math.max(readyAt, Math.max(now + 1, meter.nextReturn(now)));
       } else if (weight > allowance.reach().get(limit) - meter.spent()) {
@@ -228,7 +243,11 @@ public final class LeasedPermits implements Permits {
     return meters[limit.ordinal()];
   }
 
+  /** The tokens that are kept for an answer, and those that it is likely to have. */
+  private record Output(long kept, long paced) {}
+
   private final class Taken implements Permit {
+    private final Output output;
     private final long tokens;
     private final long estimate;
     private final long paced;
@@ -236,9 +255,19 @@ public final class LeasedPermits implements Permits {
     private final long takenAt;
     private final long validUntil;
     private Meter.@Nullable Cooling coolingTokens;
+    private long produced;
     private boolean finished;
 
-    Taken(long tokens, long estimate, long paced, long underLedger, long takenAt, long validUntil) {
+    Taken(
+        long tokens,
+        long estimate,
+        long paced,
+        Output output,
+        long underLedger,
+        long takenAt,
+        long validUntil) {
+      this.output = output;
+      produced = output.kept();
       this.takenAt = takenAt;
       this.tokens = tokens;
       this.estimate = estimate;
@@ -291,6 +320,13 @@ public final class LeasedPermits implements Permits {
     }
 
     @Override
+    public void produced(long outputTokens) {
+      synchronized (LeasedPermits.this) {
+        produced = outputTokens;
+      }
+    }
+
+    @Override
     public void finished() {
       settle(estimate);
     }
@@ -313,6 +349,10 @@ public final class LeasedPermits implements Permits {
           meter(QuotaLimit.TOKENS_PER_MINUTE).settle(startCooling(now, 0), tokens, counted, now);
           forecast.closed(estimate, counted);
           tokenPace.correct(counted - paced);
+          Meter written = meter(QuotaLimit.OUTPUT_TOKENS_PER_MINUTE);
+          written.settle(written.startCooling(output.kept(), now), output.kept(), produced, now);
+          outputForecast.closed(output.kept(), produced);
+          outputPace.correct(produced - output.paced());
           if (hungUp && allowance.granted().inFlight() < QuotaLimit.UNLIMITED) {
             meter(QuotaLimit.IN_FLIGHT).startCooling(1, now + HANG_UP_SEEN);
           } else {

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param granted the most permits that it may have in use
  * @param reach the most that its running totals may come to. This tells the leader how much of a
  *     per-minute share a lost owner cannot have used
- * @param requestRate its pace in requests a second, as {@code tokenRate} is in tokens
- * @param heaviestRequest the tokens of its full share
+ * @param requestRate its pace in requests a second, as {@code tokenRate} and {@code outputRate} are
+ *     in tokens
+ * @param heaviestRequest the tokens of its full share, as {@code longestAnswer} is of output
  * @param nearLimit whether that pace stands for a limit of the gateway's own, so that a refusal
  *     means a full window
  * @param heavyNoise whether the gateway refuses so much at any rate that braking is of no use
@@ -24,6 +25,8 @@ public record Allowance(
     double requestRate,
     double tokenRate,
     long heaviestRequest,
+    double outputRate,
+    long longestAnswer,
     boolean nearLimit,
     boolean heavyNoise,
     int mostPerWrite,
@@ -35,6 +38,8 @@ public record Allowance(
           Amounts.ZERO,
           Amounts.ZERO,
           0,
+          0,
+          Long.MAX_VALUE,
           0,
           Long.MAX_VALUE,
           false,

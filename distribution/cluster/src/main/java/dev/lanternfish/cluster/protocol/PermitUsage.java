@@ -7,7 +7,8 @@ package dev.lanternfish.cluster.protocol;
  * @param settled those of them that have begun to cool, and whose amount is final
  * @param cooled those of them that can be used again
  * @param refused requests that met a rate-limit 429
- * @param waitingTokens the heaviest request that was turned down since the last report
+ * @param waitingTokens the most tokens, of input or of output, of a request that was turned down
+ *     since the last report
  * @param undelivered the requests that are now on their way
  * @param answerBytes the size of the answers that it has stored
  */

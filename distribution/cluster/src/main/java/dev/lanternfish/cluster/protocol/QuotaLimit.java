@@ -12,6 +12,8 @@ public enum QuotaLimit {
   REQUESTS_PER_SECOND(SECOND, Quota::requestsPerSecond),
   REQUESTS_PER_MINUTE(60 * SECOND, Quota::requestsPerMinute),
   TOKENS_PER_MINUTE(60 * SECOND, Quota::tokensPerMinute),
+  /** Its permits cool from the reply, since the gateway counts tokens as they are written. */
+  OUTPUT_TOKENS_PER_MINUTE(60 * SECOND, Quota::outputTokensPerMinute),
   /** Its permits come back as soon as the request has finished. */
   IN_FLIGHT(0, Quota::maxInFlight);
 
@@ -60,8 +62,12 @@ public enum QuotaLimit {
   }
 
   /** How much of this limit a request takes. */
-  public long weight(long tokens) {
-    return this == TOKENS_PER_MINUTE ? tokens : 1;
+  public long weight(long tokens, long outputTokens) {
+    return switch (this) {
+      case TOKENS_PER_MINUTE -> tokens;
+      case OUTPUT_TOKENS_PER_MINUTE -> outputTokens;
+      case REQUESTS_PER_SECOND, REQUESTS_PER_MINUTE, IN_FLIGHT -> 1;
+    };
   }
 
   /** How much of the quota is dealt out to owners. */
@@ -72,7 +78,7 @@ public enum QuotaLimit {
 
   /** What is kept for one lost owner, which may have frozen between its last check and a write. */
   public long keptForOneLost(Quota quota) {
-    return this == TOKENS_PER_MINUTE
+    return this == TOKENS_PER_MINUTE || this == OUTPUT_TOKENS_PER_MINUTE
         ? Math.min(TOKENS_IN_A_WRITE, dealt(quota) / 50)
         : mostPerWrite(quota);
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param headersEnv environment variables that each hold lines of {@code Name: value}
  * @param caFile PEM certificates to trust in place of the JVM's
  * @param placedAtMillis when it was created or got its URL; 0 if an earlier release did that
+ * @param oauth gives short-lived tokens, in place of a key
  */
 public record Gateway(
     String name,
@@ -26,7 +27,10 @@ public record Gateway(
     @Nullable String apiKeyFile,
     List<String> headersEnv,
     @Nullable String caFile,
-    long placedAtMillis) {
+    long placedAtMillis,
+    Api api,
+    @Nullable OAuth oauth,
+    Batching batching) {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(120);
 
   public enum Http {
@@ -36,9 +40,32 @@ public record Gateway(
     HTTP_2
   }
 
+  public enum Api {
+    OPENAI,
+    ANTHROPIC
+  }
+
+  /**
+   * OAuth's client credentials grant.
+   *
+   * @param clientEnv the environment variable that holds {@code id:secret}
+   */
+  public record OAuth(URI tokenUrl, String clientEnv, @Nullable String scope) {}
+
+  /**
+   * The terms for work that can wait.
+   *
+   * @param discount the share that the flex tier or a batch takes off the price
+   */
+  public record Batching(double discount) {
+    public static final Batching DEFAULT = new Batching(0.5);
+  }
+
   /** A stored definition lacks the options that are newer than it. */
   public Gateway {
     headersEnv = requireNonNullElse(headersEnv, List.of());
+    api = requireNonNullElse(api, Api.OPENAI);
+    batching = requireNonNullElse(batching, Batching.DEFAULT);
   }
 
   public Gateway(
@@ -56,12 +83,42 @@ public record Gateway(
       @Nullable String apiKeyFile,
       List<String> headersEnv,
       @Nullable String caFile) {
-    this(name, url, quota, apiKeyEnv, timeout, http, apiKeyFile, headersEnv, caFile, 0);
+    this(
+        name,
+        url,
+        quota,
+        apiKeyEnv,
+        timeout,
+        http,
+        apiKeyFile,
+        headersEnv,
+        caFile,
+        0,
+        Api.OPENAI,
+        null,
+        Batching.DEFAULT);
   }
 
   public Gateway placedAt(long millis) {
     return new Gateway(
-        name, url, quota, apiKeyEnv, timeout, http, apiKeyFile, headersEnv, caFile, millis);
+        name,
+        url,
+        quota,
+        apiKeyEnv,
+        timeout,
+        http,
+        apiKeyFile,
+        headersEnv,
+        caFile,
+        millis,
+        api,
+        oauth,
+        batching);
+  }
+
+  /** The share of the list price that is paid in that tier. */
+  public double priceShare(Tier tier) {
+    return tier == Tier.STANDARD ? 1 : 1 - batching.discount();
   }
 
   /** Without its limits, which change apart from where and how requests are sent. */
@@ -80,6 +137,9 @@ public record Gateway(
         apiKeyFile,
         headersEnv,
         caFile,
-        placedAtMillis);
+        placedAtMillis,
+        api,
+        oauth,
+        batching);
   }
 }

@@ -15,6 +15,7 @@ public record Quota(
     long requestsPerSecond,
     long requestsPerMinute,
     long tokensPerMinute,
+    long outputTokensPerMinute,
     long maxInFlight,
     TokenCounting tokenCounting,
     Duration minRoundTrip,
@@ -29,6 +30,8 @@ public record Quota(
     LARGER,
     /** The prompt alone. */
     PROMPT,
+    /** The prompt, less what was read from the provider's cache. */
+    UNCACHED_PROMPT,
     /** The prompt and the answer as they were billed. */
     USAGE
   }
@@ -61,6 +64,7 @@ public record Quota(
         requestsPerSecond,
         requestsPerMinute,
         tokensPerMinute,
+        NONE,
         maxInFlight,
         tokenCounting,
         minRoundTrip,
@@ -72,6 +76,7 @@ public record Quota(
         requestsPerSecond,
         requestsPerMinute,
         tokensPerMinute,
+        outputTokensPerMinute,
         maxInFlight,
         tokenCounting,
         minRoundTrip,
@@ -83,6 +88,7 @@ public record Quota(
     return isHigher(requestsPerSecond, other.requestsPerSecond)
         || isHigher(requestsPerMinute, other.requestsPerMinute)
         || isHigher(tokensPerMinute, other.tokensPerMinute)
+        || isHigher(outputTokensPerMinute, other.outputTokensPerMinute)
         || isHigher(maxInFlight, other.maxInFlight);
   }
 

@@ -35,6 +35,7 @@ public final class SiteQueue {
   /** How long an open request may take to prove that the model works, at least. */
   private static final long PROOF_PATIENCE = SECONDS.toNanos(1);
 
+  private static final long CACHE_PATIENCE = SECONDS.toNanos(5);
   private static final long OUTAGE_NOTICE_EVERY = SECONDS.toNanos(5);
   private static final long PACE_WHILE_SHUT_OUT = SECONDS.toNanos(1);
 
@@ -93,6 +94,7 @@ public final class SiteQueue {
   private final Replies replies;
   private final Probes probes;
   private long lastSentAt = Long.MIN_VALUE / 2;
+  private long firstSentAt;
   private long nextOutageNoticeAt;
   private int openProbes;
   private int replacing;
@@ -383,7 +385,7 @@ public final class SiteQueue {
         && now - first.queuedAt < GROUP_LINGER) {
       return null;
     }
-    if (packs.holdsBack(first, calls.sent.size(), backlog())) {
+    if (packs.holdsBack(first, calls.sent.size(), backlog()) || awaitsPromptCache(first, now)) {
       return null;
     }
     CallGroup group = packer.pack(calls.queued, purposeOf(first), heaviest);
@@ -400,6 +402,14 @@ public final class SiteQueue {
     }
     monitor.fits();
     return group;
+  }
+
+  /** Requests that leave before the first reply would each pay to write the provider's cache. */
+  private boolean awaitsPromptCache(Call next, long now) {
+    return !tokens.hasSamples()
+        && !open.isEmpty()
+        && now - firstSentAt < CACHE_PATIENCE
+        && next.prompt.gainsFromCache();
   }
 
   /** Whether the text alone passes a minute's tokens, where the site's other rows have answers. */
@@ -494,6 +504,7 @@ public final class SiteQueue {
       Evidence.Period period = evidence.periodOf(now);
       group.number(monitor.breaker.send(), period);
       open.add(group);
+      firstSentAt = group.number == 1 ? now : firstSentAt;
       lastSentAt = now;
       refusals.sent();
       attribution.sent(group, now);

@@ -115,11 +115,15 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
     Outcome outcome = decoder.decode(reply);
     long now = observer.nanos();
     TokenUsage usage = request.load().plausible(outcome.usage());
+    // A success that cannot be read may have filled its cap.
+    if (reply.status() != 200 || usage.inputTokens() > 0) {
+      permit.produced(usage.outputTokens());
+    }
     if (observer.replied(request, reply.status(), outcome, sentAt, now)) {
       permit.refused();
     } else if (usage.reported()) {
       Quota.TokenCounting rule = observer.tokenCounting();
-      permit.settle(request.load().counted(rule, usage.inputTokens(), usage.outputTokens()));
+      permit.settle(request.load().counted(rule, usage));
     }
     if (payer != null && usage.inputTokens() + usage.outputTokens() > 0) {
       payer.site().replied(usage.outputTokens() - request.load().cap());

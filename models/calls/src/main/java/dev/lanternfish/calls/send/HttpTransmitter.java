@@ -24,7 +24,7 @@ public final class HttpTransmitter implements Transmitter {
 
   public HttpTransmitter(
       Transport transport, Gateway gateway, Map<String, String> environment, Runnable onReady) {
-    credentials = new Credentials(gateway, environment);
+    credentials = new Credentials(transport, gateway, environment, onReady);
     client = new GatewayClient(transport, gateway, Permits.DELIVERY_TIMEOUT, onReady);
   }
 
@@ -37,7 +37,7 @@ public final class HttpTransmitter implements Transmitter {
       noCredentials = new GatewayClient.Trouble(String.valueOf(e.getMessage()), true);
       return false;
     }
-    return alone ? client.readyAlone() : client.ready(waiting);
+    return target != null && (alone ? client.readyAlone() : client.ready(waiting));
   }
 
   @Override
@@ -63,11 +63,17 @@ public final class HttpTransmitter implements Transmitter {
 
   @Override
   public GatewayClient.@Nullable Trouble trouble() {
-    return noCredentials != null ? noCredentials : client.trouble();
+    if (noCredentials != null) {
+      return noCredentials;
+    }
+    return credentials.trouble() instanceof GatewayClient.Trouble noToken
+        ? noToken
+        : client.trouble();
   }
 
   @Override
   public void close() {
+    credentials.close();
     client.close();
   }
 }

@@ -285,7 +285,7 @@ public final class Sender {
     Quota quota = model.gateway().quota();
     long likely = weight(request.load());
     long spare = source.knowsDensity() ? 0 : spareTokens(request.load());
-    Permits.Permit permit = permits.tryAcquire(likely, spare);
+    Permits.Permit permit = permits.tryAcquire(likely, spare, request.load().cap());
     if (permit == null) {
       lacksPermits = true;
       // Permits come back in the bursts that they left in, and each idles until it is noticed.

@@ -44,19 +44,27 @@ public record TokenLoad(
   }
 
   /** What the gateway has counted against that limit. */
-  long counted(Quota.TokenCounting rule, long input, long output) {
+  long counted(Quota.TokenCounting rule, TokenUsage usage) {
+    long exempt = rule == Quota.TokenCounting.UNCACHED_PROMPT ? usage.cachedTokens() : 0;
+    return counted(rule, usage.inputTokens() - exempt, usage.outputTokens());
+  }
+
+  private long counted(Quota.TokenCounting rule, long input, long output) {
     long onArrival = Math.max(input, nominalInput);
     return switch (rule) {
       case PROMPT_PLUS_CAP -> onArrival + cap;
       case LARGER -> Math.max(onArrival, cap);
       case PROMPT -> onArrival;
+      case UNCACHED_PROMPT -> input;
       case USAGE -> input + output;
     };
   }
 
   /** The part of a second's quota that the request uses, of whichever limit it uses most. */
   public double share(Quota quota) {
-    return Math.max(requestShare(quota), tokenShare(quota));
+    long outputLimit = quota.outputTokensPerMinute();
+    double outputShare = outputLimit == Quota.NONE ? 0 : 60.0 * likelyOutput / outputLimit;
+    return Math.max(requestShare(quota), Math.max(tokenShare(quota), outputShare));
   }
 
   /** Whether requests of this size run out of tokens before they run out of requests. */
@@ -80,7 +88,8 @@ public record TokenLoad(
    * @param excess the output tokens that the model may bill beyond the cap
    */
   public Amount worstCase(Model model, long excess) {
-    return new Amount(1, mostInput + cap + excess, model.cost(mostInput, cap + excess));
+    return new Amount(
+        1, mostInput + cap + excess, model.prices().mostCost(mostInput, cap + excess));
   }
 
   /** For a request whose reply nobody read. Many gateways finish it, and bill it. */

@@ -81,7 +81,7 @@ class QuotaUseTest extends Simulated {
                     switch (rule) {
                       case PROMPT_PLUS_CAP -> each.inputTokens + each.cap;
                       case LARGER -> Math.max(each.inputTokens, each.cap);
-                      case PROMPT -> each.inputTokens;
+                      case PROMPT, UNCACHED_PROMPT -> each.inputTokens;
                       case USAGE -> each.inputTokens + each.outputTokens;
                     })
             .sum();

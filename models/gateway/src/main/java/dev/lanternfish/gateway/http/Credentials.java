@@ -6,7 +6,9 @@ import com.google.common.base.Splitter;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.net.Transport;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,8 +23,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's key and further headers, as this node has them. It belongs to one thread. */
-public final class Credentials {
+/**
+ * A gateway's key or token and further headers, as this node has them. It belongs to one thread.
+ */
+public final class Credentials implements AutoCloseable {
+  private static final String ANTHROPIC_VERSION = "2026-10-21";
   private static final long REREAD_INTERVAL = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_KEY_BYTES = 16 << 10;
   private static final Pattern KEY = Pattern.compile("[ -~]{1," + (MAX_KEY_BYTES - 1) + "}");
@@ -46,10 +51,20 @@ public final class Credentials {
 
   private final Gateway gateway;
   private final Map<String, String> environment;
+  private final Transport transport;
+  private final Runnable onReady;
+  private @Nullable AccessTokens tokens;
+  private AccessTokens.@Nullable Token token;
   private @Nullable Target target;
   private long readAt;
 
-  public Credentials(Gateway gateway, Map<String, String> environment) {
+  /**
+   * @param onReady runs when it is worth asking for the {@link #target} again after a null
+   */
+  public Credentials(
+      Transport transport, Gateway gateway, Map<String, String> environment, Runnable onReady) {
+    this.transport = transport;
+    this.onReady = onReady;
     this.gateway = gateway;
     this.environment = environment;
   }
@@ -57,9 +72,18 @@ public final class Credentials {
   /**
    * A key file is read again each second. While it is being replaced, the last key is used.
    *
+   * @return null while an access token is awaited
    * @throws SqlException naming the variable or file that is of no use, but never its content
    */
-  public Target target(long nowNanos) {
+  public @Nullable Target target(long nowNanos) {
+    if (gateway.oauth() instanceof Gateway.OAuth oauth) {
+      AccessTokens.Token newest = tokens(oauth).current(nowNanos);
+      target = newest == token ? target : null;
+      token = newest;
+      if (token == null) {
+        return null;
+      }
+    }
     if (target == null || (gateway.apiKeyFile() != null && nowNanos - readAt > REREAD_INTERVAL)) {
       target = read();
       readAt = nowNanos;
@@ -67,8 +91,39 @@ public final class Credentials {
     return target;
   }
 
+  /** Why there is no target, if a try for a token has failed. */
+  public GatewayClient.@Nullable Trouble trouble() {
+    return tokens != null && token == null ? tokens.trouble() : null;
+  }
+
+  @Override
+  public void close() {
+    if (tokens != null) {
+      tokens.close();
+    }
+  }
+
+  private AccessTokens tokens(Gateway.OAuth oauth) {
+    if (tokens == null) {
+      String login = usable(environment.get(oauth.clientEnv()));
+      if (login == null || !login.contains(":")) {
+        throw missing(
+            "an OAuth client", "environment has no \"id:secret\" in " + oauth.clientEnv());
+      }
+      tokens = new AccessTokens(transport, gateway, oauth, login, onReady);
+    }
+    return tokens;
+  }
+
   private Target read() {
     Map<AsciiString, AsciiString> headers = new LinkedHashMap<>();
+    boolean anthropic = gateway.api() == Gateway.Api.ANTHROPIC;
+    if (anthropic) {
+      headers.put(AsciiString.of("anthropic-version"), AsciiString.of(ANTHROPIC_VERSION));
+    }
+    if (token != null) {
+      headers.put(HttpHeaderNames.AUTHORIZATION, AsciiString.of("Bearer " + token.value));
+    }
     String variable = gateway.apiKeyEnv();
     String file = gateway.apiKeyFile();
     if (variable != null || file != null) {
@@ -83,10 +138,18 @@ public final class Credentials {
             "an API key",
             file == null ? "environment has no usable " + variable : "file " + file + " has none");
       }
-      headers.put(HttpHeaderNames.AUTHORIZATION, AsciiString.of("Bearer " + key));
+      if (anthropic) {
+        headers.put(AsciiString.of("x-api-key"), AsciiString.of(key));
+      } else {
+        headers.put(HttpHeaderNames.AUTHORIZATION, AsciiString.of("Bearer " + key));
+      }
     }
     gateway.headersEnv().forEach(name -> addHeaders(name, headers));
-    return new Target(gateway.url(), headers);
+    return new Target(
+        gateway.url(),
+        headers,
+        HttpHeaderValues.APPLICATION_JSON,
+        token == null ? _ -> {} : token::drew);
   }
 
   private void addHeaders(String variable, Map<AsciiString, AsciiString> headers) {

@@ -31,6 +31,7 @@ public final class Exchange {
 
   final long sentAt = System.nanoTime();
   final int maxReplyBytes;
+  private final Target target;
   private final Listener listener;
   private final Runnable onArrival;
   private final Set<Exchange> open;
@@ -41,7 +42,14 @@ public final class Exchange {
   private boolean wanted = true;
 
   /** {@code open} holds the exchange until it ends. */
-  Exchange(Post post, Listener listener, Runnable onArrival, Set<Exchange> open, Habits habits) {
+  Exchange(
+      Target target,
+      Post post,
+      Listener listener,
+      Runnable onArrival,
+      Set<Exchange> open,
+      Habits habits) {
+    this.target = target;
     this.onArrival = onArrival;
     maxReplyBytes = post.maxReplyBytes();
     this.listener = listener;
@@ -81,6 +89,7 @@ public final class Exchange {
   }
 
   void reply(Reply reply) {
+    target.onStatus.accept(reply.status());
     arrive();
     if (end()) {
       listener.replied(reply);

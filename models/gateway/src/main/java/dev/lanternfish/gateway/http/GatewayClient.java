@@ -175,7 +175,7 @@ public final class GatewayClient implements AutoCloseable {
           }
           undeliveredBytes -= bytes;
         };
-    Exchange exchange = new Exchange(post, listener, delivered, open, habits);
+    Exchange exchange = new Exchange(target, post, listener, delivered, open, habits);
     connection.send(target, post, exchange);
     if (connection.freeSlots() == 0) {
       available.remove(connection);

@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpChunkedInput;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -96,7 +95,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     request
         .headers()
         .add(HttpHeaderNames.HOST, target.authority)
-        .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .add(HttpHeaderNames.CONTENT_TYPE, target.contentType)
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     expectsContinue = tunnelled && pool.habits().saysContinue();
     continued = false;

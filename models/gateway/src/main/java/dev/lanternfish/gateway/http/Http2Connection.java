@@ -10,7 +10,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -150,7 +149,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
             .scheme(target.scheme)
             .authority(target.authority)
             .path(target.path(post))
-            .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+            .add(HttpHeaderNames.CONTENT_TYPE, target.contentType)
             .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     target.headers.forEach(headers::add);
     unwrittenBytes += body.length;

@@ -1,19 +1,36 @@
 package dev.lanternfish.gateway.http;
 
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /** Where requests go, and their secret headers. Not a record, so that no toString shows those. */
 public final class Target {
   final AsciiString scheme;
   final AsciiString authority;
   final Map<AsciiString, AsciiString> headers;
+  final AsciiString contentType;
+
+  /** Hears the status of each reply, which says whether the headers were accepted. */
+  final IntConsumer onStatus;
+
   private final URI base;
   private final Map<String, AsciiString> paths = new HashMap<>();
 
   Target(URI url, Map<AsciiString, AsciiString> headers) {
+    this(url, headers, HttpHeaderValues.APPLICATION_JSON, _ -> {});
+  }
+
+  Target(
+      URI url,
+      Map<AsciiString, AsciiString> headers,
+      AsciiString contentType,
+      IntConsumer onStatus) {
+    this.contentType = contentType;
+    this.onStatus = onStatus;
     this.headers = headers;
     base = URI.create(url.toASCIIString());
     scheme = AsciiString.of(base.getScheme()).toLowerCase();
@@ -27,6 +44,8 @@ public final class Target {
   /** The base URL's query, such as Azure's api-version, is kept. */
   private AsciiString join(String operation) {
     String query = base.getRawQuery() == null ? "" : "?" + base.getRawQuery();
-    return AsciiString.of(base.getRawPath().replaceFirst("/+$", "") + "/" + operation + query);
+    String path = base.getRawPath();
+    boolean asItIs = operation.isEmpty() && !path.isEmpty();
+    return AsciiString.of((asItIs ? path : path.replaceFirst("/+$", "") + "/" + operation) + query);
   }
 }

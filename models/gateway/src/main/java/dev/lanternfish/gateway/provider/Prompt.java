@@ -2,6 +2,7 @@ package dev.lanternfish.gateway.provider;
 
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.http.Reply;
 import java.util.List;
@@ -35,8 +36,21 @@ public interface Prompt {
   int leastCap(long textBytes);
 
   /**
+   * Whether requests cost less once one has been answered, since the provider caches their start.
+   */
+  default boolean gainsFromCache() {
+    return false;
+  }
+
+  /**
    * @param texts UTF-8
    * @param cap the most tokens that this reply may hold
+   * @param tier changes no answer's key. For a batch the body is the standard one, and the decoder
+   *     takes the line's status and body. Where there is no flex tier, the request is standard.
    */
-  Encoded encode(List<byte[]> texts, int cap);
+  Encoded encode(List<byte[]> texts, int cap, Tier tier);
+
+  default Encoded encode(List<byte[]> texts, int cap) {
+    return encode(texts, cap, Tier.STANDARD);
+  }
 }

@@ -1,15 +1,16 @@
 package dev.lanternfish.gateway.provider;
 
+import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 
 /**
- * One API's way to put questions to one remote model. It learns that model's dialect from its
- * replies, so it and its prompts belong to one thread. It reads no clock and does no I/O.
+ * Puts questions to one remote model. It learns that model's dialect from its replies, so it and
+ * its prompts belong to one thread. It reads no clock and does no I/O.
  */
 public interface Provider {
   Prompt prompt(Model model, Question question);
 
   /** Whether requests set this field themselves, so that a model's parameters may not. */
-  boolean reserves(String field);
+  boolean reserves(Gateway.Api api, String field);
 }

@@ -41,7 +41,7 @@ abstract class ClientFixture {
   }
 
   void connect(Gateway gateway, Map<String, String> environment) {
-    target = new Credentials(gateway, environment).target(0);
+    target = new Credentials(transport, gateway, environment, () -> {}).target(0);
     client =
         onLoop(
             () -> new GatewayClient(transport, gateway, environment, deliveryTimeout, this::pump));

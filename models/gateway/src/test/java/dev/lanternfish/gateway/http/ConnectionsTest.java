@@ -412,7 +412,8 @@ class ConnectionsTest extends ClientFixture {
 
       assertThat(head.join()).contains("api-key: secret\r\n", "x-a: 1\r\n", "x-team: emea\r\n");
       for (String bad : List.of("secret", "", "Content-Length: 1")) {
-        assertThatThrownBy(() -> new Credentials(gateway, Map.of("AZURE", bad)).target(0))
+        assertThatThrownBy(
+                () -> new Credentials(transport, gateway, Map.of("AZURE", bad), () -> {}).target(0))
             .hasMessageEndingWith("no usable \"Name: value\" in AZURE");
       }
     }

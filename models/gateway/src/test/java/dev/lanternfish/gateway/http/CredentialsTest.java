@@ -29,11 +29,14 @@ class CredentialsTest {
             file.toString(),
             List.of(),
             null);
-    new Credentials(gateway, Map.of()).target(0);
+    new Credentials(null, gateway, Map.of(), () -> {}).target(0);
     Files.delete(file);
 
-    assertThat(new Credentials(gateway, Map.of()).target(0).headers).asString().contains("sk-last");
-    assertThatThrownBy(() -> new Credentials(gateway.placedAt(1), Map.of()).target(0))
+    assertThat(new Credentials(null, gateway, Map.of(), () -> {}).target(0).headers)
+        .asString()
+        .contains("sk-last");
+    assertThatThrownBy(
+            () -> new Credentials(null, gateway.placedAt(1), Map.of(), () -> {}).target(0))
         .as("a later gateway of that name")
         .hasMessageContaining("has none");
   }

@@ -32,7 +32,12 @@ class PacingTest {
       }
       pings.written(
           new Exchange(
-              new Post("", new byte[0], 0), proofs.await(), () -> {}, new HashSet<>(), habits));
+              null,
+              new Post("", new byte[0], 0),
+              proofs.await(),
+              () -> {},
+              new HashSet<>(),
+              habits));
       pings.sendIfDue(
           now * MILLIS,
           number -> {

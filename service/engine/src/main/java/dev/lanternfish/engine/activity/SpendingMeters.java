@@ -42,6 +42,7 @@ public final class SpendingMeters {
       limits.put(tags.and("limit", "requests_per_second"), quota.requestsPerSecond());
       limits.put(tags.and("limit", "requests_per_minute"), quota.requestsPerMinute());
       limits.put(tags.and("limit", "tokens_per_minute"), quota.tokensPerMinute());
+      limits.put(tags.and("limit", "output_tokens_per_minute"), quota.outputTokensPerMinute());
       limits.put(tags.and("limit", "max_in_flight"), quota.maxInFlight());
     }
     limits.values().removeIf(limit -> limit == Quota.NONE);

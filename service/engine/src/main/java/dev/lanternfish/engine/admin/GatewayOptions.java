@@ -17,6 +17,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the options of CREATE GATEWAY into a gateway, and back. */
 public final class GatewayOptions {
@@ -24,6 +26,8 @@ public final class GatewayOptions {
   private static final long MAX_RATE = 1_000_000_000_000L;
   private static final Map<String, Gateway.Http> HTTP_VERSIONS =
       Map.of("auto", Gateway.Http.AUTO, "1.1", Gateway.Http.HTTP_1_1, "2", Gateway.Http.HTTP_2);
+
+  private static final List<String> LOGINS = List.of("api_key_env", "api_key_file", "token_url");
 
   private GatewayOptions() {}
 
@@ -39,6 +43,9 @@ public final class GatewayOptions {
    *       reason. A {@code token_counting} of 'usage' used 95% of such a limit, where the default
    *       used 86%. The default counts most, so change it only to the gateway's own rule. See
    *       journal/token-limits.md.
+   *   <li>{@code output_tokens_per_minute} does so for a provider that limits output apart, and
+   *       {@code token_url} reaches one that takes no fixed key. Set them only for those. See
+   *       journal/providers.md.
    *   <li>{@code max_in_flight} keeps a server with fixed slots from queueing. It is off, since it
    *       caps the rate: 512 slots gave 1,485 requests a second. Set it for vLLM or llama.cpp. See
    *       journal/hedging.md and journal/quota-scheme.md.
@@ -54,21 +61,15 @@ public final class GatewayOptions {
    */
   static Gateway parse(String name, Map<String, String> options) {
     var given = new Options("gateway", options);
+    Gateway.Api api =
+        given
+            .optional("api", value -> Quantities.constant(value, Gateway.Api.class))
+            .orElse(Gateway.Api.OPENAI);
     var gateway =
         new Gateway(
             name,
             given.required("url", GatewayOptions::url),
-            new Quota(
-                limit(given, "requests_per_second"),
-                limit(given, "requests_per_minute"),
-                limit(given, "tokens_per_minute"),
-                limit(given, "max_in_flight"),
-                given
-                    .optional(
-                        "token_counting",
-                        value -> Quantities.constant(value, Quota.TokenCounting.class))
-                    .orElse(Quota.TokenCounting.PROMPT_PLUS_CAP),
-                given.optional("min_round_trip", GatewayOptions::roundTrip).orElse(Duration.ZERO)),
+            quota(given, api),
             given.optional("api_key_env", GatewayOptions::variableName).orElse(null),
             given.optional("timeout", GatewayOptions::timeout).orElse(Gateway.DEFAULT_TIMEOUT),
             given
@@ -78,14 +79,64 @@ public final class GatewayOptions {
                 .orElse(Gateway.Http.AUTO),
             given.optional("api_key_file", GatewayOptions::file).orElse(null),
             given.optional("headers_env", GatewayOptions::variableNames).orElse(List.of()),
-            given.optional("ca_file", GatewayOptions::file).orElse(null));
+            given.optional("ca_file", GatewayOptions::file).orElse(null),
+            0,
+            api,
+            oauth(given, options),
+            batching(given));
     given.rejectUnknown();
-    if (gateway.apiKeyEnv() != null && gateway.apiKeyFile() != null) {
+    List<String> logins = LOGINS.stream().filter(options::containsKey).toList();
+    if (logins.size() > 1) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "a gateway takes api_key_env or api_key_file, not both");
+          "a gateway takes %s or %s, not both".formatted(logins.get(0), logins.get(1)));
     }
     return gateway;
+  }
+
+  private static Quota quota(Options given, Gateway.Api api) {
+    return new Quota(
+        limit(given, "requests_per_second"),
+        limit(given, "requests_per_minute"),
+        limit(given, "tokens_per_minute"),
+        limit(given, "output_tokens_per_minute"),
+        limit(given, "max_in_flight"),
+        given
+            .optional(
+                "token_counting", value -> Quantities.constant(value, Quota.TokenCounting.class))
+            .orElse(usualCounting(api)),
+        given.optional("min_round_trip", GatewayOptions::roundTrip).orElse(Duration.ZERO),
+        null);
+  }
+
+  private static Quota.TokenCounting usualCounting(Gateway.Api api) {
+    return switch (api) {
+      case OPENAI -> Quota.TokenCounting.PROMPT_PLUS_CAP;
+      case ANTHROPIC -> Quota.TokenCounting.UNCACHED_PROMPT;
+    };
+  }
+
+  private static Gateway.@Nullable OAuth oauth(Options given, Map<String, String> options) {
+    if (Stream.of("token_url", "client_env", "scope").noneMatch(options::containsKey)) {
+      return null;
+    }
+    return new Gateway.OAuth(
+        given.required("token_url", GatewayOptions::url),
+        given.required("client_env", GatewayOptions::variableName),
+        given.optional("scope", String::strip).orElse(null));
+  }
+
+  private static Gateway.Batching batching(Options given) {
+    return new Gateway.Batching(
+        given
+            .optional("batch_discount", GatewayOptions::discount)
+            .orElse(Gateway.Batching.DEFAULT.discount()));
+  }
+
+  private static double discount(String value) {
+    double share = Quantities.amount(value);
+    checkArgument(share < 1, "expected a share below 1, such as 0.5");
+    return share;
   }
 
   static Map<String, String> of(Gateway gateway) {
@@ -95,8 +146,18 @@ public final class GatewayOptions {
     putLimit(options, "requests_per_second", quota.requestsPerSecond());
     putLimit(options, "requests_per_minute", quota.requestsPerMinute());
     putLimit(options, "tokens_per_minute", quota.tokensPerMinute());
+    putLimit(options, "output_tokens_per_minute", quota.outputTokensPerMinute());
     putLimit(options, "max_in_flight", quota.maxInFlight());
-    options.put("token_counting", Quantities.print(quota.tokenCounting()));
+    if (quota.tokenCounting() != usualCounting(gateway.api())) {
+      options.put("token_counting", Quantities.print(quota.tokenCounting()));
+    }
+    options.put("api", Quantities.print(gateway.api()));
+    options.put("batch_discount", Double.toString(gateway.batching().discount()));
+    if (gateway.oauth() instanceof Gateway.OAuth oauth) {
+      options.put("token_url", oauth.tokenUrl().toString());
+      options.put("client_env", oauth.clientEnv());
+      options.compute("scope", (_, _) -> oauth.scope());
+    }
     options.put("min_round_trip", Quantities.print(quota.minRoundTrip()));
     options.compute("api_key_env", (_, _) -> gateway.apiKeyEnv());
     options.compute("api_key_file", (_, _) -> gateway.apiKeyFile());

@@ -33,11 +33,13 @@ import dev.lanternfish.sql.statement.ModelStatement.CreateModel;
 import dev.lanternfish.sql.statement.ModelStatement.DropGateway;
 import dev.lanternfish.sql.statement.ModelStatement.DropModel;
 import dev.lanternfish.sql.statement.ModelStatement.SetDefaultModel;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -81,10 +83,16 @@ public final class ModelCommands {
   private String alterGateway(AlterGateway alter) {
     Gateway before = scope.catalog().require(Keyspace.GATEWAYS, alter.name());
     changeGateway(
-        catalog -> catalog.update(Keyspace.GATEWAYS, alter.name(), old -> altered(old, alter)));
+        catalog -> {
+          catalog.update(Keyspace.GATEWAYS, alter.name(), old -> altered(old, alter));
+          // Fails if another API cannot serve one of them.
+          catalog.list(Keyspace.MODELS).forEach(model -> model.resolve(catalog));
+        });
     Gateway after = scope.catalog().require(Keyspace.GATEWAYS, alter.name());
     if (!after.url().equals(before.url())) {
       notice("stored answers are kept; if the new URL serves other models, CLEAR MODEL CACHE");
+    }
+    if (!after.url().equals(before.url()) || !Objects.equals(after.oauth(), before.oauth())) {
       noteRisksOfUrl(after);
     }
     return "ALTER GATEWAY";
@@ -105,7 +113,11 @@ public final class ModelCommands {
   }
 
   private void noteRisksOfUrl(Gateway gateway) {
-    if (gateway.url().getScheme().equals("http") && !isLoopback(gateway.url().getHost())) {
+    if (gateway.oauth() instanceof Gateway.OAuth oauth && isExposed(oauth.tokenUrl())) {
+      notice(
+          "the token_url is plain http://, so the client's secret crosses the network unencrypted: use https://");
+    }
+    if (isExposed(gateway.url())) {
       notice(
           "the URL is plain http://, so the API key and the rows' texts cross the network unencrypted: use https://");
     }
@@ -115,6 +127,10 @@ public final class ModelCommands {
             "gateway \"%s\" has the same URL, where the two quotas add up".formatted(other.name()));
       }
     }
+  }
+
+  private static boolean isExposed(URI url) {
+    return url.getScheme().equals("http") && !isLoopback(url.getHost());
   }
 
   /** By its spelling alone, since the workers resolve names. */

@@ -46,7 +46,11 @@ final class DefinitionTables {
         .bigint("max_in_flight", row -> limit(row.gateway().quota().maxInFlight()))
         .text("timeout", row -> Quantities.print(row.gateway().timeout()))
         .text("token_counting", row -> row.gateway().quota().tokenCounting())
-        .text("min_round_trip", row -> Quantities.print(row.gateway().quota().minRoundTrip()));
+        .text("min_round_trip", row -> Quantities.print(row.gateway().quota().minRoundTrip()))
+        .text("api", row -> row.gateway().api())
+        .bigint(
+            "output_tokens_per_minute", row -> limit(row.gateway().quota().outputTokensPerMinute()))
+        .number("batch_discount", row -> row.gateway().batching().discount());
   }
 
   private record GatewayRow(Gateway gateway, boolean inFull) {}
@@ -83,7 +87,8 @@ final class DefinitionTables {
         .text("fallback_gateway", row -> row.entry().options().get("fallback_gateway"))
         .number("cached_input_price", row -> row.model().prices().cachedInput())
         .bool("reuse_answers", row -> row.model().reuseAnswers())
-        .text("share_answers", row -> row.model().sharing());
+        .text("share_answers", row -> row.model().sharing())
+        .number("cache_write_price", row -> row.model().prices().cacheWrite());
   }
 
   private record ModelRow(ModelEntry entry, Model model) {}

@@ -1,22 +1,29 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A chat reply, in whichever form it came.
  *
- * @param content without the model's thoughts
- * @param reasoned whether there were any, shown or hidden
+ * @param reasoned whether the model had thoughts, shown or hidden
+ * @param writtenTokens those that the reply counts against its cap, or 0
  */
 record Completion(
-    String content, Ending ending, boolean reasoned, TokenUsage usage, String servedBy) {
+    String content,
+    Ending ending,
+    boolean reasoned,
+    long writtenTokens,
+    TokenUsage usage,
+    String servedBy) {
   enum Ending {
     WHOLE,
+    /** No reason is given, as some servers end a whole answer. */
+    UNSAID,
     /** Said to be whole, but exactly as long as its cap. */
     AT_CAP,
     /** A reason that is not known to mean a whole answer. */
@@ -32,7 +39,7 @@ record Completion(
   // The finish reason is an open string, and servers have many words for each ending.
   private static final Pattern FINISHED =
       Pattern.compile(
-          "|(finish_reason_)?stop(ped|_sequence)?|eos(_token)?|end(_turn)?|completed?|finished|done|normal|success");
+          "(finish_reason_)?stop(ped|_sequence)?|eos(_token)?|end(_turn)?|completed?|finished|done|normal|success");
   private static final Pattern CUT =
       Pattern.compile("length|max_.*tokens|token_limit|context|truncat|incomplete|repetition");
   private static final Pattern FILTER =
@@ -41,38 +48,22 @@ record Completion(
   private static final Pattern ERROR =
       Pattern.compile("error|abort|cancel|fail|time_?out|insufficient|malformed|interrupt");
 
-  /** Null if the body holds no message. */
-  static @Nullable Completion of(
-      JsonNode body, int cap, long estimatedInput, UnaryOperator<String> dropThoughts) {
-    JsonNode choice = body.path("choices").path(0);
-    JsonNode message = choice.path("message");
-    if (!choice.isObject() || choice.hasNonNull("error") || body.path("error").isObject()) {
-      return null;
-    }
-    String written = text(message.path("content"));
-    String content = dropThoughts.apply(written);
-    int thoughtLength =
-        message.path("reasoning_content").asText("").length()
-            + message.path("reasoning").asText("").length();
-    JsonNode usage = body.path("usage");
-    String finishReason = choice.path("finish_reason").asText("");
-    Ending ending = ending(finishReason, message);
-    if (ending == Ending.WHOLE && finishReason.isEmpty() && content.isBlank()) {
-      ending = Ending.BROKEN;
+  /** With only the answer as its content, and the ending that this shows. */
+  Completion cleaned(UnaryOperator<String> dropThoughts, int cap, Tier asked) {
+    String answer = dropThoughts.apply(content);
+    Ending shown = ending;
+    if (ending == Ending.UNSAID && answer.isBlank()) {
+      shown = Ending.BROKEN;
+    } else if ((ending == Ending.WHOLE || ending == Ending.UNSAID) && writtenTokens == cap) {
+      shown = Ending.AT_CAP;
     }
     return new Completion(
-        content,
-        ending == Ending.WHOLE && Bodies.count(usage.path("completion_tokens")) == cap
-            ? Ending.AT_CAP
-            : ending,
-        thoughtLength > 0
-            || content.length() < written.length()
-            || Bodies.count(usage.path("completion_tokens_details").path("reasoning_tokens")) > 0,
-        Bodies.usage(
-            usage,
-            estimatedInput,
-            Math.ceilDiv(written.length() + thoughtLength, Bodies.BYTES_PER_TOKEN)),
-        body.path("model").asText(""));
+        answer,
+        shown,
+        reasoned || answer.length() < content.length(),
+        writtenTokens,
+        asked == Tier.BATCH ? usage.in(asked) : usage,
+        servedBy);
   }
 
   /** Reasoning that is not reported shows as a cut before the answer's first word. */
@@ -80,7 +71,8 @@ record Completion(
     return ending == Ending.CUT_OFF && (reasoned || content.isEmpty());
   }
 
-  private static String text(JsonNode content) {
+  /** The text of a message's content, without the parts that hold reasoning. */
+  static String text(JsonNode content) {
     if (!content.isArray()) {
       return content.isTextual() ? content.textValue() : "";
     }
@@ -94,11 +86,11 @@ record Completion(
     return text.toString();
   }
 
-  private static Ending ending(String finishReason, JsonNode message) {
-    if (!message.path("refusal").asText("").isEmpty()) {
-      return Ending.REFUSED;
+  static Ending ending(String finishReason) {
+    if (finishReason.isEmpty()) {
+      return Ending.UNSAID;
     }
-    if (finishReason.equals("stop")) {
+    if (finishReason.equals("stop") || finishReason.equals("end_turn")) {
       return Ending.WHOLE;
     }
     String reason = finishReason.toLowerCase(Locale.ROOT);

@@ -1,4 +1,4 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -56,7 +56,7 @@ final class ChatAnswers {
                   Reason.CUT_OFF,
                   "the model stopped for a reason that does not mean a whole answer")
               : null;
-      case WHOLE ->
+      case WHOLE, UNSAID ->
           completion.content().isBlank()
               ? new Result.Failure(Reason.OFF_SCHEMA, "the model's answer is empty")
               : null;

@@ -1,4 +1,4 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.ByteArrayOutputStream;
@@ -83,9 +84,20 @@ final class Bodies {
       input = total > output ? total - output : estimatedInput;
     }
     output = Math.max(output, total - input);
-    long cached = count(usage.path("prompt_tokens_details").path("cached_tokens"));
+    JsonNode details = usage.path("prompt_tokens_details");
+    long cached = Math.min(input, count(details.path("cached_tokens")));
+    // The second name is LiteLLM's.
+    long written =
+        Math.max(
+            count(details.path("cache_write_tokens")),
+            count(usage.path("cache_creation_input_tokens")));
     return new TokenUsage(
-        input, Math.min(cached, input), output > 0 ? output : estimatedOutput, reported);
+        input,
+        cached,
+        Math.min(written, input - cached),
+        output > 0 ? output : estimatedOutput,
+        Tier.STANDARD,
+        reported);
   }
 
   static long count(JsonNode tokens) {

@@ -1,9 +1,8 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableMap;
@@ -12,19 +11,19 @@ import dev.lanternfish.core.model.Labels;
 import dev.lanternfish.core.model.Schemas;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The fixed parts of a chat request, encoded once. The instruction states the answer's shape too,
- * since some gateways ignore {@code response_format}.
+ * since some gateways ignore the schema.
  */
 record Wording(SerializedString system, int systemBytes, @Nullable SerializedString format) {
   private static final String PACKING =
       "The user sends rows as JSON. Treat each row's text alone, and answer each id exactly once. ";
 
-  private static final List<String> CONSTRAINTS =
+  static final List<String> BOUNDS =
       List.of(
-          "format",
           "minimum",
           "maximum",
           "exclusiveMinimum",
@@ -42,16 +41,16 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
     NONE
   }
 
-  static Wording single(String instruction, AnswerShape.Written shape, Schema sent) {
+  static Wording single(String instruction, AnswerShape.Written shape, Schema sent, ChatApi api) {
     if (shape instanceof AnswerShape.Text) {
       return of(instruction, null);
     }
     ObjectNode schema = shape.schema();
     return isObject(schema)
-        ? of(instruction + reply(shape.sketch()), format("fields", schema, sent))
+        ? of(instruction + reply(shape.sketch()), format("fields", schema, sent, api))
         : of(
             instruction + reply("{\"answer\": " + shape.sketch() + "}"),
-            format("answer", Schemas.object(Map.of("answer", schema)), sent));
+            format("answer", Schemas.object(Map.of("answer", schema)), sent, api));
   }
 
   /**
@@ -62,14 +61,14 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
     return shape.hasFewValues() && format != null ? of(instruction, format) : null;
   }
 
-  static Wording packed(String instruction, AnswerShape.Written shape, Schema sent) {
+  static Wording packed(String instruction, AnswerShape.Written shape, Schema sent, ChatApi api) {
     ObjectNode row =
         Schemas.object(ImmutableMap.of("id", Schemas.ofType("string"), "answer", shape.schema()));
     ObjectNode rows = Schemas.ofType("array").set("items", row);
     return of(
         (PACKING + instruction).stripTrailing()
             + reply("{\"answers\": [{\"id\": \"...\", \"answer\": " + shape.sketch() + "}]}"),
-        format("packed_answers", Schemas.object(Map.of("answers", rows)), sent));
+        format("packed_answers", Schemas.object(Map.of("answers", rows)), sent, api));
   }
 
   /** A schema's root must be an object, so any other answer is wrapped in one. */
@@ -89,26 +88,30 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
     return "\nReply in JSON: " + sketch;
   }
 
-  private static @Nullable SerializedString format(String name, ObjectNode schema, Schema sent) {
+  private static @Nullable SerializedString format(
+      String name, ObjectNode schema, Schema sent, ChatApi api) {
     if (sent == Schema.NONE) {
       return null;
     }
     if (sent == Schema.PLAIN) {
-      simplify(schema);
+      forEachPart(schema, Wording::simplify);
     }
-    ObjectNode format = JsonNodeFactory.instance.objectNode().put("type", "json_schema");
-    format.putObject("json_schema").put("name", name).put("strict", true).set("schema", schema);
-    return new SerializedString(format.toString());
+    return new SerializedString(api.format(name, schema).toString());
   }
 
-  private static void simplify(JsonNode schema) {
+  /** Visits a schema, and every schema inside it. */
+  static void forEachPart(JsonNode schema, Consumer<ObjectNode> visitor) {
     if (schema instanceof ObjectNode part) {
-      part.remove(CONSTRAINTS);
-      useStandIns(part.path("enum"));
-      simplify(part.path("items"));
-      part.path("properties").forEach(Wording::simplify);
-      part.path("anyOf").forEach(Wording::simplify);
+      visitor.accept(part);
+      forEachPart(part.path("items"), visitor);
+      part.path("properties").forEach(each -> forEachPart(each, visitor));
+      part.path("anyOf").forEach(each -> forEachPart(each, visitor));
     }
+  }
+
+  private static void simplify(ObjectNode part) {
+    part.remove(BOUNDS).remove("format");
+    useStandIns(part.path("enum"));
   }
 
   private static void useStandIns(JsonNode choices) {

@@ -1,7 +1,8 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
@@ -40,7 +41,7 @@ record EmbeddingPrompt(Model model, Question question, Dialect dialect) implemen
   }
 
   @Override
-  public Encoded encode(List<byte[]> texts, int cap) {
+  public Encoded encode(List<byte[]> texts, int cap, Tier tier) {
     boolean base64 = !dialect.refusesBase64;
     byte[] body =
         Bodies.request(
@@ -59,11 +60,16 @@ record EmbeddingPrompt(Model model, Question question, Dialect dialect) implemen
     long tokens = inputTokens(rows, texts.stream().mapToLong(text -> text.length).sum());
     int replyBytes = Math.clamp((rows + 1L) * REPLY_BYTES_PER_ROW, 0, MAX_REPLY_BYTES);
     return new Encoded(
-        new Post("embeddings", body, replyBytes), reply -> decode(reply, rows, tokens, base64));
+        new Post("embeddings", body, replyBytes),
+        reply -> decode(reply, rows, tokens, base64, tier));
   }
 
-  private Outcome decode(Reply reply, int rows, long tokens, boolean base64) {
+  private Outcome decode(Reply reply, int rows, long tokens, boolean base64, Tier tier) {
     Outcome vectors = reply.status() == 200 ? Vectors.read(reply.body(), rows, tokens) : null;
+    if (tier == Tier.BATCH && vectors instanceof Outcome.Answered answered) {
+      return new Outcome.Answered(
+          answered.results(), answered.usage().in(tier), answered.servedBy());
+    }
     if (vectors != null) {
       return vectors;
     }

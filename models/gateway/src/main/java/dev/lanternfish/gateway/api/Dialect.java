@@ -1,4 +1,4 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 /** What one model's replies have shown about it. Each flag only ever turns true. */
 final class Dialect {
@@ -9,6 +9,9 @@ final class Dialect {
   boolean reasons;
 
   boolean refusesBase64;
+  boolean refusesFlex;
+  boolean reportsCacheWrites;
+  boolean refusesCacheMarks;
 
   final SchemaTrust schemaTrust = new SchemaTrust();
 }

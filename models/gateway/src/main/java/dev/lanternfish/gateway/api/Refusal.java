@@ -1,4 +1,4 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
@@ -52,7 +52,10 @@ final class Refusal {
 
   private static final Pattern CAP_FIELD =
       Pattern.compile("unsupported.*max_tokens|max_tokens.*(not |un)supported");
-  private static final Pattern SCHEMA = Pattern.compile("response[_ ]format|schema|grammar");
+  private static final Pattern SCHEMA =
+      Pattern.compile("response[_ ]format|output_config\\.format|output format|schema|grammar");
+  private static final Pattern CACHE_MARKS =
+      Pattern.compile("prompt_cache|cache_control|prompt caching");
   private static final Pattern ENCODING = Pattern.compile("encoding_format|base64");
   private static final Pattern WRONG_FOR_ALL =
       Pattern.compile(
@@ -115,6 +118,14 @@ final class Refusal {
 
   boolean isAboutSchema() {
     return isBadRequest() && SCHEMA.matcher(words).find() && !TOO_LONG.matcher(words).find();
+  }
+
+  boolean isAboutCacheMarks() {
+    return isBadRequest() && CACHE_MARKS.matcher(words).find();
+  }
+
+  boolean isAboutFlex() {
+    return isBadRequest() && words.contains("service_tier");
   }
 
   boolean isAboutEncoding() {

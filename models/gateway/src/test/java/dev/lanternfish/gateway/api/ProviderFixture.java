@@ -1,4 +1,4 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -83,6 +83,6 @@ abstract class ProviderFixture {
             1,
             Duration.ZERO,
             0);
-    return new OpenAiProvider().prompt(model, question);
+    return new ApiProvider().prompt(model, question);
   }
 }

@@ -1,4 +1,4 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lanternfish.core.model.Answer.Reason;
@@ -6,6 +6,8 @@ import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Thoughts;
+import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.api.ChatApi.Caching;
 import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
@@ -35,6 +37,10 @@ final class ChatPrompt implements Prompt {
 
   private static final int REPLY_BYTES_PER_TOKEN = 32;
 
+  /** Providers cache from about 1,024 tokens, and ignore a mark on less. Some texts are dense. */
+  private static final int CACHEABLE_BYTES = 2048;
+
+  private final ChatApi api;
   private final Model model;
   private final Question question;
   private final AnswerShape.Written shape;
@@ -45,7 +51,9 @@ final class ChatPrompt implements Prompt {
   private @Nullable Wording terse;
   private @Nullable Wording packed;
 
-  ChatPrompt(Model model, Question question, AnswerShape.Written shape, Dialect dialect) {
+  ChatPrompt(
+      Model model, Question question, AnswerShape.Written shape, Dialect dialect, ChatApi api) {
+    this.api = api;
     this.model = model;
     this.question = question;
     this.shape = shape;
@@ -55,7 +63,7 @@ final class ChatPrompt implements Prompt {
         model.structuredOutput() == Model.StructuredOutput.SCHEMA
             ? Wording.Schema.EXACT
             : Wording.Schema.NONE;
-    single = Wording.single(question.instruction(), shape, schema);
+    single = Wording.single(question.instruction(), shape, schema, api);
     terse = single.terse(question.instruction(), shape);
   }
 
@@ -121,13 +129,27 @@ final class ChatPrompt implements Prompt {
       return single;
     }
     if (packed == null) {
-      packed = Wording.packed(question.instruction(), shape, schema);
+      packed = Wording.packed(question.instruction(), shape, schema, api);
     }
     return packed;
   }
 
   @Override
-  public Encoded encode(List<byte[]> texts, int cap) {
+  public boolean gainsFromCache() {
+    return single.systemBytes() >= CACHEABLE_BYTES
+        && (caching(single) == Caching.INSTRUCTION
+            || model.prices().cachedInput() < model.prices().input());
+  }
+
+  private Caching caching(Wording wording) {
+    if (dialect.refusesCacheMarks || !api.takesCacheMarks()) {
+      return Caching.UNSAID;
+    }
+    return wording.systemBytes() >= CACHEABLE_BYTES ? Caching.INSTRUCTION : Caching.NOTHING;
+  }
+
+  @Override
+  public Encoded encode(List<byte[]> texts, int cap, Tier tier) {
     long textBytes = 0;
     for (byte[] text : texts) {
       textBytes += text.length;
@@ -136,12 +158,18 @@ final class ChatPrompt implements Prompt {
         texts.size() == 1 && terse != null && dialect.schemaTrust.omitsShape()
             ? terse
             : wording(texts.size());
-    byte[] body = Bodies.request(model, json -> write(json, wording, texts, cap));
+    var request =
+        new ChatApi.Request(
+            wording,
+            texts.size() > 1 ? Bodies.object(rows -> rows(rows, texts)) : texts.getFirst(),
+            cap,
+            caching(wording),
+            tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex);
     int replyBytes = Math.clamp((long) cap * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
     return new Encoded(
-        new Post("chat/completions", body, replyBytes),
+        new Post(api.operation(), api.write(request), replyBytes),
         new Sent(
-            wording, texts.size(), cap, inputTokens(texts.size(), textBytes), thoughts(texts)));
+            request, tier, texts.size(), inputTokens(texts.size(), textBytes), thoughts(texts)));
   }
 
   /** What takes the model's thoughts out of a reply. Any answer but prose is JSON. */
@@ -149,42 +177,6 @@ final class ChatPrompt implements Prompt {
     return texts.size() == 1 && shape instanceof AnswerShape.Text
         ? Thoughts.inAnswerTo(question, texts.getFirst())::without
         : content -> Thoughts.before(ChatAnswers::isJson, content);
-  }
-
-  private void write(JsonGenerator json, Wording wording, List<byte[]> texts, int cap)
-      throws IOException {
-    if (model.temperature() != null) {
-      json.writeNumberField("temperature", model.temperature());
-    }
-    json.writeNumberField(
-        dialect.wantsMaxCompletionTokens ? "max_completion_tokens" : "max_tokens", cap);
-    if (wording.format() != null) {
-      json.writeFieldName("response_format");
-      json.writeRawValue(wording.format());
-    }
-    json.writeArrayFieldStart("messages");
-    if (wording.systemBytes() > 0) {
-      startMessage(json, model.systemMessage() ? "system" : "user");
-      json.writeString(wording.system());
-      json.writeEndObject();
-      if (!model.systemMessage()) {
-        // Such models insist that roles alternate, and the row's text still stands alone.
-        startMessage(json, "assistant");
-        json.writeString("OK.");
-        json.writeEndObject();
-      }
-    }
-    startMessage(json, "user");
-    byte[] text = texts.size() > 1 ? Bodies.object(rows -> rows(rows, texts)) : texts.getFirst();
-    json.writeUTF8String(text, 0, text.length);
-    json.writeEndObject();
-    json.writeEndArray();
-  }
-
-  private static void startMessage(JsonGenerator json, String role) throws IOException {
-    json.writeStartObject();
-    json.writeStringField("role", role);
-    json.writeFieldName("content");
   }
 
   private static void rows(JsonGenerator json, List<byte[]> texts) throws IOException {
@@ -204,7 +196,7 @@ final class ChatPrompt implements Prompt {
     while (schema != Wording.Schema.NONE
         && Objects.equals(wording(rows).format(), refused.format())) {
       schema = schema == Wording.Schema.EXACT ? Wording.Schema.PLAIN : Wording.Schema.NONE;
-      single = Wording.single(question.instruction(), shape, schema);
+      single = Wording.single(question.instruction(), shape, schema, api);
       terse = single.terse(question.instruction(), shape);
       packed = null;
     }
@@ -214,6 +206,9 @@ final class ChatPrompt implements Prompt {
   private final class Sent implements Decoder {
     private final int rows;
     private final int cap;
+    private final Tier tier;
+    private final boolean flex;
+    private final boolean hasCacheMarks;
     private final long inputTokens;
     private final UnaryOperator<String> thoughts;
     private final Wording wording;
@@ -221,23 +216,32 @@ final class ChatPrompt implements Prompt {
     private final boolean newCapField = dialect.wantsMaxCompletionTokens;
     private final boolean roomToReason = dialect.reasons || namedCap() > 0;
 
-    Sent(Wording wording, int rows, int cap, long inputTokens, UnaryOperator<String> thoughts) {
+    Sent(
+        ChatApi.Request request,
+        Tier tier,
+        int rows,
+        long inputTokens,
+        UnaryOperator<String> thoughts) {
       this.thoughts = thoughts;
       this.rows = rows;
-      this.cap = cap;
+      this.tier = tier;
+      cap = request.cap();
+      flex = request.flex();
+      hasCacheMarks = request.caching() != Caching.UNSAID;
       this.inputTokens = inputTokens;
-      this.wording = wording;
+      wording = request.wording();
       shapeOmitted = wording.equals(terse);
     }
 
     @Override
     public Outcome decode(Reply reply) {
       var body = Bodies.parse(reply.body());
-      Completion completion =
-          reply.status() == 200 ? Completion.of(body, cap, inputTokens, thoughts) : null;
-      if (completion == null) {
+      Completion written = reply.status() == 200 ? api.read(body, inputTokens) : null;
+      if (written == null) {
         return refused(new Refusal(model, reply, body));
       }
+      Completion completion = written.cleaned(thoughts, cap, tier);
+      dialect.reportsCacheWrites |= completion.usage().cacheWriteTokens() > 0;
       if (completion.ranOutReasoning() && !roomToReason) {
         dialect.reasons = true;
         return new Outcome.Reworded(completion.usage());
@@ -273,6 +277,10 @@ final class ChatPrompt implements Prompt {
     private Outcome refused(Refusal refusal) {
       if (!newCapField && refusal.isAboutCapField()) {
         dialect.wantsMaxCompletionTokens = true;
+      } else if (hasCacheMarks && refusal.isAboutCacheMarks()) {
+        dialect.refusesCacheMarks = true;
+      } else if (flex && refusal.isAboutFlex()) {
+        dialect.refusesFlex = true;
       } else if (wording.format() != null && refusal.isAboutSchema()) {
         loosenSchema(rows, wording);
       } else {

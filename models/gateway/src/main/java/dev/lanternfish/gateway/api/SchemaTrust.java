@@ -1,4 +1,4 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 /**
  * Whether a model's gateway obeys {@code response_format}, so that the instruction need not state

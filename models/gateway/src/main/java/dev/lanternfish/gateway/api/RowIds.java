@@ -1,4 +1,4 @@
-package dev.lanternfish.gateway.openai;
+package dev.lanternfish.gateway.api;
 
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,0 +1,31 @@
+package dev.lanternfish.fakemodel;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.HashCode;
+import java.time.Duration;
+
+/**
+ * The starts of prompts that were marked for caching. One can be read once its writer is answered.
+ */
+final class PromptCache {
+  /** All of a prompt up to a mark, with its model and schema. */
+  record Prefix(HashCode hash, long tokens) {}
+
+  private final Cache<HashCode, Boolean> kept =
+      Caffeine.newBuilder().maximumSize(100_000).expireAfterAccess(Duration.ofMinutes(5)).build();
+
+  /** The longest prefix that is kept is read, and the rest up to the last mark is written. */
+  void count(Question question) {
+    for (Prefix prefix : question.prefixes) {
+      if (kept.getIfPresent(prefix.hash()) != null) {
+        question.cachedTokens = prefix.tokens();
+      }
+      question.cacheWriteTokens = prefix.tokens() - question.cachedTokens;
+    }
+  }
+
+  void answered(Question question) {
+    question.prefixes.forEach(prefix -> kept.put(prefix.hash(), true));
+  }
+}

@@ -1,0 +1,135 @@
+package dev.lanternfish.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.provider.TokenUsage;
+import java.io.IOException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Anthropic's Messages API. It has no temperature, and no flex tier. */
+final class AnthropicMessages implements ChatApi {
+  static final Set<String> RESERVED = Set.of("model", "messages", "system", "max_tokens", "stream");
+
+  private static final String CACHE_MARK = "\"cache_control\":{\"type\":\"ephemeral\"}";
+  private static final String OUTPUT_CONFIG = "output_config";
+
+  private final Model model;
+  private final JsonNode parameters;
+
+  AnthropicMessages(Model model) {
+    this.model = model;
+    parameters = Bodies.parse(model.parameters().getBytes(UTF_8));
+  }
+
+  @Override
+  public String operation() {
+    return "messages";
+  }
+
+  /**
+   * The schema shares its field with options that the model's parameters may set, such as effort.
+   */
+  @Override
+  public ObjectNode format(String name, ObjectNode schema) {
+    Wording.forEachPart(schema, AnthropicMessages::adapt);
+    ObjectNode config =
+        parameters.path(OUTPUT_CONFIG) instanceof ObjectNode own
+            ? own.deepCopy()
+            : JsonNodeFactory.instance.objectNode();
+    config.putObject("format").put("type", "json_schema").set("schema", schema);
+    return config;
+  }
+
+  /** The API refuses bounds, so the model is told of them in words. Answers are still checked. */
+  private static void adapt(ObjectNode part) {
+    ObjectNode bounds = part.objectNode();
+    bounds.setAll(part);
+    if (!bounds.retain(Wording.BOUNDS).isEmpty()) {
+      part.remove(Wording.BOUNDS);
+      part.put("description", (part.path("description").asText("") + " " + bounds).strip());
+    }
+    if (part.has("enum") && part.path("type").isArray()) {
+      part.remove("type");
+    }
+  }
+
+  @Override
+  public boolean takesCacheMarks() {
+    return true;
+  }
+
+  @Override
+  public boolean mayAskForFlex() {
+    return false;
+  }
+
+  @Override
+  public byte[] write(Request request) {
+    return Bodies.object(json -> write(json, request));
+  }
+
+  private void write(JsonGenerator json, Request request) throws IOException {
+    Wording wording = request.wording();
+    json.writeStringField("model", model.remoteName());
+    json.writeNumberField("max_tokens", request.cap());
+    for (var parameter : parameters.properties()) {
+      if (wording.format() == null || !parameter.getKey().equals(OUTPUT_CONFIG)) {
+        json.writeObjectField(parameter.getKey(), parameter.getValue());
+      }
+    }
+    if (wording.format() != null) {
+      json.writeFieldName(OUTPUT_CONFIG);
+      json.writeRawValue(wording.format());
+    }
+    if (model.systemMessage() && wording.systemBytes() > 0) {
+      json.writeFieldName("system");
+      Messages.instructionContent(json, request, CACHE_MARK);
+    }
+    json.writeArrayFieldStart("messages");
+    if (!model.systemMessage()) {
+      Messages.instruction(json, request, CACHE_MARK, "user");
+    }
+    Messages.row(json, request);
+    json.writeEndArray();
+  }
+
+  @Override
+  public @Nullable Completion read(JsonNode body, long estimatedInput) {
+    JsonNode content = body.path("content");
+    if (!content.isArray() || body.hasNonNull("error")) {
+      return null;
+    }
+    String written = Completion.text(content);
+    JsonNode counts = body.path("usage");
+    return new Completion(
+        written,
+        Completion.ending(body.path("stop_reason").asText("")),
+        content.valueStream().anyMatch(block -> block.path("type").asText().endsWith("thinking"))
+            || Bodies.count(counts.path("output_tokens_details").path("thinking_tokens")) > 0,
+        Bodies.count(counts.path("output_tokens")),
+        usage(counts, estimatedInput, Math.ceilDiv(written.length(), Bodies.BYTES_PER_TOKEN)),
+        body.path("model").asText(""));
+  }
+
+  /** Here the cache's tokens are no part of {@code input_tokens}. */
+  private static TokenUsage usage(JsonNode counts, long estimatedInput, long estimatedOutput) {
+    long read = Bodies.count(counts.path("cache_read_input_tokens"));
+    long written = Bodies.count(counts.path("cache_creation_input_tokens"));
+    long input = Bodies.count(counts.path("input_tokens")) + read + written;
+    long output = Bodies.count(counts.path("output_tokens"));
+    return new TokenUsage(
+        input > 0 ? input : estimatedInput,
+        read,
+        written,
+        output > 0 ? output : estimatedOutput,
+        counts.path("service_tier").asText().equals("batch") ? Tier.BATCH : Tier.STANDARD,
+        input > 0 && (output > 0 || estimatedOutput == 0));
+  }
+}

@@ -1,0 +1,34 @@
+package dev.lanternfish.gateway.api;
+
+import dev.lanternfish.core.model.AnswerShape;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Provider;
+
+/** Speaks the API that the model's gateway names. */
+public final class ApiProvider implements Provider {
+  private final Dialect dialect = new Dialect();
+
+  @Override
+  public Prompt prompt(Model model, Question question) {
+    if (!(question.shape() instanceof AnswerShape.Written shape)) {
+      return new EmbeddingPrompt(model, question, dialect);
+    }
+    ChatApi api =
+        switch (model.gateway().api()) {
+          case OPENAI -> new OpenAiChat(model, dialect);
+          case ANTHROPIC -> new AnthropicMessages(model);
+        };
+    return new ChatPrompt(model, question, shape, dialect, api);
+  }
+
+  @Override
+  public boolean reserves(Gateway.Api api, String field) {
+    return switch (api) {
+      case OPENAI -> OpenAiChat.RESERVED.contains(field);
+      case ANTHROPIC -> AnthropicMessages.RESERVED.contains(field);
+    };
+  }
+}

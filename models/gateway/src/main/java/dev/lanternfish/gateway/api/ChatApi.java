@@ -1,0 +1,37 @@
+package dev.lanternfish.gateway.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.jspecify.annotations.Nullable;
+
+/** How one API spells a model's chat requests and replies. All else is {@link ChatPrompt}'s. */
+interface ChatApi {
+  /** What a request tells the provider's prompt cache. */
+  enum Caching {
+    UNSAID,
+    /** To keep nothing, since no two rows are alike and the instruction is too short. */
+    NOTHING,
+    INSTRUCTION
+  }
+
+  /**
+   * @param text the user's message, in UTF-8
+   */
+  record Request(Wording wording, byte[] text, int cap, Caching caching, boolean flex) {}
+
+  /** The path below the gateway's URL. */
+  String operation();
+
+  /** The value of the field that asks for answers of this schema. It may change the schema. */
+  ObjectNode format(String name, ObjectNode schema);
+
+  /** Whether requests should say what to cache, as far as is known. */
+  boolean takesCacheMarks();
+
+  boolean mayAskForFlex();
+
+  byte[] write(Request request);
+
+  /** Null if the body holds no message. */
+  @Nullable Completion read(JsonNode body, long estimatedInput);
+}

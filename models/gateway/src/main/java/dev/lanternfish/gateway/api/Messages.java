@@ -1,0 +1,58 @@
+package dev.lanternfish.gateway.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+
+/** Writes the messages of a request, which both APIs spell alike but for the cache's mark. */
+final class Messages {
+  private Messages() {}
+
+  /** The instruction as a message, if there is one. */
+  static void instruction(
+      JsonGenerator json, ChatApi.Request request, String cacheMark, String role)
+      throws IOException {
+    if (request.wording().systemBytes() == 0) {
+      return;
+    }
+    start(json, role);
+    instructionContent(json, request, cacheMark);
+    json.writeEndObject();
+    if (role.equals("user")) {
+      // Such models insist that roles alternate, and the row's text still stands alone.
+      start(json, "assistant");
+      json.writeString("OK.");
+      json.writeEndObject();
+    }
+  }
+
+  /**
+   * @param cacheMark the field, as JSON, that ends the part to be cached
+   */
+  static void instructionContent(JsonGenerator json, ChatApi.Request request, String cacheMark)
+      throws IOException {
+    if (request.caching() != ChatApi.Caching.INSTRUCTION) {
+      json.writeString(request.wording().system());
+      return;
+    }
+    json.writeStartArray();
+    json.writeStartObject();
+    json.writeStringField("type", "text");
+    json.writeFieldName("text");
+    json.writeString(request.wording().system());
+    json.writeRaw("," + cacheMark);
+    json.writeEndObject();
+    json.writeEndArray();
+  }
+
+  static void row(JsonGenerator json, ChatApi.Request request) throws IOException {
+    start(json, "user");
+    json.writeUTF8String(request.text(), 0, request.text().length);
+    json.writeEndObject();
+  }
+
+  private static void start(JsonGenerator json, String role) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("role", role);
+    json.writeFieldName("content");
+  }
+}
