@@ -57,6 +57,33 @@ COPY has two duties that collide: give PostgreSQL's rows, and do not misread a f
 January, loads `,,,` as a row, and ignores the order of a header. In each case we fail and name the way to settle it,
 which breaks neither duty, though a script that relied on PostgreSQL needs that option.
 
+## Workbooks and zip files
+
+A review asked why we read these by hand. We gave two libraries the cases of `WorkbooksTest` that concern text and memory, and two larger ones, each in a heap of 256 MB.
+
+| case | ours | fastexcel-reader 0.20.2 | POI 5.5.1, streaming |
+|---|---|---|---|
+| heap held for 50 MB of shared texts; the test allows 20 | 1 MB | 50 MB | 52 MB |
+| 500 MB of shared texts | 5 MB | out of memory | out of memory |
+| one cell of 400 MB | 54000 | out of memory | out of memory |
+| escapes such as `_x0042_` | right | left in the text | right |
+| reading aids in an inline text | dropped | joined to the text | joined to the text |
+| a formula with no result, read as text | refused | empty | empty |
+| jars to add | | 0.6 MB | 16 MB |
+
+A workbook of tickets is mostly shared texts, and no file may end a node, so ours stays. POI lets a caller supply the shared texts and the sheet's handler, but those are most of our code.
+Its guard against zip bombs was off, as the trial's texts are repetitive. Number formats were not compared.
+
+`ZipEntries` wraps the JDK's stream. We compared commons-compress 1.28.0's `ZipArchiveInputStream` on an archive of two files:
+
+| damage | silently wrong, ours | commons-compress |
+|---|---|---|
+| cut off, at each of 200 lengths | 0 | 48 |
+| one bit flipped, in each of 1,600 places | 0 | 41 |
+
+It would need our count of entries, and a check of checksums besides. It does read an uncompressed entry whose size follows its data, which we refuse. Its `ZipFile` needs to seek, which
+COPY's input and a nested archive cannot.
+
 ## Manifests
 
 We first cached manifests as bytes only, since planning 10,000 one-column files took 63 ms. On 80 workers with 300

@@ -68,6 +68,16 @@ public interface BinderCatalog {
   }
 
   /**
+   * The same for a call with {@code only_new}: the files that a table has not loaded.
+   *
+   * @param target null if the statement creates it
+   */
+  default Relation.Table newFiles(
+      String format, String path, Map<String, String> options, Relation.@Nullable Table target) {
+    throw SqlException.unsupported("only_new");
+  }
+
+  /**
    * A function that depends on the session or the catalog, such as {@code version} or {@code
    * format_type}. It takes precedence over a built-in of the same name. The keywords CURRENT_USER,
    * SESSION_USER, CURRENT_SCHEMA and CURRENT_CATALOG arrive as {@code current_user}, {@code

@@ -12,6 +12,7 @@ import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.Transaction;
+import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.trino.spi.Page;
 import java.time.Instant;
@@ -146,6 +147,11 @@ public final class SqlTransaction implements AutoCloseable {
   public Table tableAsOf(RelationEntry relation, Instant time) {
     TableName name = relation.tableName();
     return (shownTables.containsKey(name) ? requireNonNull(earlier) : staged).tableAsOf(name, time);
+  }
+
+  /** See {@link Transaction#loadRecord}. */
+  public LoadRecord loadRecord(TableName name) {
+    return staged.loadRecord(name);
   }
 
   /** See {@link Transaction#latest}. */

@@ -10,6 +10,7 @@ import dev.lanternfish.tables.Retention.Pin;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
+import dev.lanternfish.tables.load.LoadRecord;
 import io.micrometer.core.instrument.Metrics;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +76,7 @@ final class Collector {
         .filter(old -> old.until() > Retention.horizon(newest, old.value().folder()))
         .forEach(old -> keep(old.value()));
     Retention.pins(newest).forEach(this::keep);
+    keepLoadRecords(formerHorizon);
     Retention.held(newest).forEach(version -> keep(version.table()));
 
     String mark = FileNames.storeMark(newest);
@@ -147,6 +149,15 @@ final class Collector {
     if (!inUse.equals(adopted(newest))) {
       catalog.commit(_ -> adopt(inUse));
     }
+  }
+
+  /** A job needs none: it chooses its files at once, and commits to the newest record. */
+  private void keepLoadRecords(long formerHorizon) {
+    LoadRecord.segmentsIn(newest).forEach(segment -> needed.add(segment.key()));
+    catalog.replacedSince(formerHorizon, newest, LoadRecord.PREFIX, LoadRecord.class).stream()
+        .filter(old -> old.until() > Retention.horizon(newest))
+        .flatMap(old -> old.value().segments().stream())
+        .forEach(segment -> needed.add(segment.key()));
   }
 
   private void keep(Pin pin) {

@@ -22,6 +22,9 @@ import dev.lanternfish.tables.iceberg.TableSink;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.RangeCache;
+import dev.lanternfish.tables.load.Load;
+import dev.lanternfish.tables.load.LoadRecord;
+import dev.lanternfish.tables.load.LoadedFiles;
 import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -36,6 +39,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +59,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final TableScanner tableScanner;
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
+  private final LoadedFiles loadedFiles;
   private final ExternalColumns externalColumns;
   private volatile Predicate<List<String>> eraseCopies = _ -> true;
   private volatile @Nullable String firstLocation;
@@ -75,6 +80,7 @@ public final class Storage implements Scanner, AutoCloseable {
     tableScanner = new TableScanner(metadata, parquet, deletes, estimator);
     parquetScanner = new ParquetScanner(parquet, estimator);
     textScanner = new TextScanner(locations);
+    loadedFiles = new LoadedFiles(this.store);
     externalColumns = new ExternalColumns(path -> newestIceberg(path).columns(), EXTERNAL_PATIENCE);
   }
 
@@ -115,10 +121,12 @@ public final class Storage implements Scanner, AutoCloseable {
   /** Finds the files and columns of read_parquet, read_csv, read_json or read_iceberg. */
   public ScanSource files(String format, String path, Map<String, String> options, ZoneId zone) {
     TextOptions given = new TextOptions(options, zone);
+    if (given.has(Load.ON_CHANGE)) {
+      throw TextOptions.invalid(Load.ON_CHANGE, "needs only_new => true");
+    }
     return switch (format) {
-      case "csv" -> textScanner.describe(ScanSource.Format.CSV, path, given);
-      case "json" -> textScanner.describe(ScanSource.Format.JSON, path, given);
-      case "parquet" -> parquetScanner.describe(path, locations.resolve(path).expand(), given);
+      case "csv", "json", "parquet" ->
+          reader(format, path, given).apply(locations.resolve(path).expand());
       case "iceberg" -> {
         given.allowing(ExternalTables.VERSION);
         yield ExternalTables.open(
@@ -139,6 +147,24 @@ public final class Storage implements Scanner, AutoCloseable {
   /** The columns of another engine's Iceberg table, unless they cannot be read promptly. */
   public Optional<List<Column>> icebergColumns(String path) {
     return externalColumns.find(path);
+  }
+
+  /** As {@link #files}, for the files that a table's record lacks. */
+  public Load newFiles(
+      String format, String path, Map<String, String> options, ZoneId zone, LoadRecord record) {
+    TextOptions given = new TextOptions(options, zone);
+    return Load.choose(
+        locations.resolve(path), given, record, loadedFiles, reader(format, path, given));
+  }
+
+  private Function<List<ScanSource.File>, ScanSource.Files> reader(
+      String format, String path, TextOptions given) {
+    return switch (format) {
+      case "csv" -> files -> textScanner.describe(ScanSource.Format.CSV, path, files, given);
+      case "json" -> files -> textScanner.describe(ScanSource.Format.JSON, path, files, given);
+      case "parquet" -> files -> parquetScanner.describe(path, files, given);
+      default -> throw SqlException.unsupported("only_new for read_" + format);
+    };
   }
 
   /** Opens a file on this node or on S3, for COPY FROM. */
@@ -212,6 +238,10 @@ public final class Storage implements Scanner, AutoCloseable {
             LOG.debug("Left the files in {} for later", folder, e);
           }
         });
+  }
+
+  LoadedFiles loadedFiles() {
+    return loadedFiles;
   }
 
   PositionDeletes deletes() {

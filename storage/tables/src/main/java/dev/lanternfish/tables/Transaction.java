@@ -11,6 +11,9 @@ import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.iceberg.WrappedPartitions;
+import dev.lanternfish.tables.load.Load;
+import dev.lanternfish.tables.load.LoadRecord;
+import dev.lanternfish.tables.load.LoadedFiles;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.time.Instant;
@@ -26,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -222,7 +226,8 @@ public final class Transaction implements AutoCloseable {
 
   public void drop(TableName name) {
     TableEntry last = entry(name);
-    update(catalog -> Retention.noteDrop(catalog, last));
+    update(
+        catalog -> Retention.noteDrop(catalog, last).and(LoadRecord.drop(catalog, last.folder())));
     record(name, changeOf(name).then(null, Reliance.ROWS, Set.of()));
   }
 
@@ -338,6 +343,37 @@ public final class Transaction implements AutoCloseable {
    */
   public void noteRead(TableName name) {
     record(name, changeOf(name));
+  }
+
+  /** The files that a table has loaded with {@code only_new}. */
+  public LoadRecord loadRecord(TableName name) {
+    return LoadRecord.of(view, entry(name).folder());
+  }
+
+  /** Adds to that record. Conflicts with a transaction that first loads one of the same files. */
+  public void recordLoads(TableName name, List<Load> loads) {
+    relyOnColumns(name);
+    Table table = existing(name);
+    String folder = table.entry().folder();
+    LoadedFiles loaded = storage.loadedFiles();
+    require(
+        catalog -> {
+          if (loaded.findOvertaken(loads, LoadRecord.of(catalog, folder)).orElse(null)
+              instanceof String file) {
+            throw new ConflictException(
+                "another writer has loaded \"%s\" into table \"%s\" first".formatted(file, name),
+                new ConflictException.Race(name, true));
+          }
+        });
+    // The segments in a job's own snapshot may have been collected.
+    UnaryOperator<LoadRecord> add =
+        loaded.prepare(
+            loads,
+            LoadRecord.of(tables.catalog().cached(), folder),
+            () -> names.loadedFiles(table.metadata()));
+    update(
+        catalog ->
+            Change.NONE.put(LoadRecord.PREFIX + folder, add.apply(LoadRecord.of(catalog, folder))));
   }
 
   /** Lets the commit pass this job's own {@link WriteClaim}. */

@@ -200,13 +200,16 @@ class TextFilesTest {
         "line 2",
         "invalid JSON");
     ScanSource source = source("json", "{\"a\": 1}\n{\"b\": 2}", Map.of("sample_rows", "1"));
-    assertFails(() -> warehouse.read(source), SqlState.BAD_COPY_FILE_FORMAT, "line 2", "key \"b\"");
+    assertThat(warehouse.read(source)).containsExactly(row(1L, null), row(null, 2L));
   }
 
   @Test
   void aJsonRowIsNoLongerThanACsvRecordMayBe() throws IOException {
     String huge = "{\"tickets\": [" + "{\"id\": 1},".repeat(1_800_000) + "0]}";
-    assertFails(() -> source("json", huge, Map.of()), SqlState.PROGRAM_LIMIT_EXCEEDED, "line 1");
+    assertFails(
+        () -> warehouse.read(source("json", huge, Map.of())),
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "line 1");
 
     ScanSource later = source("json", "{\"tickets\": \"\"}\n" + huge, Map.of("sample_rows", "1"));
     assertFails(() -> warehouse.read(later), SqlState.PROGRAM_LIMIT_EXCEEDED, "line 2");

@@ -8,10 +8,19 @@ import dev.lanternfish.core.type.SqlType;
  * variables of its own.
  */
 public final class Variable implements Term {
+  /** What a reader of files knows about a text column, which lets the binder cast it. */
+  public enum Hint {
+    NONE,
+    /** It has padded numbers, such as months. */
+    NUMERALS,
+    /** It is text only because it has shown no value. */
+    NO_VALUES
+  }
+
   private final String name;
   private final SqlType type;
   private Variable origin = this;
-  private boolean numerals;
+  private Hint hint = Hint.NONE;
 
   /** The name is only for EXPLAIN, and need not be unique. */
   public Variable(String name, SqlType type) {
@@ -19,20 +28,25 @@ public final class Variable implements Term {
     this.type = type;
   }
 
-  /** A text column of padded numbers, such as months, which is cast where it meets a number. */
-  public static Variable ofNumerals(String name) {
+  public static Variable ofText(String name, Hint hint) {
     Variable variable = new Variable(name, SqlType.TEXT);
-    variable.numerals = true;
+    variable.hint = hint;
     return variable;
   }
 
   /** A new variable for the values of a term. */
   public static Variable holding(String name, Term value) {
-    return holdsNumerals(value) ? ofNumerals(name) : new Variable(name, value.type());
+    Variable variable = new Variable(name, value.type());
+    variable.hint = hintOf(value);
+    return variable;
+  }
+
+  public static Hint hintOf(Term term) {
+    return term instanceof Variable variable ? variable.hint : Hint.NONE;
   }
 
   public static boolean holdsNumerals(Term term) {
-    return term instanceof Variable variable && variable.numerals;
+    return hintOf(term) == Hint.NUMERALS;
   }
 
   public String name() {
@@ -48,7 +62,7 @@ public final class Variable implements Term {
   public Variable fresh() {
     Variable copy = new Variable(name, type);
     copy.origin = origin;
-    copy.numerals = numerals;
+    copy.hint = hint;
     return copy;
   }
 

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 
 /** What is learned and counted across one statement while it is bound. */
 final class Findings {
+  private NewFiles newFiles = NewFiles.NOWHERE;
   private final Map<QualifiedName, List<Field>> relations = new LinkedHashMap<>();
   private final Set<Term> columnsRead = Sets.newIdentityHashSet();
   private final Set<Term> wholeRows = Sets.newIdentityHashSet();
@@ -160,5 +161,13 @@ final class Findings {
 
   Set<Term> columnsRead() {
     return columnsRead;
+  }
+
+  NewFiles newFiles() {
+    return newFiles;
+  }
+
+  void allow(NewFiles places) {
+    newFiles = places;
   }
 }

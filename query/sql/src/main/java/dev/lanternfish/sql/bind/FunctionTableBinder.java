@@ -7,18 +7,22 @@ import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.function.FunctionKind;
 import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.expr.type.Casts;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Call;
 import dev.lanternfish.sql.syntax.FromItem;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +31,8 @@ import java.util.Optional;
 
 /** Functions in FROM: those that read files, those that return sets, and plain ones. */
 final class FunctionTableBinder {
+  static final String ONLY_NEW = "only_new";
+
   private static final String READER_PREFIX = "read_";
 
   private final Scope scope;
@@ -147,28 +153,40 @@ final class FunctionTableBinder {
   }
 
   private Output files(Call call) {
+    Relation.Table table = fileTable(call);
+    Output rows = TableBinder.scan(table);
+    if (scope.environment().stored()) {
+      scope.findings().noteHiddenSource();
+    } else {
+      scope.findings().noteRelation(table.name(), rows.fields());
+    }
+    return rows;
+  }
+
+  boolean findsNoFile(Call call) {
+    return fileTable(call).source() instanceof ScanSource.Files found && found.files().isEmpty();
+  }
+
+  private Relation.Table fileTable(Call call) {
     CallBinder.checkPlain(call);
     if (call.arguments().size() != 1) {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION,
           call.name() + " takes one path, and then options as name => value");
     }
-    if (scope.environment().stored()) {
-      scope.findings().noteHiddenSource();
-    }
     String path = text(call.arguments().getFirst(), "the path of " + call.name());
     Map<String, String> options = new LinkedHashMap<>();
     call.named().forEach((name, value) -> options.put(name, text(value, "option " + name)));
-    Relation.Table table =
-        scope
-            .environment()
-            .catalog()
-            .fileTable(call.name().substring(READER_PREFIX.length()), path, options);
-    Output rows = TableBinder.scan(table);
-    if (!scope.environment().stored()) {
-      scope.findings().noteRelation(table.name(), rows.fields());
-    }
-    return rows;
+    String format = call.name().substring(READER_PREFIX.length());
+    BinderCatalog catalog = scope.environment().catalog();
+    return isOn(options.getOrDefault(ONLY_NEW, "false"))
+        ? catalog.newFiles(
+            format, path, options, scope.findings().newFiles().target(call, scope.environment()))
+        : catalog.fileTable(format, path, options);
+  }
+
+  private static boolean isOn(String flag) {
+    return (Boolean) TextFormat.parse(SqlType.BOOLEAN, flag, ZoneOffset.UTC);
   }
 
   /** The files decide the result's columns, so a parameter cannot name them. */

@@ -25,7 +25,7 @@ final class Numerals {
     return column.type().equals(SqlType.TEXT)
             && source instanceof ScanSource.Files files
             && files.has(ScanSource.Files.Note.NUMERALS, column)
-        ? Variable.ofNumerals(column.name())
+        ? Variable.ofText(column.name(), Variable.Hint.NUMERALS)
         : new Variable(column.name(), column.type());
   }
 

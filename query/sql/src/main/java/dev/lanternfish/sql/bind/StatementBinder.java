@@ -159,6 +159,18 @@ public final class StatementBinder {
   }
 
   private static BoundStatement bind(DataStatement statement, Environment environment) {
+    NewFiles newFiles = NewFiles.of(statement);
+    environment.findings().allow(newFiles);
+    try {
+      return bindAsWritten(statement, environment);
+    } catch (SqlException e) {
+      return bindAsWritten(
+          newFiles.idleInstead(statement, e, Scope.root(environment)).orElseThrow(() -> e),
+          environment);
+    }
+  }
+
+  private static BoundStatement bindAsWritten(DataStatement statement, Environment environment) {
     Scope scope = Scope.root(environment);
     return switch (statement) {
       case DataStatement.Query query -> rows(QueryBinder.typed(query.tree(), scope), environment);

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A name in FROM: a WITH query, a view or a table. */
@@ -167,7 +168,12 @@ final class TableBinder {
   }
 
   static Output scan(Relation.Table table) {
-    Output all = scan(table.source());
+    Set<String> untyped =
+        table.columns().stream()
+            .filter(column -> column.type().equals(SqlType.UNKNOWN))
+            .map(ColumnDefinition::name)
+            .collect(Collectors.toSet());
+    Output all = scan(table.source(), untyped);
     // A file's names need not be distinct.
     if (Lists.transform(table.columns(), ColumnDefinition::name)
         .equals(Lists.transform(all.fields(), Field::name))) {
@@ -182,8 +188,18 @@ final class TableBinder {
   }
 
   static Output scan(ScanSource source) {
+    return scan(source, Set.of());
+  }
+
+  private static Output scan(ScanSource source, Set<String> untyped) {
     List<Variable> variables =
-        source.columns().stream().map(column -> Numerals.variable(source, column)).toList();
+        source.columns().stream()
+            .map(
+                column ->
+                    untyped.contains(column.name()) && column.type().equals(SqlType.TEXT)
+                        ? Variable.ofText(column.name(), Variable.Hint.NO_VALUES)
+                        : Numerals.variable(source, column))
+            .toList();
     return Output.of(
         new Rel.Scan(source, variables, IntStream.range(0, variables.size()).boxed().toList()),
         variables);

@@ -8,6 +8,7 @@ import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
@@ -175,6 +176,12 @@ record Target(Environment environment, Relation.Table table) {
   }
 
   private static Term assign(Environment environment, ColumnDefinition column, Term value) {
+    if (Variable.hintOf(value) == Variable.Hint.NO_VALUES
+        && !Casts.allowed(value.type(), column.type(), CastContext.ASSIGNMENT)) {
+      Typing typing = environment.typing();
+      return typing.cast(
+          typing.call("nullif", value, Terms.text("")), column.type(), CastContext.EXPLICIT);
+    }
     if (!Casts.allowed(
         Numerals.typeToward(column.type(), value), column.type(), CastContext.ASSIGNMENT)) {
       throw new SqlException(

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.SchemaEntry;
@@ -22,6 +23,7 @@ import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.load.Load;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -117,7 +119,9 @@ public record JobDefinition(
     Instant time = read(InstantSource.system());
     List<Long> versions =
         Stream.concat(laterVersions().stream(), Stream.of(trial.catalogVersion())).toList();
-    return copy(movesWhole() ? time : now, files).with(new Moves(versions, raced, time, 0));
+    // Which files are new depends on the target.
+    Map<String, ScanSource> kept = Maps.filterValues(files, source -> Load.of(source).isEmpty());
+    return copy(movesWhole() ? time : now, kept).with(new Moves(versions, raced, time, 0));
   }
 
   JobDefinition leavingOut(long changes) {

@@ -112,6 +112,7 @@ final class TargetRaces {
               .orElseThrow(() -> JobSnapshots.changed(name));
       // A refresh that wrote no file has changed only the view's entry.
       return !now.source().equals(seen.source())
+          || !newest.loadRecord(name).equals(last.loadRecord(name))
           || !pieces(newest, name).equals(pieces(last, name));
     }
   }

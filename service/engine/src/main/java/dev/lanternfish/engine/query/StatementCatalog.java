@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.Keyspace;
@@ -11,7 +9,6 @@ import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.RoleEntry;
-import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
@@ -27,7 +24,6 @@ import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as the binder sees it, for a statement or for a view or function in it. */
@@ -411,14 +406,15 @@ public final class StatementCatalog implements BinderCatalog {
         .orElse(table);
   }
 
+  @Override
+  public Relation.Table newFiles(
+      String format, String path, Map<String, String> options, Relation.@Nullable Table target) {
+    require(new RequiredPrivilege.Administrator("read server-side files"));
+    return new FileSources(scope).newFiles(format, path, options, target);
+  }
+
   private ScanSource pinnedFiles(String format, String path, Map<String, String> options) {
-    ZoneId zone = scope.caller().settings().timeZone();
-    return scope
-        .caller()
-        .pinnedFiles()
-        .computeIfAbsent(
-            new String(Json.write(List.of(format, path, new TreeMap<>(options))), UTF_8),
-            _ -> scope.services().storage().files(format, path, options, zone));
+    return new FileSources(scope).all(format, path, options);
   }
 
   @Override

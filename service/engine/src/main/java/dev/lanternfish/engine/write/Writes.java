@@ -7,6 +7,7 @@ import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.engine.query.ColumnRules;
 import dev.lanternfish.engine.query.Compaction;
 import dev.lanternfish.engine.query.Executions;
+import dev.lanternfish.engine.query.FileSources;
 import dev.lanternfish.engine.query.LiteralRows;
 import dev.lanternfish.engine.query.Provenances;
 import dev.lanternfish.engine.query.Queries;
@@ -22,7 +23,9 @@ import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.trino.spi.Page;
 import java.util.ArrayList;
@@ -90,6 +93,7 @@ public final class Writes {
           case BoundStatement.Rewrite bound -> rewrite(bound);
         };
     QualifiedName target = target(statement, write);
+    recordLoads(target, recheck);
     new ColumnRules(scope, write).passOnTo(target);
     Provenances.record(scope, target, write.query(), written.count());
     scope.tracked().countRows(written.count());
@@ -99,6 +103,18 @@ public final class Writes {
     }
 
     return new Result.Command(tag);
+  }
+
+  private void recordLoads(QualifiedName target, @Nullable Recheck recheck) {
+    List<Load> loads = new FileSources(scope).loads();
+    if (loads.isEmpty()) {
+      return;
+    }
+    if (recheck != null && recheck.leftOut() > 0) {
+      throw new ConflictException(
+          "another writer changed the rows that the job's new files change. Nothing was loaded: drop the job and submit it again");
+    }
+    scope.transaction().changeTables().recordLoads(table(target).name(), loads);
   }
 
   private static String tag(DataStatement statement) {

@@ -51,14 +51,14 @@ public final class Restore {
     TargetClaim.make(CLAIM, from, store);
     RacingCheck.verify(store);
 
-    Map<Boolean, List<Source.File>> isData =
+    Map<Boolean, List<Source.File>> isPortable =
         source.tableFiles(Source::fail).stream()
-            .collect(Collectors.partitioningBy(Source.File::isData));
-    Parallel.map(isData.getOrDefault(false, List.of()), file -> source.read(file, _ -> {}));
+            .collect(Collectors.partitioningBy(Source.File::isPortable));
+    Parallel.map(isPortable.getOrDefault(false, List.of()), file -> source.read(file, _ -> {}));
     Predicate<String> isKnown = layout.knownTo().apply(source.catalog());
     List<Source.File> files =
         Stream.concat(
-                isData.getOrDefault(true, List.of()).stream(),
+                isPortable.getOrDefault(true, List.of()).stream(),
                 source.otherFiles().stream().filter(file -> isKnown.test(file.key())))
             .toList();
     // A repeat of this run may have finished, and its cluster erased a file since.

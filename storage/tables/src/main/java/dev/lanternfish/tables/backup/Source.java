@@ -18,6 +18,7 @@ import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.RangeCache;
+import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -43,6 +44,11 @@ final class Source {
 
   /** A file of the source. See {@link Inventory.File}. */
   record File(String key, long size, Instant modified) {
+    /** Whether it names no location in the store, so that a restore copies it as it is. */
+    boolean isPortable() {
+      return isData() || key.endsWith(FileNames.LOADED_FILES);
+    }
+
     boolean isData() {
       return key.startsWith(FileNames.ROOT) && key.endsWith(".parquet");
     }
@@ -145,6 +151,10 @@ final class Source {
     for (List<File> ofTable : Parallel.map(tables(), table -> filesOf(table, problems))) {
       ofTable.forEach(file -> files.put(file.key(), file));
     }
+    LoadRecord.segmentsIn(catalog)
+        .forEach(
+            segment ->
+                files.put(segment.key(), new File(segment.key(), segment.bytes(), Instant.EPOCH)));
     return List.copyOf(files.values());
   }
 

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.files;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -19,7 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A CSV file of which nothing is known beforehand. */
@@ -209,17 +213,27 @@ final class CsvFile implements TextFile {
 
   @Override
   public long sample(Map<String, TypeGuess> guesses, long rows) {
+    return guess(guesses, Set.of(), row -> row < rows);
+  }
+
+  @Override
+  public void skim(Map<String, TypeGuess> guesses, Set<String> known, BooleanSupplier mayGoOn) {
+    if (!known.containsAll(names)) {
+      var _ = guess(guesses, known, _ -> mayGoOn.getAsBoolean());
+    }
+  }
+
+  private long guess(Map<String, TypeGuess> guesses, Set<String> known, LongPredicate wanted) {
     List<TypeGuess> columns =
         names.stream().map(name -> guesses.computeIfAbsent(name, _ -> new TypeGuess())).toList();
+    int[] open =
+        IntStream.range(0, names.size()).filter(i -> !known.contains(names.get(i))).toArray();
     boolean decimalComma = settled.text("decimal", "").equals(",");
-    for (long row = 0; row < rows; row++) {
-      Line line = next();
-      if (line == null) {
-        return row;
-      }
-      for (int i = 0; i < columns.size(); i++) {
+    long row = 0;
+    for (; wanted.test(row) && next() instanceof Line line; row++) {
+      CancellationCheck.spend(1);
+      for (int i : open) {
         String field = line.fields().get(i);
-
         columns
             .get(i)
             .addField(
@@ -228,11 +242,11 @@ final class CsvFile implements TextFile {
                     : field);
       }
     }
-    return rows;
+    return row;
   }
 
   @Override
-  public Lines lines(List<Column> columns, int ofFirstFile) {
+  public Lines lines(List<Column> columns, int ofFirstFile, boolean wantsAll) {
     List<String> all = Lists.transform(columns, Column::name);
     List<String> first = all.subList(0, ofFirstFile);
     int[] positions = all.stream().mapToInt(names::indexOf).toArray();

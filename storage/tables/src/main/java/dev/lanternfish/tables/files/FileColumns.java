@@ -22,7 +22,7 @@ final class FileColumns {
   private static final String ZONE = "time zone";
 
   private static final List<String> SHARED_OPTIONS =
-      List.of("filename", "lossy", "null", "date_order", "text_columns");
+      List.of("only_new", "on_change", "filename", "lossy", "null", "date_order", "text_columns");
 
   private final TextOptions options;
   private final Map<String, SqlType> types = new LinkedHashMap<>();
@@ -56,6 +56,10 @@ final class FileColumns {
 
   /** Adds the columns that the files' paths give. */
   ScanSource.Files source(ScanSource.Format format, String path, List<ScanSource.File> files) {
+    if (types.isEmpty()) {
+      // Only a load comes here. Files that show no column have no row, and wait for the next.
+      return new ScanSource.Files(path, List.of(), format, List.of(), options.values());
+    }
     int declared = format == ScanSource.Format.PARQUET ? types.size() : 0;
     PathColumns.ofFolders(path, files, options).forEach(this::addFolder);
     List<String> guessed = types.keySet().stream().skip(declared).toList();

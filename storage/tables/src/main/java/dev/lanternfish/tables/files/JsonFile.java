@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.collect.ImmutableMap;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -32,9 +33,11 @@ import java.io.InputStream;
 import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +67,8 @@ final class JsonFile implements TextFile {
   private final TextOptions options;
   private final Loss loss;
   private final @Nullable String nullText;
+  private final @Nullable JsonEnvelope envelope;
+  private boolean mayBeEnvelope;
   private long line;
   private long rowCharacters;
 
@@ -78,6 +83,7 @@ final class JsonFile implements TextFile {
           options.has("encoding")
               ? MAPPER.createParser(options.decode(input))
               : MAPPER.createParser(input);
+      envelope = options.has(JsonEnvelope.RECORDS) ? new JsonEnvelope(parser, options) : null;
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }
@@ -95,6 +101,9 @@ final class JsonFile implements TextFile {
           rowCharacters += (buffer[i] & 0xC0) == 0x80 ? 0 : 1;
         }
         if (rowCharacters > CsvLines.MAX_LINE_CHARACTERS) {
+          if (mayBeEnvelope) {
+            JsonEnvelope.lookAround(parser);
+          }
           throw CsvLines.tooLong(line);
         }
         return count;
@@ -104,18 +113,20 @@ final class JsonFile implements TextFile {
 
   @Override
   public long sample(Map<String, TypeGuess> guesses, long rows) {
-    for (long row = 0; row < rows; row++) {
-      Map<String, JsonNode> object = next();
-      if (object == null) {
-        return row;
-      }
-      object.forEach(
-          (name, value) -> guesses.computeIfAbsent(name, _ -> new TypeGuess()).addJson(value));
-      if (guesses.size() > MAX_COLUMNS) {
-        throw Line.malformed(line, "the objects have more than " + MAX_COLUMNS + " different keys");
-      }
+    mayBeEnvelope = envelope == null;
+    long row = 0;
+    for (; row < rows && guessRow(guesses, Set.of(), new HashSet<>()); row++) {
+      mayBeEnvelope = false;
     }
-    return rows;
+    return row;
+  }
+
+  @Override
+  public void skim(Map<String, TypeGuess> guesses, Set<String> settled, BooleanSupplier mayGoOn) {
+    Set<String> settledKeys = new HashSet<>();
+    while (mayGoOn.getAsBoolean() && guessRow(guesses, settled, settledKeys)) {
+      CancellationCheck.spend(1);
+    }
   }
 
   @Override
@@ -139,7 +150,7 @@ final class JsonFile implements TextFile {
   }
 
   @Override
-  public Lines lines(List<Column> columns, int ofFirstFile) {
+  public Lines lines(List<Column> columns, int ofFirstFile, boolean wantsAll) {
     Map<String, Integer> positions = new HashMap<>();
     columns.forEach(column -> positions.put(column.name(), positions.size()));
     Map<String, Integer> asWritten = new HashMap<>();
@@ -153,6 +164,11 @@ final class JsonFile implements TextFile {
                 if (position == null) {
                   String name = Line.name(loss.text(key));
                   position = positions.get(name);
+                  if (position == null && !wantsAll) {
+                    parser.nextToken();
+                    parser.skipChildren();
+                    continue;
+                  }
                   if (position == null) {
                     throw Line.malformed(
                         line,
@@ -234,37 +250,70 @@ final class JsonFile implements TextFile {
     return text.toString();
   }
 
-  private @Nullable Map<String, JsonNode> next() {
-    return nextRow(
+  /**
+   * False at the end.
+   *
+   * @param settledKeys collects how the file spells the settled columns
+   */
+  private boolean guessRow(
+      Map<String, TypeGuess> guesses, Set<String> settled, Set<String> settledKeys) {
+    IOSupplier<Boolean> guess =
         () -> {
-          Map<String, JsonNode> object = new LinkedHashMap<>();
-          for (String key;
-              object.size() <= MAX_COLUMNS && (key = parser.nextFieldName()) != null; ) {
-            // The guess needs only to know that a value is nested, and its tree may be huge.
-            JsonNode value =
-                parser.nextToken().isStructStart()
-                    ? MAPPER.createArrayNode()
-                    : MAPPER.readTree(parser);
-            parser.skipChildren();
-            if (object.put(Line.name(loss.text(key)), isNullText() ? MAPPER.nullNode() : value)
-                != null) {
+          Set<String> seen = new HashSet<>();
+          for (String key; (key = parser.nextFieldName()) != null; parser.skipChildren()) {
+            parser.nextToken();
+            if (settledKeys.contains(key)) {
+              continue;
+            }
+            String name = Line.name(loss.text(key));
+            if (settled.contains(name) && settledKeys.size() < MAX_COLUMNS) {
+              settledKeys.add(key);
+            } else if (seen.add(name)) {
+              guesses.computeIfAbsent(name, _ -> new TypeGuess()).addJson(valueToGuessBy());
+            } else {
               throw sameKeys();
             }
+            if (guesses.size() > MAX_COLUMNS) {
+              throw Line.malformed(
+                  line, "the objects have more than " + MAX_COLUMNS + " different keys");
+            }
           }
+          return true;
+        };
+    return nextRow(guess) != null;
+  }
 
-          return object;
-        });
+  private JsonNode valueToGuessBy() throws IOException {
+    if (isNullText()) {
+      return MAPPER.nullNode();
+    }
+    // The guess needs only to know that a value is nested, and its tree may be huge.
+    return parser.currentToken().isStructStart()
+        ? MAPPER.createArrayNode()
+        : MAPPER.readTree(parser);
+  }
+
+  private @Nullable JsonToken firstTokenOfRow() throws IOException {
+    if (envelope != null) {
+      return envelope.nextRow(
+          () -> {
+            rowCharacters = 0;
+            CancellationCheck.spend(1);
+          });
+    }
+    JsonToken token = parser.nextToken();
+    while (token == JsonToken.END_ARRAY
+        || (token == JsonToken.START_ARRAY && parser.getParsingContext().getParent().inRoot())) {
+      token = parser.nextToken();
+    }
+    return token;
   }
 
   /** Moves to the next row's opening brace, and has the reader read the row. */
   private <T> @Nullable T nextRow(IOSupplier<T> reader) {
     try {
       rowCharacters = 0;
-      JsonToken token = parser.nextToken();
-      while (token == JsonToken.END_ARRAY
-          || (token == JsonToken.START_ARRAY && parser.getParsingContext().getParent().inRoot())) {
-        token = parser.nextToken();
-      }
+      JsonToken token = firstTokenOfRow();
       if (token == null) {
         return null;
       }

@@ -137,6 +137,9 @@ public final class ParquetScanner implements Scanner {
 
   @Override
   public List<Split> splits(Scan scan) {
+    if (files(scan).isEmpty()) {
+      return List.of();
+    }
     TableSchema schema = schema(scan);
     return eachFile(
             files(scan),
@@ -176,6 +179,9 @@ public final class ParquetScanner implements Scanner {
 
   @Override
   public TableStatistics statistics(Scan scan) {
+    if (files(scan).isEmpty()) {
+      return new TableStatistics(0, Map.of());
+    }
     TableSchema schema = schema(scan);
 
     return estimator.estimate(

@@ -8,6 +8,8 @@ import dev.lanternfish.tables.text.TypeGuess;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One open file of read_csv or read_json. */
@@ -15,10 +17,15 @@ sealed interface TextFile permits CsvFile, JsonFile {
   /** Adds what up to {@code rows} rows show to the guesses, by column name, and counts the rows. */
   long sample(Map<String, TypeGuess> guesses, long rows);
 
+  /** Goes on, for as long as it may, with the guesses of the columns that are not settled. */
+  void skim(Map<String, TypeGuess> guesses, Set<String> settled, BooleanSupplier mayGoOn);
+
   /**
    * The rows, each with a field for each of the columns, of which the first file has the first few.
+   *
+   * @param wantsAll whether the scan reads all of them, and so may be meant to read any other too
    */
-  Lines lines(List<Column> columns, int ofFirstFile);
+  Lines lines(List<Column> columns, int ofFirstFile, boolean wantsAll);
 
   /** Whether a NULL in this column may mean that the file does not have the column. */
   boolean mayLack(String column);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +106,11 @@ record TextReading(Scan scan, TextOptions options) {
   private Lines lines(TextFile file) {
     List<Column> columns = FileNaming.written(source());
     int own = PathColumns.ownColumns(source());
-    Lines lines = file.lines(columns.subList(0, own), (int) options.count(FIRST_WIDTH, own));
+    Lines lines =
+        file.lines(
+            columns.subList(0, own),
+            (int) options.count(FIRST_WIDTH, own),
+            IntStream.range(0, own).allMatch(scan.columns()::contains));
     return own == columns.size()
         ? lines
         : () -> lines.next() instanceof Line line ? line.paddedTo(columns.size()) : null;

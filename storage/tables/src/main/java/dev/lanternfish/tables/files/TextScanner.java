@@ -1,9 +1,5 @@
 package dev.lanternfish.tables.files;
 
-import static dev.lanternfish.tables.files.TextReading.naming;
-
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
@@ -12,14 +8,8 @@ import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.TextOptions;
-import dev.lanternfish.tables.text.TypeGuess;
-import dev.lanternfish.tables.unpack.Unpacking;
-import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -39,14 +29,7 @@ public final class TextScanner implements Scanner {
    * Under these, what a line means depends on lines far from it, or a byte may be half a character.
    */
   private static final List<String> WHOLE_FILE_OPTIONS =
-      List.of("skip", "footer", "escape", "encoding");
-
-  private static final long SAMPLE_ROWS = 10_000;
-
-  /** Beyond the sample, this many files are looked at for columns that were added later. */
-  private static final int LATER_FILES = 32;
-
-  private static final int LATER_ROWS = 1_000;
+      List.of("skip", "footer", "escape", "encoding", JsonEnvelope.RECORDS);
 
   private static final int GUESSED_ROW_BYTES = 200;
 
@@ -57,7 +40,8 @@ public final class TextScanner implements Scanner {
   }
 
   /** Finds the files, and their columns from the first rows. */
-  public ScanSource.Files describe(ScanSource.Format format, String path, TextOptions options) {
+  public ScanSource.Files describe(
+      ScanSource.Format format, String path, List<ScanSource.File> files, TextOptions options) {
     if (format == ScanSource.Format.CSV) {
       FileColumns.allowOnly(
           options,
@@ -76,44 +60,14 @@ public final class TextScanner implements Scanner {
           "encoding",
           "sample_rows");
     } else {
-      FileColumns.allowOnly(options, "encoding", "sample_rows");
+      FileColumns.allowOnly(options, JsonEnvelope.RECORDS, "encoding", "sample_rows");
     }
-    List<ScanSource.File> files = locations.resolve(path).expand();
-    Map<String, TypeGuess> guesses = new LinkedHashMap<>();
-    Map<String, String> values = new HashMap<>(options.values());
-    long rows = Math.max(1, options.count("sample_rows", SAMPLE_ROWS));
-    int step = Math.ceilDiv(files.size(), LATER_FILES);
-    for (int i = 0; i < files.size(); i++) {
-      if (rows <= 0 && (files.size() - 1 - i) % step != 0) {
-        continue;
-      }
-      try (InputStream input = stream(files.get(i))) {
-        Iterator<Unpacking.Part> parts =
-            naming(files.get(i), "", () -> Unpacking.parts(input, options));
-        while (naming(files.get(i), "", parts::hasNext)) {
-          Unpacking.Part part = parts.next();
-          long wanted = rows > 0 ? rows : LATER_ROWS;
-          try (InputStream text = part.text()) {
-            rows -=
-                naming(
-                    files.get(i),
-                    part.name(),
-                    () -> TextFile.of(format, text, options).sample(guesses, wanted));
-          }
-          if (!guesses.isEmpty()) {
-            values.putIfAbsent(TextReading.FIRST_WIDTH, String.valueOf(guesses.size()));
-          }
-        }
-      } catch (IOException e) {
-        throw TextOptions.unreadable(e);
-      }
+
+    try {
+      return new TextSampling(locations, format, options).describe(path, files);
+    } catch (JsonEnvelope.Found envelope) {
+      return new TextSampling(locations, format, envelope.addTo(options)).describe(path, files);
     }
-    if (guesses.isEmpty()) {
-      throw new SqlException(SqlState.BAD_COPY_FILE_FORMAT, "\"" + path + "\" has no columns");
-    }
-    FileColumns columns = new FileColumns(new TextOptions(values, options.zone()));
-    guesses.forEach(columns::addGuessed);
-    return columns.source(format, path, files);
   }
 
   @Override

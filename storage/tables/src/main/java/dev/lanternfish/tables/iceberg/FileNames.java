@@ -20,6 +20,7 @@ import org.apache.iceberg.TableMetadata;
  */
 public record FileNames(long catalogVersion, String storeMark, boolean forJob) {
   public static final String ROOT = "tables/";
+  public static final String LOADED_FILES = ".loaded.json";
   private static final Pattern NAME =
       Pattern.compile(
           ROOT
@@ -72,6 +73,11 @@ public record FileNames(long catalogVersion, String storeMark, boolean forJob) {
 
   String data(TableMetadata table) {
     return name(table, "data", UUID.randomUUID() + Location.CHECKSUMMED + ".parquet");
+  }
+
+  /** The key for a list of files that the table has loaded. */
+  public String loadedFiles(TableMetadata table) {
+    return key(name(table, "metadata", UUID.randomUUID() + LOADED_FILES));
   }
 
   String manifest(TableMetadata table, String name) {

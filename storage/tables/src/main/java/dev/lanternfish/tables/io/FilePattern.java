@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * across folders, and a folder all files below it.
  */
 record FilePattern(ObjectStore store, String key) {
-  private static final int MAX_FILES = 100_000;
+
   private static final Map<String, String> TABLE_LOGS =
       Map.of("_delta_log/", "Delta", ".hoodie/", "Hudi");
 
@@ -47,20 +47,10 @@ record FilePattern(ObjectStore store, String key) {
                     .formatted(store.uri(key), format));
           }
         });
-    List<ObjectStore.Listed> files =
-        listed.stream()
-            .filter(found -> found.size() > 0 && pattern.matcher(found.key()).matches())
-            .filter(found -> !HIDDEN.matcher(found.key().substring(folder.length())).find())
-            .toList();
-    if (files.isEmpty()) {
-      throw new SqlException(SqlState.UNDEFINED_FILE, "no file matches \"" + store.uri(key) + "\"");
-    }
-    if (files.size() > MAX_FILES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "\"" + store.uri(key) + "\" matches more than " + MAX_FILES + " files");
-    }
-    return files;
+    return listed.stream()
+        .filter(found -> found.size() > 0 && pattern.matcher(found.key()).matches())
+        .filter(found -> !HIDDEN.matcher(found.key().substring(folder.length())).find())
+        .toList();
   }
 
   private boolean liesInTable(String folder, String log) {

@@ -61,6 +61,22 @@ final class FileVersion {
     accepted = now;
   }
 
+  /**
+   * Between statements a file may be touched or copied back. On a disk its digest then decides, or
+   * without one its size and time of writing.
+   */
+  boolean isContinuedBy(ScanSource.File now) {
+    if (isSame(accepted, now)) {
+      return true;
+    }
+    if (location.isRemote() || found.bytes() != now.bytes()) {
+      return false;
+    }
+    return found.tag() != null && found.tag().contains(DIGEST)
+        ? found.tag().endsWith(DIGEST + digest(location, now))
+        : found.version() == now.version();
+  }
+
   private static boolean isSame(ScanSource.File then, ScanSource.File now) {
     // S3 gives fractions of a second in a listing, and not for one object.
     boolean same =

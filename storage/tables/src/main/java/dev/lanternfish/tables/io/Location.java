@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.io;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
@@ -10,6 +11,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Location(ObjectStore store, String key, ScanSource.@Nullable File found) {
 
+  private static final int MAX_FILES = 100_000;
   private static final int STREAM_BUFFER_BYTES = 1 << 20;
 
   /** In the name of a table's file, it says that the file is damaged if it has no checksums. */
@@ -151,13 +154,41 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
 
   /** The file of this name, or else the files that it matches as a {@link FilePattern}. */
   public List<ScanSource.File> expand() {
+    List<ObjectStore.Listed> matches = matches();
+    if (matches.isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_FILE, "no file matches \"" + uri() + "\"");
+    }
+    return versions(matches);
+  }
+
+  /** Those of the same files that are wanted and not empty, which may be none. */
+  public List<ScanSource.File> expandOnly(BiPredicate<Location, ScanSource.File> wanted) {
+    return versions(
+        matches().stream()
+            .filter(one -> one.size() > 0 && wanted.test(new Location(store, one.key()), file(one)))
+            .toList());
+  }
+
+  /**
+   * Whether this file is still what an earlier statement found, whatever its owner, mode or inode.
+   */
+  public boolean hasSameContent(ScanSource.File then, ScanSource.File now) {
+    return new FileVersion(this, then).isContinuedBy(now);
+  }
+
+  private List<ObjectStore.Listed> matches() {
     // Some programs mark a folder on S3 with an empty object.
     Optional<ObjectStore.Listed> exact =
         key.isEmpty() || key.endsWith("/") ? Optional.empty() : store.stat(key);
-    return versions(exact.map(List::of).orElseGet(() -> new FilePattern(store, key).matches()));
+    return exact.map(List::of).orElseGet(() -> new FilePattern(store, key).matches());
   }
 
   private List<ScanSource.File> versions(List<ObjectStore.Listed> listed) {
+    if (listed.size() > MAX_FILES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "\"" + uri() + "\" matches more than " + MAX_FILES + " files");
+    }
     List<ScanSource.File> files = listed.stream().map(this::file).toList();
     return isRemote() || !FileVersion.areWorthDigests(files)
         ? files

@@ -1,0 +1,109 @@
+package dev.lanternfish.tables.files;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.tables.text.CsvLines;
+import dev.lanternfish.tables.text.Line;
+import dev.lanternfish.tables.text.TextOptions;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object around the array of a file's rows, as in {@code {"count": 2, "tickets": [...]}}. The
+ * option {@code records} names the array. Without it such an object is one row, unless it is too
+ * large for that.
+ */
+final class JsonEnvelope {
+  static final String RECORDS = "records";
+
+  /** Among the options if the array was found, and not named. */
+  private static final String FOUND = "records were found";
+
+  /** A file's first row is too long, within an array of objects. */
+  static final class Found extends RuntimeException {
+    private final String pointer;
+
+    private Found(String pointer) {
+      this.pointer = pointer;
+    }
+
+    TextOptions addTo(TextOptions options) {
+      return options.with(RECORDS, pointer).with(FOUND, "");
+    }
+  }
+
+  private final JsonParser parser;
+  private final JsonPointer pointer;
+  private final boolean named;
+  private boolean inRows;
+  private boolean hadRows;
+  private int envelopes;
+
+  JsonEnvelope(JsonParser parser, TextOptions options) {
+    String records = options.text(RECORDS, "");
+    this.parser = parser;
+    pointer =
+        records.startsWith("/")
+            ? JsonPointer.compile(records)
+            : JsonPointer.empty().appendProperty(records);
+    named = !options.has(FOUND);
+  }
+
+  /**
+   * Throws {@link Found} if the parser is past the first element of an array inside objects only.
+   */
+  static void lookAround(JsonParser parser) {
+    JsonStreamContext outermost = null;
+    for (JsonStreamContext at = parser.getParsingContext(); !at.inRoot(); at = at.getParent()) {
+      outermost = at.inArray() ? at : outermost;
+    }
+    if (outermost != null && outermost.getParent().inObject() && outermost.getCurrentIndex() > 0) {
+      throw new Found(outermost.getParent().pathAsPointer().toString());
+    }
+  }
+
+  /**
+   * The first token of the next row, or null at the file's end.
+   *
+   * @param passed runs for each token outside the rows
+   */
+  @Nullable JsonToken nextRow(Runnable passed) throws IOException {
+    for (JsonToken token; (token = parser.nextToken()) != null; passed.run()) {
+      JsonStreamContext at = parser.getParsingContext();
+      if (inRows && token != JsonToken.END_ARRAY) {
+        require(named || token == JsonToken.START_OBJECT);
+        return token;
+      }
+      inRows = false;
+      if (at.inRoot()) {
+        require(hadRows && (named || ++envelopes == 1));
+        hadRows = false;
+      } else if (token == JsonToken.START_ARRAY && at.getParent().pathAsPointer().equals(pointer)) {
+        inRows = true;
+        hadRows = true;
+      } else if (token == JsonToken.START_OBJECT && at.getParent().inArray()) {
+        // These may as well be the rows, and only the user may leave them out.
+        require(named);
+      }
+    }
+    return null;
+  }
+
+  private void require(boolean holds) {
+    if (holds) {
+      return;
+    }
+    int line = parser.currentTokenLocation().getLineNr();
+    throw named
+        ? Line.malformed(
+            line, "the value that ends here lacks the array that the option records names")
+        : new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            CsvLines.tooLong(line).getMessage()
+                + "; if the rows are in an array, give its key as the option records");
+  }
+}

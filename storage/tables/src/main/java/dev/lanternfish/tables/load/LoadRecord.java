@@ -1,0 +1,94 @@
+package dev.lanternfish.tables.load;
+
+import com.google.common.collect.Iterables;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+
+/**
+ * The catalog's entry for what a table has loaded with {@code only_new}. The files are listed in
+ * segments, which lie among the table's files and never change. See journal/loading-once.md.
+ *
+ * @param segments oldest first. A later one overrides what an earlier one says of a file.
+ * @param feeds the latest few, oldest first
+ */
+public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
+  /** The table's folder follows, which a rename or a TRUNCATE keeps. */
+  public static final String PREFIX = "loaded-files/";
+
+  public static final LoadRecord EMPTY = new LoadRecord(List.of(), List.of());
+
+  private static final int MERGED_AT_ONCE = 8;
+  private static final int MAX_FEEDS = 16;
+
+  /** A list of so many files, under a key of the store. */
+  public record Segment(String key, int files, long bytes) {}
+
+  /** The columns that the files of one pattern have had so far. */
+  public record Feed(String name, List<Column> columns) {}
+
+  public static LoadRecord of(CatalogSnapshot catalog, String folder) {
+    return catalog.get(PREFIX + folder, LoadRecord.class).orElse(EMPTY);
+  }
+
+  /** The segments of all tables. */
+  public static List<Segment> segmentsIn(CatalogSnapshot catalog) {
+    return catalog.list(PREFIX, LoadRecord.class).values().stream()
+        .flatMap(each -> each.segments.stream())
+        .toList();
+  }
+
+  public static Change drop(CatalogSnapshot catalog, String folder) {
+    return catalog.contains(PREFIX + folder) ? Change.NONE.delete(PREFIX + folder) : Change.NONE;
+  }
+
+  List<Column> columnsOf(String feed) {
+    return feeds.stream()
+        .filter(each -> each.name.equals(feed))
+        .map(Feed::columns)
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /**
+   * The last segments, if there are enough to merge. One is rewritten only once as many files have
+   * followed it, so a file is rewritten a logarithmic number of times.
+   */
+  List<Segment> dueForMerge() {
+    int first = segments.size();
+    long later = 0;
+    for (int i = segments.size() - 1; i >= 0; i--) {
+      first = segments.get(i).files <= later ? i : first;
+      later += segments.get(i).files;
+    }
+    return segments.size() - first < MERGED_AT_ONCE
+        ? List.of()
+        : segments.subList(first, segments.size());
+  }
+
+  /** Unchanged if another writer has merged some of the parts first. */
+  LoadRecord merging(List<Segment> parts, Segment merged) {
+    int start = Collections.indexOfSubList(segments, parts);
+    if (start < 0) {
+      return this;
+    }
+    List<Segment> fewer = new ArrayList<>(segments);
+    fewer.subList(start, start + parts.size()).clear();
+    fewer.add(start, merged);
+    return new LoadRecord(fewer, feeds);
+  }
+
+  LoadRecord adding(Segment segment, List<Feed> read) {
+    SequencedMap<String, Feed> byName = new LinkedHashMap<>();
+    Iterables.concat(feeds, read).forEach(feed -> byName.putLast(feed.name, feed));
+    return new LoadRecord(
+        Stream.concat(segments.stream(), Stream.of(segment)).toList(),
+        byName.values().stream().skip(Math.max(0, byName.size() - MAX_FEEDS)).toList());
+  }
+}

@@ -1,0 +1,188 @@
+package dev.lanternfish.tables;
+
+import static dev.lanternfish.tables.Warehouse.T;
+import static dev.lanternfish.tables.Warehouse.assertFails;
+import static dev.lanternfish.tables.Warehouse.column;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.Migration;
+import dev.lanternfish.tables.backup.Backup;
+import dev.lanternfish.tables.backup.BackupLayout;
+import dev.lanternfish.tables.backup.Restore;
+import dev.lanternfish.tables.load.Load;
+import dev.lanternfish.tables.load.LoadRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table's record of the files that it has loaded. */
+class LoadRecordTest {
+  private static final BackupLayout LAYOUT =
+      new BackupLayout(
+          List.of(), _ -> true, _ -> _ -> true, key -> key, (_, _) -> {}, Migration.NONE);
+
+  @TempDir Path drop;
+  @TempDir Path stores;
+  private ObjectStore store;
+  private Warehouse node;
+
+  @BeforeEach
+  void createTable() {
+    store = new InMemoryStore();
+    Catalogs.init(store);
+    node = new Warehouse(store);
+    node.create("", column("id", SqlType.BIGINT));
+  }
+
+  private Path arrive(long id) throws IOException {
+    return Files.writeString(drop.resolve(id + ".csv"), "id\n" + id);
+  }
+
+  private void stage(Warehouse on, Transaction transaction, String onChange) {
+    Load load =
+        on.storage.newFiles(
+            "csv",
+            drop.toString(),
+            Map.of("only_new", "true", "on_change", onChange),
+            ZoneOffset.UTC,
+            transaction.loadRecord(T));
+    if (!load.source().files().isEmpty()) {
+      on.insert(transaction, on.read(load.source()));
+      transaction.recordLoads(T, List.of(load));
+    }
+  }
+
+  /** On a node with empty caches. */
+  private List<Object> load(String onChange) {
+    Warehouse cold = new Warehouse(store);
+    cold.commit(transaction -> stage(cold, transaction, onChange));
+    return cold.read().stream().map(List::getFirst).sorted().toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void randomWritersThatRaceOrRollBackLoadEachFileOnce(int seed) throws IOException {
+    Random random = new Random(seed);
+    List<Warehouse> writers = List.of(node, new Warehouse(store), new Warehouse(store));
+    Map<Warehouse, Transaction> open = new HashMap<>();
+    arrive(-1);
+    int conflicts = 0;
+    for (int step = 0; step < 150; step++) {
+      Warehouse writer = writers.get(random.nextInt(writers.size()));
+      if (random.nextBoolean()) {
+        arrive(step);
+      }
+      if (!open.containsKey(writer) || random.nextInt(4) == 0) {
+        stage(writer, open.computeIfAbsent(writer, _ -> writer.tables.begin()), "fail");
+        continue;
+      }
+      try (Transaction transaction = open.remove(writer)) {
+        if (random.nextInt(5) > 0) {
+          transaction.commit();
+        }
+      } catch (ConflictException e) {
+        conflicts++;
+      }
+    }
+    open.values().forEach(Transaction::close);
+    assertThat(conflicts).isPositive();
+    assertThat(load("fail"))
+        .isEqualTo(
+            node.read(node.files("csv", drop)).stream().map(List::getFirst).sorted().toList());
+  }
+
+  @Test
+  void aChangedFileFailsUnlessItIsSkippedOrReloadedOnce() throws IOException {
+    Path file = arrive(1);
+    load("fail");
+    Files.setLastModifiedTime(arrive(1), FileTime.fromMillis(0));
+    assertThat(load("fail")).containsExactly(1L);
+
+    Files.writeString(file, "id\n2");
+    assertFails(
+        () -> load("fail"), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "1.csv", "on_change");
+    assertThat(load("skip")).containsExactly(1L);
+    try (Transaction late = node.tables.begin()) {
+      stage(node, late, "reload");
+      assertThat(load("reload")).containsExactly(1L, 2L);
+      assertFails(late::commit, SqlState.SERIALIZATION_FAILURE, "1.csv");
+    }
+    assertThat(load("fail")).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void theRecordOutlastsCollectionAndRestoreAndGoesWithItsTable() throws IOException {
+    for (int id = 0; id < 20; id++) {
+      arrive(id);
+      load("fail");
+    }
+    node.collect(Instant.now().plus(Duration.ofDays(2)));
+    ObjectStore backup = new DirectoryStore(stores.resolve("backup"));
+    Backup.run(store, backup, LAYOUT);
+    store = new DirectoryStore(stores.resolve("restored"));
+    Restore.run(backup, store, LAYOUT, _ -> Change.NONE);
+    arrive(20);
+    assertThat(load("fail")).hasSize(21).doesNotHaveDuplicates();
+
+    node = new Warehouse(store);
+    String segment = LoadRecord.segmentsIn(node.catalog.snapshot()).getFirst().key();
+    store.put(segment, new byte[] {'[', ']'});
+    assertFails(() -> load("fail"), SqlState.DATA_CORRUPTED, segment);
+    node.commit(transaction -> transaction.drop(T));
+    assertThat(node.catalog.snapshot().containsAny(LoadRecord.PREFIX)).isFalse();
+  }
+
+  @Test
+  void aHundredThousandFilesNeitherFillTheCatalogNorAreRewrittenByEachCommit() {
+
+    ScanSource.Files none =
+        node.storage
+            .newFiles(
+                "csv",
+                drop.toString(),
+                Map.of("only_new", "true"),
+                ZoneOffset.UTC,
+                LoadRecord.EMPTY)
+            .source();
+    int mostSegments = 0;
+    for (int first = 0; first < 100_000; first += 100) {
+      List<ScanSource.File> files =
+          IntStream.range(first, first + 100)
+              .mapToObj(n -> new ScanSource.File("/drop/" + n, 1, 1, "tag"))
+              .toList();
+      var load =
+          new Load(new ScanSource.Files("drop", List.of(), none.format(), files, none.options()));
+      node.commit(transaction -> transaction.recordLoads(T, List.of(load)));
+      mostSegments = Math.max(mostSegments, LoadRecord.segmentsIn(node.catalog.cached()).size());
+    }
+    List<LoadRecord.Segment> live = LoadRecord.segmentsIn(node.catalog.snapshot());
+    long written = store.list("tables/").stream().mapToLong(ObjectStore.Listed::size).sum();
+    long kept = live.stream().mapToLong(LoadRecord.Segment::bytes).sum();
+
+    assertThat(live.stream().mapToInt(LoadRecord.Segment::files).sum()).isEqualTo(100_000);
+    assertThat(mostSegments).isLessThan(20);
+    assertThat(written).isLessThan(10 * kept);
+  }
+}

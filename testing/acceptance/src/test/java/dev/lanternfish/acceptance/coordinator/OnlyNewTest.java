@@ -1,0 +1,184 @@
+package dev.lanternfish.acceptance.coordinator;
+
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code only_new} loads each file once. In the statements, @ stands for the call. */
+@Timeout(120)
+class OnlyNewTest {
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1).withModels(1_000);
+  @AutoClose private final Sql sql = cluster.connect();
+  private final Path drop = Files.createTempDirectory(cluster.dir(), "drop");
+
+  OnlyNewTest() throws Exception {
+    sql.run(
+        "DROP TABLE IF EXISTS t, u; CREATE TABLE t (id int, body text, closed date, path text)");
+  }
+
+  private String load(String statement) {
+    return statement.replace(
+        "@",
+        "read_json(" + Sql.literal(drop + "/*.jsonl") + ", only_new => true, filename => true)");
+  }
+
+  private void arrive(int id) throws IOException {
+    arrive(id, "{\"id\": %d, \"body\": \"text %1$d\", \"closed\": \"\"}".formatted(id));
+  }
+
+  private void arrive(int name, String content) throws IOException {
+    Files.move(Files.writeString(drop.resolve("." + name), content), drop.resolve(name + ".jsonl"));
+  }
+
+  private String ids(String table) throws SQLException {
+    return sql.rows("SELECT coalesce(string_agg(id::text, ' ' ORDER BY id), '') FROM " + table)
+        .getFirst()
+        .getFirst();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT * FROM @",
+        "INSERT INTO t (id, path) SELECT id + 0, filename FROM @ RETURNING id",
+        "WITH n AS (SELECT id, filename FROM @) INSERT INTO t (id) SELECT id FROM n GROUP BY id",
+        "INSERT INTO t (id) SELECT id FROM @ UNION ALL SELECT 0 WHERE false",
+        "BEGIN; INSERT INTO t SELECT * FROM @; ROLLBACK; BEGIN; INSERT INTO t SELECT * FROM @; INSERT INTO t SELECT * FROM @; COMMIT",
+        "MERGE INTO t USING @ n ON false WHEN NOT MATCHED THEN INSERT (id, path) VALUES (n.id, filename)"
+      })
+  void eachRunLoadsWhatHasArrivedSinceTheLast(String statement) throws Exception {
+    sql.run(load(statement));
+    arrive(1);
+    sql.run(load(statement));
+    sql.run(load(statement));
+    arrive(2);
+    arrive(3);
+    sql.run(load(statement));
+    assertThat(ids("t")).isEqualTo("1 2 3");
+  }
+
+  @Test
+  void theRecordIsEachTablesOwnAndOutlastsAllButADrop() throws Exception {
+    arrive(1);
+    sql.run(load("CREATE TABLE u AS SELECT * FROM @; INSERT INTO u SELECT * FROM @"));
+    sql.run(load("EXPLAIN INSERT INTO t SELECT * FROM @; INSERT INTO t SELECT * FROM @"));
+    assertThat(List.of(ids("t"), ids("u"))).containsOnly("1");
+    sql.run(
+        "DROP TABLE u; TRUNCATE t; ALTER TABLE t RENAME TO u; ALTER TABLE u ALTER id TYPE bigint");
+    sql.run("VACUUM u");
+    sql.run(load("INSERT INTO u SELECT * FROM @"));
+    assertThat(ids("u")).isEmpty();
+    sql.run(load("DROP TABLE u; CREATE TABLE u (id int); INSERT INTO u SELECT id FROM @"));
+    assertThat(ids("u")).isEqualTo("1");
+  }
+
+  @Test
+  void aStarFillsTheSameColumnsWhicheverKeysTheNewFilesHave() throws Exception {
+    arrive(1);
+    sql.run(load("INSERT INTO t SELECT * FROM @"));
+    arrive(2, "{\"closed\": \"2026-01-02\", \"id\": 2}");
+    sql.run(load("INSERT INTO t SELECT * FROM @"));
+    assertThat(sql.rows("SELECT * FROM t WHERE id = 2"))
+        .containsExactly(Arrays.asList("2", null, "2026-01-02", drop + "/2.jsonl"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void theOtherFormatsLoadOnceToo(String format) throws Exception {
+    String statement =
+        "INSERT INTO t SELECT * FROM read_%s(%s, only_new => true)"
+            .formatted(format, Sql.literal(drop));
+    for (int id = 1; id <= 2; id++) {
+      sql.run(statement);
+      sql.run(
+          "COPY (SELECT %d AS id) TO '%2$s/%1$d' (FORMAT %3$s)"
+              .formatted(id, drop, format)
+              .replace("csv)", "csv, HEADER)"));
+      sql.run(statement);
+    }
+    assertThat(ids("t")).isEqualTo("1 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM @",
+        "CREATE VIEW v AS SELECT * FROM @",
+        "CREATE MATERIALIZED VIEW v AS SELECT * FROM @",
+        "CREATE TABLE u AS SELECT * FROM @ WITH NO DATA",
+        "INSERT INTO t SELECT * FROM @ LIMIT 1",
+        "INSERT INTO t SELECT * FROM (SELECT * FROM @ OFFSET 1) n",
+        "WITH n AS (SELECT * FROM @) INSERT INTO t SELECT * FROM n TABLESAMPLE BERNOULLI (50)",
+        "WITH n AS (SELECT * FROM @) INSERT INTO t SELECT 1",
+        "INSERT INTO t SELECT 1 WHERE EXISTS (SELECT FROM @)",
+        "UPDATE t SET id = n.id FROM @ n",
+        "MERGE INTO t USING @ n ON n.id = t.id WHEN NOT MATCHED BY SOURCE THEN DELETE"
+      })
+  void aPlaceThatMayLeaveRowsUnloadedIsRefused(String statement) throws Exception {
+    arrive(1);
+    assertFails(sql, load(statement), "0A000").hasMessageContaining("only_new");
+  }
+
+  @Test
+  void racingSessionsLoadEachFileOnce() throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Callable<Void>> writers =
+          IntStream.range(0, 4)
+              .<Callable<Void>>mapToObj(
+                  writer ->
+                      () -> {
+                        try (Sql own = cluster.connect()) {
+                          for (int id = writer; id < 20; id += 4) {
+                            arrive(id);
+                            own.run(load("INSERT INTO t SELECT * FROM @"));
+                          }
+                        }
+                        return null;
+                      })
+              .toList();
+      for (Future<Void> done : threads.invokeAll(writers)) {
+        done.get();
+      }
+    }
+    assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM t"))
+        .containsExactly(List.of("20", "20"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT id, ai_summarize(filename) FROM @",
+        "MERGE INTO t USING @ n ON n.id = t.id + 100 WHEN NOT MATCHED THEN INSERT VALUES (n.id, ai_summarize(filename))"
+      })
+  void aJobLeavesOutTheFilesThatAnotherWriterLoadsFirst(String statement) throws Exception {
+    arrive(1);
+    arrive(2);
+    cluster.gateway().configure(Map.of("stalled", true));
+    sql.run(load("SUBMIT JOB feed AS " + statement));
+    sql.run(load("INSERT INTO t SELECT * FROM @").replace("*.jsonl", "1.jsonl"));
+    cluster.gateway().configure(Map.of("stalled", false));
+    assertThat(sql.rows("WAIT FOR JOB feed")).containsExactly(List.of("feed", "committed", "1"));
+    sql.run("DROP JOB feed");
+    sql.run(load(statement));
+    assertThat(ids("t")).isEqualTo("1 2");
+  }
+}
