@@ -50,7 +50,8 @@ import org.jspecify.annotations.Nullable;
  *
  * The job makes a change of its own reading only if the first or the later has it too, since those
  * saw real snapshots. The others are contested, and are left out. But if such a change may have
- * taken the place of one that the job was submitted to make, the job fails.
+ * taken the place of one that the job was submitted to make, the job fails. So it does if the
+ * sources have present rows with which it cannot be compared.
  */
 public final class Recheck {
   private static final List<Column> READINGS =
@@ -125,7 +126,7 @@ public final class Recheck {
   private long leftOut;
 
   /**
-   * @param later the same statement at the overtaking's time
+   * @param later the same statement at the time of the job's latest snapshot
    */
   public Recheck(StatementScope scope, StatementScope later, ConcurrentChanges concurrent) {
     this.scope = scope;
@@ -148,7 +149,11 @@ public final class Recheck {
     if (reads.equals(reads(scope, Versions.reading(firstTarget, Fills.NONE, own)))) {
       return write;
     }
-    Present present = present(statement, write);
+    // The catalogs are read as at SUBMIT, and have no later version to compare with.
+    boolean readsCatalogs =
+        scans(plan(scope, own)).stream()
+            .anyMatch(scan -> scan.source() instanceof ScanSource.Coordinator);
+    Present present = readsCatalogs ? null : present(statement, write);
     if (present != null && reads.equals(reads(later, present.list("own", Map.of(), Fills.NONE)))) {
       return write;
     }
@@ -172,11 +177,16 @@ public final class Recheck {
         } else if (decisions.canNarrow()) {
           ScanSource asked = store(scratch, "the contested questions", readings, QUESTIONS);
           var _ = appendLater(scratch, readings, present.listOnly("later", asked, fills));
+        } else {
+          throw refusal(target, "comparing them would buy answers for the source's new rows");
         }
       }
       leftOut = count.applyAsLong(COUNT);
       if (leftOut == 0) {
         return write;
+      }
+      if (readsCatalogs) {
+        throw refusal(target, "it reads a catalog or system table");
       }
       if (count.applyAsLong(CLASHES) > 0) {
         throw refusal(target, "both changes touch the same rows");
@@ -304,7 +314,7 @@ public final class Recheck {
 
   private ConflictException refusal(Table target, String reason) {
     return new ConflictException(
-        ("another writer changed table \"%s\", what the job reads has changed too, and %s."
+        ("another writer changed table \"%s\", what the job reads may have changed too, and %s."
                 + " Nothing was written: drop the job and submit it again, which reuses its stored answers."
                 + " To read a source as it was, add FOR SYSTEM_TIME AS OF '%s'")
             .formatted(target.name(), reason, scope.caller().now()));

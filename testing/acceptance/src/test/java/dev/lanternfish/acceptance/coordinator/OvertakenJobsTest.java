@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,7 @@ class OvertakenJobsTest extends RaceFixture {
         "WITH k AS (SELECT * FROM known) DELETE FROM digest d WHERE id NOT IN (SELECT id FROM k) AND NOT EXISTS (SELECT FROM k WHERE id = d.id) AND $slow(id)",
         "MERGE INTO digest d USING (SELECT id, rank() OVER (ORDER BY id) AS r FROM known) t ON t.id = d.id WHEN MATCHED AND $slow(d.id) THEN UPDATE SET body = r WHEN NOT MATCHED THEN INSERT VALUES (t.id, r) WHEN NOT MATCHED BY SOURCE THEN UPDATE SET body = 'gone'",
         "INSERT INTO digest SELECT id, part FROM tickets t, unnest(ARRAY[body, 'x']) part WHERE NOT EXISTS (SELECT FROM digest WHERE id = t.id) AND $slow(id)",
-        "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 3) INSERT INTO digest SELECT i, ai_complete(body) FROM r JOIN known ON id = i WHERE $slow(i) EXCEPT SELECT id, ai_complete(body) FROM digest",
+        "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 3) INSERT INTO digest SELECT i, body FROM r JOIN known ON id = i WHERE $slow(i) EXCEPT SELECT id, body FROM digest",
         "INSERT INTO digest SELECT id, ai_agg(body, 'Sum up') FROM tickets WHERE id NOT IN (SELECT id FROM digest) AND $slow(id) GROUP BY id",
         "INSERT INTO digest (id, body, extra) SELECT t.id, t.body, x FROM (SELECT *, to_jsonb(ARRAY[id]) AS x FROM tickets UNION ALL SELECT 7, '', '{}') t LEFT JOIN digest d USING (id) WHERE d.id IS NULL AND $slow(t.id)"
       })
@@ -187,6 +187,7 @@ class OvertakenJobsTest extends RaceFixture {
       textBlock =
           """
           INSERT INTO digest SELECT id, (SELECT count(*) FROM digest) FROM tickets WHERE id NOT IN (SELECT id FROM digest) AND $slow(id) | TRUNCATE tickets; INSERT INTO digest VALUES (0, 'new'), (5, 'new')
+          INSERT INTO digest SELECT id, ai_complete(body) FROM tickets WHERE $slow(id) EXCEPT SELECT id, ai_complete(body) FROM digest | DELETE FROM tickets WHERE id = 3; DELETE FROM digest WHERE id = 3; INSERT INTO digest VALUES (0, 'new'), (2, 'new')
           MERGE INTO digest d USING tickets t ON t.id = d.id WHEN MATCHED AND d.body = 'last' THEN DELETE WHEN MATCHED AND $slow(d.id) THEN UPDATE SET body = 'less' | DELETE FROM tickets; UPDATE digest SET body = 'last' WHERE id = 2
           DELETE FROM digest WHERE id NOT IN (SELECT id FROM tickets) AND $slow(id) | ALTER TABLE digest ADD note text; INSERT INTO tickets VALUES (4); UPDATE digest SET note = 'keep' WHERE id = 4
           """)
@@ -278,16 +279,24 @@ class OvertakenJobsTest extends RaceFixture {
     assertThat(contents("digest")).isEqualTo("2true 3new 4new");
   }
 
-  @KnownBug("Z420")
-  @Test
-  void aJobThatAggregatesAnswersChangesARowOnWhichBothSourcesAgree() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE digest d SET body = ok FROM (SELECT id, bool_and($slow(id)) AS ok FROM tickets GROUP BY id) t WHERE t.id = d.id",
+        "UPDATE digest d SET body = ok FROM tickets k LEFT JOIN (SELECT id, $slow(id) AS ok FROM tickets UNION ALL SELECT 99, false) t USING (id) WHERE k.id = d.id"
+      })
+  void aJobThatCannotCompareItsSourcesFailsAndIsSubmittedAgainAtNoCost(String write)
+      throws Exception {
     assertThat(
-            race(
-                asJob(
-                    "UPDATE digest d SET body = ok FROM (SELECT id, bool_and($slow(id)) AS ok FROM tickets GROUP BY id) t WHERE t.id = d.id"),
-                "INSERT INTO tickets VALUES (9, 'next'); UPDATE digest SET body = 'new'"))
-        .isNull();
+            race(asJob(write), "DELETE FROM tickets WHERE id = 1; UPDATE digest SET body = 'new'"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+    assertThat(contents("digest")).isEqualTo("2new 3new 4new");
+
+    long paid = cluster.gateway().stats().tag(name).arrivals;
+    owner.run("DROP JOB " + name);
+    owner.run(withCalls(asJob(write)));
     assertThat(contents("digest")).isEqualTo("2true 3true 4new");
+    assertThat(cluster.gateway().stats().tag(name).arrivals).isEqualTo(paid);
   }
 
   @ParameterizedTest
@@ -305,41 +314,39 @@ class OvertakenJobsTest extends RaceFixture {
     assertThat(contents("digest")).isEqualTo("2true 3true 4new");
   }
 
-  @KnownBug("Z420")
   @Test
-  void soDoesOneWithSuchAUnionOnTheOptionalSideOfAJoin() throws Exception {
-    soDoesOneWithAnswersInAUnionOrBeforeIn(
-        "UPDATE digest d SET body = ok FROM tickets k LEFT JOIN (SELECT id, $slow(id) AS ok FROM tickets UNION ALL SELECT 99, false) t USING (id) WHERE k.id = d.id");
-  }
-
-  @KnownBug("Z421")
-  @Test
-  void aJobThatOuterJoinsDistinctOnByAnotherColumnCommitsAfterARace() throws Exception {
+  void aJobThatOuterJoinsDistinctOnByAnotherColumnIsRefusedAfterARace() throws Exception {
     assertThat(
             race(
                 asJob(
                     "UPDATE digest d SET body = 'set' FROM notes LEFT JOIN (SELECT DISTINCT ON (id) * FROM tickets) t ON t.id = n AND t.body = 'old' WHERE d.id < 4 AND $slow(t.body || d.id)"),
                 "INSERT INTO tickets VALUES (9, 'next'); UPDATE digest SET body = 'new' WHERE id = 4"))
-        .isNull();
+        .hasFieldOrPropertyWithValue("SQLState", "40001")
+        .hasMessageContaining("by chance");
+    assertThat(contents("digest")).isEqualTo("2old 3old 4new");
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "DISTINCT id, $slow(id) AS ok FROM tickets",
-        "id, ok FROM tickets, unnest(ARRAY[$slow(id)]) ok",
-        "id, bool_and($slow(id)) OVER (PARTITION BY id) AS ok FROM tickets"
-      })
-  void aJobBuysNoValuesForTheNextLoad(String source) throws Exception {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DISTINCT id, $slow(id) AS ok FROM tickets | 40001 | 2new 3old 4old
+          id, ok FROM tickets, unnest(ARRAY[$slow(id)]) ok | | 1true 2new 3true 4old
+          id, bool_and($slow(id)) OVER (PARTITION BY id) AS ok FROM tickets | 40001 | 2new 3old 4old
+          """)
+  void aJobBuysNoValuesForTheNextLoad(String source, String error, String expected)
+      throws Exception {
     owner.run("SET max_model_calls = 20; SET model_hedging = off");
-    assertThat(
+    var failure =
+        (SQLException)
             race(
                 asJob(
                     "MERGE INTO digest d USING (SELECT %s) t ON t.id = d.id WHEN MATCHED THEN UPDATE SET body = ok WHEN NOT MATCHED THEN INSERT VALUES (t.id, ok)"
                         .formatted(source)),
-                "DELETE FROM tickets; INSERT INTO tickets SELECT generate_series(100, 600); UPDATE digest SET body = 'new' WHERE id = 2"))
-        .isNull();
-    assertThat(contents("digest")).isEqualTo("1true 2new 3true 4old");
+                "DELETE FROM tickets; INSERT INTO tickets SELECT generate_series(100, 600); UPDATE digest SET body = 'new' WHERE id = 2");
+    assertThat(failure == null ? null : failure.getSQLState()).isEqualTo(error);
+    assertThat(contents("digest")).isEqualTo(expected);
   }
 
   @Test

@@ -62,11 +62,7 @@ abstract class RaceFixture {
    */
   Throwable race(String write, String meanwhile) throws SQLException {
     cluster.gateway().configure(Map.of("stalled", true));
-    CompletableFuture<Throwable> outcome =
-        inBackground(
-            owner,
-            write.replaceAll(
-                "\\$slow\\((.*?)\\)", "ai_complete('[tag:" + name + "] ' || $1) <> ''"));
+    CompletableFuture<Throwable> outcome = inBackground(owner, withCalls(write));
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> outcome.isDone() || cluster.gateway().stats().tag(name).arrivals > 0);
@@ -74,6 +70,10 @@ abstract class RaceFixture {
     other.run(meanwhile);
     cluster.gateway().configure(Map.of("stalled", false));
     return outcome.orTimeout(1, MINUTES).join();
+  }
+
+  String withCalls(String write) {
+    return write.replaceAll("\\$slow\\((.*?)\\)", "ai_complete('[tag:" + name + "] ' || $1) <> ''");
   }
 
   String asJob(String write) {
