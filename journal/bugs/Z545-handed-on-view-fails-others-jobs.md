@@ -1,5 +1,5 @@
 # Z545. `REASSIGN OWNED` fails other users' running jobs that read the former owner's views
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the operator's tools
 Test: `PrivilegesTest.aJobGoesOnWhenAnothersViewThatItReadsIsHandedOn`
 
@@ -10,4 +10,4 @@ If `DROP OWNED` and `DROP USER` follow at once, the error is 42704. It showed in
 If the transaction has changes, as every write has, `Scope.requireWhileRunning` watches both the need and `forOwnerAsSeen()`, which names the old owner. That was meant for a view whose owner the transaction itself changed,
 but it is also watched when the seen owner is the committed one. The finder suggests watching it only if the seen owner differs from the committed catalog's at that time.
 
-It was found too late, and no fix was tried.
+**Fix.** Another owner is watched only if the transaction's own changes give the view one (`InView.forStagedOwner`).

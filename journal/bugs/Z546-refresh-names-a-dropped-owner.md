@@ -1,5 +1,5 @@
 # Z546. A refresh job that reads a view cannot resume once its materialized view's former owner is dropped
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the operator's tools
 Test: `PrivilegesTest.aRefreshThroughAViewResumesAfterItsFormerOwnerIsDropped`
 
@@ -10,4 +10,4 @@ Also, a refresh job that commits after the hand-over stores the old owner, even 
 `Scope.currentUser` takes the owner from the view's entry in the job's snapshot, and `Scope.principal` looks that name up in the newest catalog. `StatementCatalog.enter`, for each view or function, `isOpenToUser` and the system tables call it.
 A later user of the same name would be taken for the owner. The finder suggests that `currentUser` use `DroppedRelation.lastAccess(catalog, view).owner()`, as `Need.InView` does, and that pieces made under another `current_user` not be reused.
 
-It was found too late, and no fix was tried.
+**Fix.** The owner is looked up in the job's snapshot, so neither a drop nor a namesake matters. The stored `current_user` is the owner at `SUBMIT`, by design. See [What a job sees](../what-a-job-sees.md).

@@ -13,3 +13,5 @@ The test deleted the heir's row before the fix.
 **Rejected.** Keeping the author's name would let the heir's schedule read her rows of a filtered view for good.
 
 **Cost.** A handed-over `UPDATE` that only records who ran it must be submitted again too. Jobs that an earlier release handed on have no author, and are not checked.
+
+**Since then** a run [keeps its submitter](../what-a-job-sees.md), so the test's job deletes her row and commits. The 55000 remains for a schedule's later runs.

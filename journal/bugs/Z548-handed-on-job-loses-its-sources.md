@@ -1,5 +1,5 @@
 # Z548. A handed-on job fails for good if it reads a temporary table, its owner's table in the past, or their view of a catalog
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the operator's tools
 Test: `JobsAcrossChangesTest.aHandedOnJobStillReadsItsTemporaryTable`, `JobsAcrossChangesTest.aHandedOnJobStillReadsThePastOfItsOwnersTable`, `JobsAcrossChangesTest.aHandedOnJobStillReadsItsOwnersViewOfACatalog`
 
@@ -13,4 +13,4 @@ Ana submits a job, and while it runs an administrator runs `REASSIGN OWNED BY an
 The last two share their root with [Z546](Z546-refresh-names-a-dropped-owner.md): the owner is taken from the job's snapshot. The finder's causes point to `DroppedRelation.lastAccess` for those two, and name no fix for the first.
 The tests cancel the job before the hand-over, and show the refused resume. The first passes if Ana is still connected, so its test ends her session.
 
-It was found too late, and no fix was tried.
+**Fix.** `AS OF` and the trust in a view go by the submitter in the snapshot, and a temporary relation of theirs counts as the present holder's. See [What a job sees](../what-a-job-sees.md).

@@ -1,5 +1,5 @@
 # Z549. `DROP USER` fails other users' jobs that read the user's dropped view, or whose default privileges named the user
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the operator's tools
 Test: `JobsAcrossChangesTest.aJobStillReadsTheDroppedViewOfADroppedUser`, `JobsAcrossChangesTest.aJobCommitsThoughADefaultGranteeOfItsTableWasDropped`
 
@@ -10,4 +10,5 @@ The first failure comes from the watch of [Z545](Z545-handed-on-view-fails-other
 Also, Bo has `ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO ana`, and a running `CREATE TABLE AS` job. After `REASSIGN OWNED`, `DROP OWNED` and `DROP USER` of Ana, it fails with 42704. Here `RESUME JOB` commits.
 `RelationCommands.register` requires every grantee of the new table to exist at the commit. The finder suggests that the grant be left out instead, or that the job go on by itself.
 
-It was found too late, and no fix was tried.
+**Fix.** A dropped role keeps the dropped relations that bear its name, and what everyone has. So its view still lends its own table, and no table whose grant it lost.
+A new relation's grants to a role that has been dropped or replaced are left out at the commit.

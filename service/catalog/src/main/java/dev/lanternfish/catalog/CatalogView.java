@@ -130,6 +130,11 @@ public final class CatalogView {
                         .formatted(seen.kind(), seen.name())));
   }
 
+  /** Without the changes that a transaction or an edit has staged on it. */
+  public CatalogView committed() {
+    return new CatalogView(base.committed());
+  }
+
   /** That of the commit which last wrote an entry. */
   long version(Keyspace<?> space, String name) {
     return base.version(space.key(name));

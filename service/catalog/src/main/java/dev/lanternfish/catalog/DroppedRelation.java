@@ -20,7 +20,7 @@ public record DroppedRelation(int oid, Access access, Instant dropped) {
   }
 
   /** The newest grants of a relation that may since have been renamed or dropped. */
-  static Access lastAccess(CatalogView catalog, RelationEntry seen) {
+  public static Access lastAccess(CatalogView catalog, RelationEntry seen) {
     return catalog
         .get(Keyspace.RELATIONS, seen.key())
         .filter(found -> found.oid() == seen.oid())

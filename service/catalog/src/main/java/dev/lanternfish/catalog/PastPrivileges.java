@@ -23,9 +23,11 @@ public final class PastPrivileges {
    * Fails with 42501 unless the user could read the table then.
    *
    * @param snapshot where the table was found
+   * @param definitions where the user's roles and the schema are found
    */
-  public void requireRead(CatalogView snapshot, RelationEntry table, String user) {
-    var now = new CatalogView(log.cached());
+  public void requireRead(
+      CatalogView snapshot, RelationEntry table, CatalogView definitions, String user) {
+    CatalogView now = definitions.committed();
     Principal reader = principal(now, user);
     boolean usedSchema =
         !now.contains(Keyspace.SCHEMAS, table.schema())

@@ -7,6 +7,7 @@ import dev.lanternfish.tables.TableName;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -18,6 +19,13 @@ public record Principal(String name, long id, boolean administrator, Set<String>
 
   public static Principal of(CatalogView catalog, String user) {
     return of(catalog.require(Keyspace.ROLES, user), name -> catalog.get(Keyspace.ROLES, name));
+  }
+
+  /** A role that has been dropped keeps what bears its name, and what everyone has. */
+  public static Principal evenIfDropped(CatalogView catalog, String role) {
+    return catalog.contains(Keyspace.ROLES, role)
+        ? of(catalog, role)
+        : new Principal(role, EVERYONE.id, false, Set.copyOf(List.of(role, Access.PUBLIC)));
   }
 
   static Principal of(RoleEntry role, Function<String, Optional<RoleEntry>> groups) {

@@ -99,10 +99,8 @@ public sealed interface RequiredPrivilege {
           .filter(access -> mayShare(catalog, Principal.of(catalog, access.owner())));
     }
 
-    /** A role that has since been dropped is left with what everyone has. */
     private boolean mayReadAll(CatalogView catalog, String role) {
-      Principal reader =
-          catalog.contains(Keyspace.ROLES, role) ? Principal.of(catalog, role) : Principal.EVERYONE;
+      Principal reader = Principal.evenIfDropped(catalog, role);
       return reads.stream().allMatch(read -> read.isMet(catalog, reader));
     }
   }
@@ -221,12 +219,19 @@ public sealed interface RequiredPrivilege {
   record InView(RelationEntry view, RequiredPrivilege need) implements RequiredPrivilege {
     @Override
     public void check(CatalogView catalog, Principal user) {
-      new Lent(DroppedRelation.lastAccess(catalog, view).owner(), need).check(catalog, user);
+      new Lent(ownerIn(catalog), need).check(catalog, user);
     }
 
-    /** With the owner that the statement saw, whoever owns the view in a later catalog. */
-    public RequiredPrivilege forOwnerAsSeen() {
-      return new Lent(view.access().owner(), need);
+    /** The need of the view's new owner, if the catalog's uncommitted changes give it one. */
+    public Optional<RequiredPrivilege> forStagedOwner(CatalogView catalog) {
+      String owner = ownerIn(catalog);
+      return owner.equals(ownerIn(catalog.committed()))
+          ? Optional.empty()
+          : Optional.of(new Lent(owner, need));
+    }
+
+    private String ownerIn(CatalogView catalog) {
+      return DroppedRelation.lastAccess(catalog, view).owner();
     }
   }
 
@@ -234,7 +239,7 @@ public sealed interface RequiredPrivilege {
   record Lent(String role, RequiredPrivilege need) implements RequiredPrivilege {
     @Override
     public void check(CatalogView catalog, Principal user) {
-      Principal owner = Principal.of(catalog, role);
+      Principal owner = Principal.evenIfDropped(catalog, role);
       need.check(catalog, owner);
       if (!mayShare(catalog, owner)) {
         need.check(catalog, user);

@@ -1,7 +1,5 @@
 package dev.lanternfish.catalog;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
@@ -57,7 +55,7 @@ public final class SqlTransaction implements AutoCloseable {
   private final Map<String, RelationEntry> shown = new HashMap<>();
   private final Map<TableName, Table> shownTables = new HashMap<>();
   private final Map<TableName, Integer> namedColumns = new HashMap<>();
-  private @Nullable Transaction earlier;
+  private @Nullable SqlTransaction earlier;
   private @Nullable HeldRows held;
   private boolean changed;
 
@@ -75,7 +73,12 @@ public final class SqlTransaction implements AutoCloseable {
 
   /** Takes over a transaction on an earlier snapshot, from which {@link #show} takes relations. */
   public void readEarlierFrom(SqlTransaction other) {
-    earlier = other.staged;
+    earlier = other;
+  }
+
+  /** The one given to {@link #readEarlierFrom}, or else this one. */
+  public SqlTransaction earliest() {
+    return earlier == null ? this : earlier;
   }
 
   /** Lets statements read a relation as the earlier snapshot defines it, in place of any other. */
@@ -146,7 +149,7 @@ public final class SqlTransaction implements AutoCloseable {
 
   public Table tableAsOf(RelationEntry relation, Instant time) {
     TableName name = relation.tableName();
-    return (shownTables.containsKey(name) ? requireNonNull(earlier) : staged).tableAsOf(name, time);
+    return (shownTables.containsKey(name) ? earliest().staged : staged).tableAsOf(name, time);
   }
 
   /** See {@link Transaction#loadRecord}. */
@@ -179,7 +182,7 @@ public final class SqlTransaction implements AutoCloseable {
   /** See {@link Transaction#pin}. */
   public Change pin(String job) {
     if (earlier != null) {
-      staged.pinPastOf(earlier);
+      staged.pinPastOf(earlier.staged);
     }
     return staged.pin(job);
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.DefaultPrivileges;
@@ -12,6 +11,7 @@ import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -161,12 +161,22 @@ public final class RelationCommands {
             firstAccess(name.schema(), body),
             body,
             Map.of());
-    scope.change(catalog -> add(catalog, entry));
-    // No grant may outlive its role, or the next role of that name would have it.
-    Sets.difference(entry.access().grants().keySet(), Set.of(Access.PUBLIC))
-        .forEach(
-            role -> scope.transaction().require(catalog -> catalog.require(Keyspace.ROLES, role)));
+    CatalogView granted = scope.caller().definitions();
+    scope.change(
+        catalog ->
+            add(catalog, entry.withAccess(withoutDropped(entry.access(), granted, catalog))));
     return entry;
+  }
+
+  /** No grant may outlive its role, or the next role of that name would have it. */
+  private static Access withoutDropped(Access access, CatalogView granted, CatalogView now) {
+    Access left = access;
+    for (String role : access.grants().keySet()) {
+      if (RoleEntry.idOf(granted, role) != RoleEntry.idOf(now, role)) {
+        left = left.revoke(role, access.of(role));
+      }
+    }
+    return left;
   }
 
   /** As in PostgreSQL anyone may call a new function, which lends them no privilege. */

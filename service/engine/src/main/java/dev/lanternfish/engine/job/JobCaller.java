@@ -8,6 +8,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.query.Caller;
 import dev.lanternfish.engine.query.ResolvedNameLog;
+import dev.lanternfish.engine.query.Viewer;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.piece.PieceLog;
@@ -23,34 +24,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stands in for the session that submitted a job.
  *
- * @param catalog where it finds roles, grants and models
+ * @param catalog where it finds models, and the roles and grants that let it go on
+ * @param user who holds the job now
+ * @param viewer who held it in its snapshot. No later event changes that.
  * @param files null while the job is only checked
  */
 record JobCaller(
     Supplier<CatalogSnapshot> catalog,
     String user,
+    Viewer viewer,
     JobDefinition job,
     SqlTransaction work,
     ResolvedNameLog meanings,
     BooleanSupplier fresh,
     @Nullable JobFiles files)
     implements Caller {
+
   /** As the job would be at another time, when its patterns may match other files. */
   JobCaller at(Instant time) {
-    return new JobCaller(catalog, user, job.submittedAt(time), work, meanings, fresh, files);
+    return new JobCaller(
+        catalog, user, viewer, job.submittedAt(time), work, meanings, fresh, files);
   }
 
-  /** A job that was handed on would change its heir's rows in place of its author's. */
   @Override
-  public void checkUseOfUser() {
+  public Caller forBuiltInTables() {
+    return new JobCaller(catalog, user, viewer, job, work.earliest(), meanings, fresh, files);
+  }
+
+  /**
+   * The next runs of a schedule that was handed on see as the heir, so they would change other rows
+   * than its author meant.
+   */
+  @Override
+  public void checkUseOfViewer() {
     if (meanings.all().author() instanceof String author
-        && !author.equals(user)
+        && !author.equals(viewer.user())
         && job.statement() instanceof DataStatement.Changing change
         && !(change instanceof DataStatement.Insert)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the job changes rows and reads current_user, which was \"%s\" and is now \"%s\": drop the job and submit it again"
-              .formatted(author, user));
+          "the job changes rows and reads current_user or a catalog, but was written by \"%s\" and now runs as \"%s\": drop the job and submit it again"
+              .formatted(author, viewer.user()));
     }
   }
 

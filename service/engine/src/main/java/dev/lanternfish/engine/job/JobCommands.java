@@ -94,7 +94,7 @@ public final class JobCommands {
     }
     // The open transaction protects the snapshot until the job's pin does.
     try (var trial = scope.services().begin()) {
-      JobDefinition definition = start(wanted, scope.user(), trial);
+      JobDefinition definition = start(name, wanted, scope.user(), trial);
       var job = JobEntry.submitted(name, scope.user(), self(), Instant.now());
       commit(
           catalog -> {
@@ -108,9 +108,10 @@ public final class JobCommands {
   }
 
   /** Gives a job its snapshot, and checks it there. */
-  private JobDefinition start(JobDefinition wanted, String user, SqlTransaction trial) {
+  private JobDefinition start(
+      String name, JobDefinition wanted, String user, SqlTransaction trial) {
     JobDefinition definition = wanted.startingOn(trial, InstantSource.system());
-    ResolvedNames meanings = definition.check(scope, user, trial);
+    ResolvedNames meanings = definition.check(scope, name, user, trial);
     if (meanings.createBareTemporary()
         && !(definition.statement() instanceof DataStatement.CreateTableAs create
             && create.temporary())) {
@@ -253,8 +254,8 @@ public final class JobCommands {
     try (var trial = started ? JobSnapshots.begin(services, wanted) : services.begin()) {
       JobDefinition definition =
           started
-              ? wanted.with(wanted.check(scope, job.user(), trial))
-              : start(wanted, job.user(), trial);
+              ? wanted.with(wanted.check(scope, name, job.user(), trial))
+              : start(name, wanted, job.user(), trial);
       commit(
           catalog -> {
             JobEntry now = owned(catalog, name, principal);

@@ -17,6 +17,7 @@ import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.query.SystemCatalog;
+import dev.lanternfish.engine.query.Viewer;
 import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.parse.SqlParser;
@@ -187,33 +188,36 @@ public record JobDefinition(
    * @param trial a transaction on its snapshot, which is not to be committed
    * @return what its names mean
    */
-  ResolvedNames check(Services services, String user, SqlTransaction trial) {
-    return check(
-        services, user, trial, new TrackedStatement(user, sql), services.catalog()::cached);
+  ResolvedNames check(Services services, JobEntry job, SqlTransaction trial) {
+    var tracked = new TrackedStatement(job.user(), sql);
+    return check(services, job.name(), job.user(), trial, tracked, services.catalog()::cached);
   }
 
   /** The same with the roles, grants and models with which it passed at SUBMIT. */
-  void checkAsSubmitted(Services services, String user, SqlTransaction trial) {
+  void checkAsSubmitted(Services services, JobEntry job, SqlTransaction trial) {
     CatalogSnapshot then = services.catalog().snapshotAt(catalogVersion);
-    var _ = check(services, user, trial, new TrackedStatement(user, sql), () -> then);
+    var tracked = new TrackedStatement(job.user(), sql);
+    var _ = check(services, job.name(), job.user(), trial, tracked, () -> then);
   }
 
   /** The same as part of a statement, whose cancel stops it. */
-  ResolvedNames check(StatementScope statement, String user, SqlTransaction trial) {
+  ResolvedNames check(StatementScope statement, String name, String user, SqlTransaction trial) {
     var tracked = new TrackedStatement(user, sql);
     statement.tracked().passCancelTo(tracked);
     return check(
-        statement.services(), user, trial, tracked, statement.services().catalog()::cached);
+        statement.services(), name, user, trial, tracked, statement.services().catalog()::cached);
   }
 
   private ResolvedNames check(
       Services services,
+      String name,
       String user,
       SqlTransaction trial,
       TrackedStatement tracked,
       Supplier<CatalogSnapshot> definitions) {
     var names = new ResolvedNameLog(meaningsIn(trial.catalog(), user));
-    var caller = new JobCaller(definitions, user, this, trial, names, () -> true, null);
+    Viewer viewer = JobSnapshots.viewer(services, name, user, this, trial);
+    var caller = new JobCaller(definitions, user, viewer, this, trial, names, () -> true, null);
     Future<?> timeout = tracked.cancelAfter(settings.duration(Setting.STATEMENT_TIMEOUT));
     try {
       new Writes(new StatementScope(services, caller, tracked, parameters)).check(statement());

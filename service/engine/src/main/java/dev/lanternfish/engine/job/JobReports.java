@@ -4,12 +4,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * The figures that this coordinator has last shown of each running job. While the store takes no
- * writes they are newer than the saved ones, and must outlast their holder. Thread-safe.
+ * The figures that this coordinator has last shown of each job that it has seen running. While the
+ * store takes no writes they are newer than the saved ones, and must outlast their holder.
+ * Thread-safe.
  */
 public final class JobReports {
   private final Map<String, JobEntry> shown = new HashMap<>();
@@ -28,12 +30,15 @@ public final class JobReports {
             .map(
                 job ->
                     job.isRunning()
-                        ? noLessThanShown(
-                            job.updatedBy(live.getOrDefault(job.queryId(), lastKnown(job))))
+                        ? job.updatedBy(live.getOrDefault(job.queryId(), lastKnown(job)))
                         : job)
+            .map(this::noLessThanShown)
             .toList();
+    Set<String> followed = Set.copyOf(shown.keySet());
     shown.clear();
-    jobs.stream().filter(JobEntry::isRunning).forEach(job -> shown.put(job.queryId(), job));
+    jobs.stream()
+        .filter(job -> job.isRunning() || followed.contains(job.queryId()))
+        .forEach(job -> shown.put(job.queryId(), job));
     return jobs;
   }
 

@@ -234,7 +234,15 @@ final class JobRun {
       work.changeTables().actFor(job.name());
       names = new ResolvedNameLog(current.meaningsIn(work.catalog(), job.user()));
       var caller =
-          new JobCaller(services.catalog()::cached, job.user(), current, work, names, fresh, files);
+          new JobCaller(
+              services.catalog()::cached,
+              job.user(),
+              JobSnapshots.viewer(services, job.name(), job.user(), current, work),
+              current,
+              work,
+              names,
+              fresh,
+              files);
       Function<JobCaller, StatementScope> scope =
           as -> new StatementScope(services, as, tracked, current.parameters());
       Recheck recheck =

@@ -7,7 +7,9 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.Viewer;
 import dev.lanternfish.engine.write.ConcurrentChanges;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.ConflictException;
@@ -44,6 +46,36 @@ final class JobSnapshots {
       work.close();
       throw e;
     }
+  }
+
+  /**
+   * As whom a run sees: the user who held the job in the snapshot of its sources.
+   *
+   * @param user who holds it now
+   * @param work a transaction of the run that has changed nothing yet
+   */
+  static Viewer viewer(
+      Services services, String name, String user, JobDefinition job, SqlTransaction work) {
+    String then =
+        job.meanings() instanceof ResolvedNames names && names.author() instanceof String author
+            ? recordedHolder(services, name, job).orElse(author)
+            : user;
+    return new Viewer(then, work.earliest().catalog());
+  }
+
+  /**
+   * Empty if the snapshot is older than the SUBMIT. A job's transaction leaves out the records of
+   * jobs, so this reads the whole catalog. One at a time, since 1,000 jobs may be handed on at
+   * once.
+   */
+  private static synchronized Optional<String> recordedHolder(
+      Services services, String name, JobDefinition job) {
+    boolean moved = job.moves() != null && job.movesWhole();
+    long version = moved ? job.laterVersions().getLast() : job.catalogVersion();
+    var snapshot = new CatalogView(services.catalog().snapshotAt(version));
+    return moved
+        ? snapshot.get(JobEntry.KEYSPACE, name).map(JobEntry::user)
+        : snapshot.get(Schedule.KEYSPACE, name).map(Schedule::user);
   }
 
   /** Completes a transaction on a later snapshot of the job. */

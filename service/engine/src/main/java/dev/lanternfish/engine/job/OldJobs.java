@@ -66,7 +66,7 @@ public final class OldJobs {
   private static void pin(Services services, JobEntry job, JobDefinition definition) {
     try (SqlTransaction trial = services.beginAt(definition.catalogVersion())) {
       try {
-        definition.checkAsSubmitted(services, job.user(), trial);
+        definition.checkAsSubmitted(services, job, trial);
       } finally {
         services.catalog().commit(newest -> trial.addPastToPin(job.name(), newest));
       }

@@ -37,7 +37,9 @@ final class ScheduleCommands {
       return;
     }
     ResolvedNames meanings =
-        definition.startingOn(trial, InstantSource.system()).check(scope, scope.user(), trial);
+        definition
+            .startingOn(trial, InstantSource.system())
+            .check(scope, name, scope.user(), trial);
     if (meanings.includeTemporary()) {
       throw SqlException.unsupported("a schedule that uses a temporary table, view or function");
     }

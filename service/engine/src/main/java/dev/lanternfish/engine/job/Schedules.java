@@ -168,7 +168,7 @@ public final class Schedules {
     JobDefinition template = due.template();
     try {
       JobDefinition definition = template.startingOn(trial, clock);
-      return new Start(run, definition.with(definition.check(services, due.user(), trial)));
+      return new Start(run, definition.with(definition.check(services, run, trial)));
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error = SqlException.from(e);
       if (AssignmentFailure.passes(error)) {

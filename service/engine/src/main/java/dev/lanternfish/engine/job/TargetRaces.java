@@ -91,7 +91,7 @@ final class TargetRaces {
       // For the pin, which must keep the later rows that the next try compares with.
       var _ = JobSnapshots.concurrent(services, unchecked, trial);
       JobSnapshots.showSources(services, unchecked, trial);
-      JobDefinition moved = unchecked.with(unchecked.check(services, job.user(), trial));
+      JobDefinition moved = unchecked.with(unchecked.check(services, job, trial));
       services.catalog().bookmark(trial.catalogVersion());
       commit(
           catalog -> {

@@ -15,10 +15,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The session or job on whose behalf a statement runs. */
 public interface Caller extends Submitter {
+  /** Whose privileges the statement needs, who pays for it, and who owns what it creates. */
   String user();
 
-  /** Throws if the statement must not go by {@code current_user}. */
-  default void checkUseOfUser() {}
+  default Viewer viewer() {
+    return new Viewer(user(), definitions());
+  }
+
+  /** Throws if the statement's rows must not depend on its {@link #viewer}. */
+  default void checkUseOfViewer() {}
+
+  /** The same caller, on the snapshot that its built-in tables describe. */
+  default Caller forBuiltInTables() {
+    return this;
+  }
 
   /** Names the caller's temporary schema too. */
   int processId();

@@ -147,6 +147,7 @@ public record Executions(StatementScope scope) {
     columns.keySet().removeAll(otherSources);
     return Maps.toMap(
         columns.keySet(),
-        name -> scope.system().read(name, scope, requireNonNull(columns.get(name))));
+        name ->
+            scope.system().read(name, scope.forBuiltInTables(), requireNonNull(columns.get(name))));
   }
 }

@@ -51,7 +51,7 @@ public final class Names {
                         name -> name.equals(TEMPORARY_ALIAS) ? temporarySchema() : name),
                     scope.catalog(),
                     caller.definitions(),
-                    scope.principal(),
+                    scope.holder(),
                     temporarySchema()::equals));
   }
 

@@ -2,13 +2,13 @@ package dev.lanternfish.engine.query;
 
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
+import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.PastPrivileges;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
-import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
@@ -73,7 +73,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   StatementCatalog enter(RelationEntry entry) {
     String owner = entry.access().owner();
-    Principal user = scope.principal();
+    Principal user = scope.viewer().principal();
     boolean trusted =
         isAdministrator(owner) || (!user.administrator() && user.owns(entry.access()));
     return new StatementCatalog(
@@ -81,12 +81,7 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   private boolean isAdministrator(String role) {
-    return scope
-        .caller()
-        .definitions()
-        .get(Keyspace.ROLES, role)
-        .filter(RoleEntry::superuser)
-        .isPresent();
+    return scope.viewer().principalOf(role).administrator();
   }
 
   /** The relations that have been looked up here, leaving out those inside views. */
@@ -127,9 +122,12 @@ public final class StatementCatalog implements BinderCatalog {
         scope
             .transaction()
             .tableAsOf(entry, scope.caller().isStillToCome(time) ? Instant.MAX : time);
-    if (!scope.principal().owns(entry.access())) {
+    Viewer viewer = scope.viewer();
+    // The target of a job that has lost a race comes from a later snapshot than its viewer.
+    CatalogView seen = scope.transaction().earliest().catalog();
+    if (!viewer.principal().owns(DroppedRelation.lastAccess(seen, entry))) {
       new PastPrivileges(scope.services().catalog(), time)
-          .requireRead(scope.catalog(), entry, scope.currentUser());
+          .requireRead(seen, entry, viewer.catalog(), viewer.user());
     }
     return stored(past);
   }
@@ -231,7 +229,7 @@ public final class StatementCatalog implements BinderCatalog {
   public void checkPrivilege(Relation relation, Privilege privilege) {
     if (scope.system().table(relation.name()).isEmpty()) {
       RelationEntry entry = entry(relation.name());
-      require(new RequiredPrivilege.OnRelation(entry, privilege));
+      require(new RequiredPrivilege.OnRelation(handedOn(entry), privilege));
       if (privilege != Privilege.SELECT) {
         entry.refuseIfMaterialized();
       }
@@ -248,21 +246,21 @@ public final class StatementCatalog implements BinderCatalog {
     if (foreign != null) {
       effects.showToForeign(foreign, name);
     }
-    if (SystemCatalog.SYSTEM.equals(name.schema()) && scope.principal().administrator()) {
-      scope.requireWhileRunning(scope.forCurrentUser(SystemCatalog.SIGHT_OF_ALL));
+    if (scope.principal().administrator()) {
+      scope.require(scope.forCurrentUser(SystemCatalog.SIGHT_OF_ALL));
     }
   }
 
   @Override
   public void checkReturning(Relation.Table table) {
-    require(new RequiredPrivilege.OnRelation(entry(table.name()), Privilege.SELECT));
+    require(new RequiredPrivilege.OnRelation(handedOn(entry(table.name())), Privilege.SELECT));
   }
 
   @Override
   public boolean isOpenToUser(Relation.Table table) {
     QualifiedName name = table.name();
     return scope.system().table(name).isPresent()
-        || scope.principal().mayRead(scope.caller().definitions(), entry(name));
+        || scope.holder().mayRead(scope.caller().definitions(), handedOn(entry(name)));
   }
 
   @Override
@@ -306,7 +304,7 @@ public final class StatementCatalog implements BinderCatalog {
     return inside != null
         || Objects.equals(later.signature().schema(), earlier.signature().schema())
         || owner.equals(entry(earlier.signature()).access().owner())
-        || owner.equals(scope.user())
+        || owner.equals(scope.viewer().user())
         || isAdministrator(owner);
   }
 
@@ -325,7 +323,7 @@ public final class StatementCatalog implements BinderCatalog {
     }
     RelationEntry entry = entry(function.signature());
     StatementCatalog body = enter(entry);
-    body.require(new RequiredPrivilege.OnRelation(entry, Privilege.EXECUTE));
+    body.require(new RequiredPrivilege.OnRelation(handedOn(entry), Privilege.EXECUTE));
     return body;
   }
 
@@ -337,7 +335,17 @@ public final class StatementCatalog implements BinderCatalog {
     scope.require(
         inside == null || inside.routine().isPresent()
             ? scope.forCurrentUser(need)
-            : new RequiredPrivilege.InView(inside, need));
+            : new RequiredPrivilege.InView(handedOn(inside), need));
+  }
+
+  /**
+   * A job's temporary relations go to its heir with it. REASSIGN OWNED cannot record that once
+   * their session has ended, since they then exist only in the job's snapshot.
+   */
+  private RelationEntry handedOn(RelationEntry entry) {
+    return entry.temporary() && entry.access().owner().equals(scope.caller().viewer().user())
+        ? entry.withAccess(entry.access().withOwner(scope.user()))
+        : entry;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.query;
 
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
@@ -54,14 +55,34 @@ public record StatementScope(
     return caller.user();
   }
 
-  /** The value of {@code current_user}: the user or, in a refresh, the view's owner. */
-  public String currentUser() {
-    return refreshing().map(view -> view.access().owner()).orElseGet(this::user);
+  /** The caller's viewer or, in a refresh, the owner that the view has in the snapshot. */
+  Viewer viewer() {
+    Viewer own = caller.viewer();
+    return refreshing()
+        // A view that a job is still creating already belongs to the job's heir.
+        .filter(view -> own.catalog().contains(Keyspace.RELATIONS, view.key()))
+        .map(view -> new Viewer(view.access().owner(), own.catalog()))
+        .orElse(own);
   }
 
-  /** That of {@link #currentUser}, so a view stores no more of the catalogs than its owner sees. */
+  /** Whom {@code current_user} names, and whose rows the built-in tables show. */
   public Principal principal() {
-    return Principal.of(caller.definitions(), currentUser());
+    caller.checkUseOfViewer();
+    return viewer().principal();
+  }
+
+  /** Who answers for the statement in the newest catalog: the user, or a refreshed view's owner. */
+  public Principal holder() {
+    CatalogView newest = caller.definitions();
+    return Principal.evenIfDropped(
+        newest,
+        refreshing()
+            .map(view -> DroppedRelation.lastAccess(newest, view).owner())
+            .orElseGet(this::user));
+  }
+
+  StatementScope forBuiltInTables() {
+    return new StatementScope(services, caller.forBuiltInTables(), tracked, parameters, refresh);
   }
 
   /**
@@ -105,8 +126,11 @@ public record StatementScope(
     // given a view another owner, though, and what that one needs can be.
     var committed = new CatalogView(services.catalog().cached());
     Principal principal = Principal.of(committed, user());
-    Stream.of(
-            need, need instanceof RequiredPrivilege.InView inView ? inView.forOwnerAsSeen() : need)
+    Optional<RequiredPrivilege> ofNewOwner =
+        need instanceof RequiredPrivilege.InView inView
+            ? inView.forStagedOwner(caller.definitions())
+            : Optional.empty();
+    Stream.concat(Stream.of(need), ofNewOwner.stream())
         .filter(each -> each.isMet(committed, principal))
         .forEach(tracked::watch);
   }

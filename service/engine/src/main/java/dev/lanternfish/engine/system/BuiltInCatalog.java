@@ -1,6 +1,8 @@
 package dev.lanternfish.engine.system;
 
 import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.job.JobReports;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.query.SystemCatalog;
@@ -10,10 +12,28 @@ import dev.lanternfish.sql.syntax.QualifiedName;
 import io.trino.spi.Page;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** One coordinator's built-in tables, views and catalog functions. */
 public final class BuiltInCatalog implements SystemCatalog {
+  /** The tables of the system schema that describe a snapshot. Any other shows the present. */
+  private static final Set<String> OF_SNAPSHOT =
+      Set.of(
+          "audit",
+          "cluster_settings",
+          "column_models",
+          "default_privileges",
+          "functions",
+          "gateways",
+          "models",
+          "privileges",
+          "provenance",
+          "query_history",
+          "relation_spellings",
+          "relations",
+          "users");
+
   private final JobReports jobReports = new JobReports();
 
   @Override
@@ -28,7 +48,22 @@ public final class BuiltInCatalog implements SystemCatalog {
 
   @Override
   public Page read(String source, StatementScope scope, Collection<Integer> columns) {
-    return BuiltInTables.ofSource(source).read(scope, jobReports, columns);
+    BuiltInTable<?> table = BuiltInTables.ofSource(source);
+    Page rows = table.read(scope, jobReports, columns);
+    refuseIfHandedOn(table.qualifiedName(), scope);
+    return rows;
+  }
+
+  /** The present cannot be seen as a job's submitter, whose jobs and statements are the heir's. */
+  private static void refuseIfHandedOn(QualifiedName table, StatementScope scope) {
+    if (SYSTEM.equals(table.schema())
+        && !OF_SNAPSHOT.contains(table.name())
+        && scope.principal().id() != scope.holder().id()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the job reads %s as \"%s\", whose objects have since been handed on: drop the job and submit it again"
+              .formatted(table, scope.principal().name()));
+    }
   }
 
   @Override

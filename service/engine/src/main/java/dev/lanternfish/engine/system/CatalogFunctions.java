@@ -41,8 +41,8 @@ final class CatalogFunctions {
               "version",
               TEXT,
               (in, _) -> "PostgreSQL " + in.setting("server_version") + " (Lanternfish)"),
-          define("current_user", NAME, (in, _) -> in.currentUser()),
-          define("session_user", NAME, (in, _) -> in.currentUser()),
+          define("current_user", NAME, (in, _) -> in.scope.principal().name()),
+          define("session_user", NAME, (in, _) -> in.scope.principal().name()),
           define("current_database", NAME, (_, _) -> QualifiedName.DATABASE),
           define("current_schema", NAME, (in, _) -> in.scope.names().currentSchema().orElse(null)),
           define(
@@ -176,10 +176,5 @@ final class CatalogFunctions {
     } catch (SqlException _) {
       return null;
     }
-  }
-
-  private String currentUser() {
-    scope.caller().checkUseOfUser();
-    return scope.currentUser();
   }
 }

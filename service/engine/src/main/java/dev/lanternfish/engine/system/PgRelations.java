@@ -78,7 +78,7 @@ final class PgRelations {
                         .grant(Access.PUBLIC, Set.of(Privilege.USAGE)))));
     String temporary = scope.names().temporarySchema();
     if (!scope.catalog().list(Keyspace.RELATIONS, temporary).isEmpty()) {
-      schemas.add(new SchemaEntry(temporary, Access.ownedBy(scope.user())));
+      schemas.add(new SchemaEntry(temporary, Access.ownedBy(scope.caller().viewer().user())));
     }
     return schemas;
   }

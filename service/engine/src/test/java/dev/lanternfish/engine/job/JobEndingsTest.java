@@ -14,7 +14,6 @@ import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.session.LocalSession;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.InMemoryStore;
@@ -178,8 +177,7 @@ class JobEndingsTest {
   }
 
   @Test
-  @KnownBug("Z561")
-  void soTheyDoWhenTheJobEndsSoonAfterATakeover() {
+  void shownFiguresStayWhenTheJobEndsSoonAfterATakeover() {
     JobEntry saved = node.job("nightly");
     JobEntry live = saved.withProgress(saved.progress().withFraction(0.5));
     var reports = new JobReports();

@@ -64,7 +64,7 @@ class JobNamesTest {
     eve = node.coordinator.openLocal("eve", "test");
   }
 
-  private static void assertFails(LocalSession session, String sql, String state) {
+  static void assertFails(LocalSession session, String sql, String state) {
     assertThatThrownBy(() -> session.query(sql))
         .isInstanceOfSatisfying(
             SqlException.class, error -> assertThat(error.state().code()).isEqualTo(state));

@@ -1,8 +1,11 @@
 package dev.lanternfish.engine.job;
 
+import static dev.lanternfish.engine.job.JobNamesTest.assertFails;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
@@ -14,6 +17,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job outlasts a change of its owner, the departure of another user, and an upgrade. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -37,7 +43,6 @@ class JobsAcrossChangesTest {
   }
 
   @Test
-  @KnownBug("Z548")
   void aHandedOnJobStillReadsItsTemporaryTable() throws Exception {
     try (LocalSession leaving = node.coordinator.openLocal("ana", "test")) {
       leaving.query("CREATE TEMPORARY TABLE t (id int)");
@@ -50,21 +55,18 @@ class JobsAcrossChangesTest {
   }
 
   @Test
-  @KnownBug("Z548")
   void aHandedOnJobStillReadsThePastOfItsOwnersTable() throws Exception {
     ana.query("CREATE TABLE t (id int)");
     handOnAJobThatReads("t FOR SYSTEM_TIME AS OF now()");
   }
 
   @Test
-  @KnownBug("Z548")
   void aHandedOnJobStillReadsItsOwnersViewOfACatalog() throws Exception {
     ana.query("CREATE VIEW v AS SELECT tablename::text FROM pg_tables");
     handOnAJobThatReads("v");
   }
 
   @Test
-  @KnownBug("Z549")
   void aJobStillReadsTheDroppedViewOfADroppedUser() throws Exception {
     ana.query("CREATE TABLE t (id int)");
     ana.query("CREATE VIEW v AS TABLE t");
@@ -75,13 +77,106 @@ class JobsAcrossChangesTest {
   }
 
   @Test
-  @KnownBug("Z549")
   void aJobCommitsThoughADefaultGranteeOfItsTableWasDropped() throws Exception {
     bo.query("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO ana");
     bo.query(SUBMIT + SERIES);
     ScriptedCoordinator.Plan running = node.nextPlan();
     dropAna();
+    node.run("CREATE USER ana");
     commit(running);
+
+    try (LocalSession namesake = node.coordinator.openLocal("ana", "test")) {
+      assertFails(namesake, "TABLE o", "42501");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"REVOKE SELECT ON t FROM ana", "DROP OWNED BY ana; DROP USER ana"})
+  void aDroppedViewLendsNothingThatItsOwnerHasLost(String loss) throws Exception {
+    node.run("CREATE TABLE t (id int)");
+    node.run("GRANT SELECT ON t TO ana");
+    ana.query("CREATE VIEW v AS TABLE t");
+    ana.query("GRANT SELECT ON v TO bo");
+    submitAndCancel(bo, "v");
+    ana.query("DROP VIEW v");
+    Splitter.on(';').split(loss).forEach(node::run);
+
+    assertFails(bo, "RESUME JOB j", "42501");
+  }
+
+  @Test
+  void anHeirNeedsTheGrantsThatTheSubmitterHad() throws Exception {
+    node.run("CREATE TABLE t (id int)");
+    node.run("GRANT SELECT ON t TO ana");
+    ana.query("CREATE TEMPORARY VIEW v AS TABLE t");
+    submitAndCancel(ana, "v");
+    ana.query("DROP VIEW v");
+    node.run("REASSIGN OWNED BY ana TO bo");
+    assertFails(bo, "RESUME JOB j", "42501");
+
+    node.run("GRANT SELECT ON t TO bo");
+    resumeAndCommit();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "system.users, ALTER USER ana NOSUPERUSER",
+    "pg_tables, ALTER USER ana NOSUPERUSER",
+    "system.users, REASSIGN OWNED BY ana TO bo",
+    "pg_tables, REASSIGN OWNED BY ana TO bo"
+  })
+  void aJobThatSeesAsAnAdministratorNeedsOneToHoldIt(String table, String change) throws Exception {
+    node.run("ALTER USER ana SUPERUSER");
+    submitAndCancel(ana, "(SELECT count(*) FROM %s) c".formatted(table));
+    node.run(change);
+
+    assertFails(change.endsWith("bo") ? bo : ana, "RESUME JOB j", "42501");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jobs", "schedules", "queries", "sessions", "usage"})
+  void aHandedOnJobCannotReadWhatItsSubmitterIsDoingNow(String table) throws Exception {
+    submitAndCancel(ana, "(SELECT count(*) FROM system.%s) c".formatted(table));
+    node.run("REASSIGN OWNED BY ana TO bo");
+
+    assertFails(bo, "RESUME JOB j", "55000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM reg WHERE n NOT IN (SELECT table_name::text FROM information_schema.tables)",
+        "DELETE FROM reg WHERE to_regclass(n) IS NULL",
+        "DELETE FROM reg WHERE n NOT IN (TABLE listed)",
+        "UPDATE reg SET n = NULL WHERE n NOT IN (SELECT name FROM system.jobs)",
+        "MERGE INTO reg USING (SELECT current_user::text AS n) u ON u.n = reg.n WHEN MATCHED THEN DELETE"
+      })
+  void aHandedOnScheduleChangesNoRowsByWhatItsHeirSees(String write) {
+    startHandedOnSchedule(write);
+
+    assertThat(node.job("j").state()).isEqualTo(JobEntry.State.FAILED);
+    assertFails(bo, "WAIT FOR JOB j", "55000");
+    assertFails(bo, "RESUME JOB j", "55000");
+  }
+
+  @Test
+  void aHandedOnScheduleThatOnlyAddsRowsRunsAsItsHeirAndCanBeHandedOnAgain() throws Exception {
+    startHandedOnSchedule("INSERT INTO reg TABLE listed");
+    assertThat(node.nextPlan().context.user()).isEqualTo("bo");
+    bo.query("CANCEL JOB j");
+    node.run("CREATE USER cy");
+    node.run("REASSIGN OWNED BY bo TO cy");
+
+    resumeAndCommit();
+  }
+
+  private void startHandedOnSchedule(String write) {
+    ana.query("CREATE TABLE reg (n text)");
+    ana.query("CREATE VIEW listed AS SELECT tablename::text FROM pg_tables");
+    ana.query("SUBMIT JOB j SCHEDULE '0 2 * * *' AS " + write);
+    node.run("REASSIGN OWNED BY ana TO bo");
+    var catalog = new CatalogView(node.catalog.snapshot());
+    node.tick(requireNonNull(catalog.require(Schedule.KEYSPACE, "j").next()));
   }
 
   @Test

@@ -16,7 +16,6 @@ import dev.lanternfish.acceptance.coordinator.PrivilegeCases.Case;
 import dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right;
 import dev.lanternfish.cli.Main;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.Statement;
 import java.io.PrintWriter;
@@ -312,7 +311,6 @@ class PrivilegesTest {
   }
 
   @Test
-  @KnownBug("Z545")
   void aJobGoesOnWhenAnothersViewThatItReadsIsHandedOn() throws Exception {
     cluster.gateway().configure(Map.of("stalled", true));
     admin.run("CREATE USER next_lender");
@@ -337,7 +335,6 @@ class PrivilegesTest {
   }
 
   @Test
-  @KnownBug("Z546")
   void aRefreshThroughAViewResumesAfterItsFormerOwnerIsDropped() throws Exception {
     try (Sql leaver = newUser("old_keeper");
         Sql heir = newUser("new_keeper")) {
