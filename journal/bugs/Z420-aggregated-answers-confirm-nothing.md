@@ -14,4 +14,4 @@ Taking the whole later reading wherever it cannot be narrowed was then tried. Th
 The test's present result is that of the job and then the other writer, so it is a serial order, though not the one that the manual gives.
 
 **Fix.** "Not compared" was treated as "disagrees". Such a job now fails with 40001 if any change is contested, and its stored answers serve the next `SUBMIT`.
-Two cases of `aJobBuysNoValuesForTheNextLoad` became this refusal. Narrowing was not extended to more operators: each had brought bugs of its own.
+Six cases of other tests became this refusal, with answers under `DISTINCT`, a window, `EXCEPT` or a subquery. Narrowing was not extended to more operators: each had brought bugs of its own.

@@ -12,6 +12,9 @@ class NarrowedReadingsTest extends RaceFixture {
   private static final String NEXT_LOAD =
       "DELETE FROM tickets WHERE id = 3; INSERT INTO tickets SELECT generate_series(100, 600); UPDATE digest SET body = 'new'";
 
+  private static final String SAME_KEYS =
+      "DELETE FROM tickets; INSERT INTO tickets SELECT 2, g FROM generate_series(100, 600) g; UPDATE digest SET body = 'new'";
+
   @BeforeEach
   void limitCalls() throws Exception {
     owner.run("SET max_model_calls = 20; SET model_hedging = off");
@@ -53,17 +56,23 @@ class NarrowedReadingsTest extends RaceFixture {
   @ValueSource(
       strings = {
         "SELECT id, $slow(id || body) AS ok FROM tickets UNION ALL SELECT 99, false",
-        "SELECT id, ($slow(id || body)) IN (SELECT n > 0 FROM notes) AS ok FROM tickets",
+        "SELECT id, ($slow(id || body)) IN (SELECT n > 0 FROM notes) AS ok FROM tickets"
+      })
+  void neitherPaysForANextLoadWithTheSameKeys(String source) throws Exception {
+    assertThat(race(asJob(merge(source)), SAME_KEYS)).isNull();
+    assertThat(contents("digest")).isEqualTo("2new 3new 4new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "SELECT n AS id, true IN (SELECT $slow(id || body) FROM tickets) AS ok FROM notes",
         "SELECT n AS id, true IN (SELECT $slow(id || body) FROM tickets) AS ok FROM notes UNION ALL SELECT 99, false",
         "SELECT n AS id, (ARRAY(SELECT $slow(id || body) FROM tickets ORDER BY id))[1] AS ok FROM notes"
       })
-  void neitherPaysForANextLoadWithTheSameKeys(String source) throws Exception {
-    assertThat(
-            race(
-                asJob(merge(source)),
-                "DELETE FROM tickets; INSERT INTO tickets SELECT 2, g FROM generate_series(100, 600) g; UPDATE digest SET body = 'new'"))
-        .isNull();
+  void aJobWithAnswersInASubqueryFailsRatherThanPayForTheNextLoad(String source) throws Exception {
+    assertThat(race(asJob(merge(source)), SAME_KEYS))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
     assertThat(contents("digest")).isEqualTo("2new 3new 4new");
   }
 
