@@ -99,7 +99,7 @@ final class JobRun {
     var catalog = new CatalogView(services.catalog().cached());
     return tracked.sites().stream()
         .flatMap(site -> catalog.get(Keyspace.MODELS, site.model()).stream())
-        .map(model -> model.resolve(catalog).gateway().name())
+        .flatMap(model -> model.resolve(catalog).pool().gatewayNames().stream())
         .collect(toSet());
   }
 
