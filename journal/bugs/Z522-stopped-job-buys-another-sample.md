@@ -1,5 +1,5 @@
 # Z522. A job with `agreement` that stops while it learns buys another sample
-Status: open
+Status: fixed
 Found by: an independent tester (a model), checking a record against every promise
 Test: `ProxySamplesTest.aJobThatStoppedWhileItLearnedUsesTheSampleThatItPaidFor`
 
@@ -9,4 +9,4 @@ A budget that is smaller than the sample does the same, and the test stops its j
 
 Cause, by the finder: `StatementProxies.obtain` calls `Sample.draw`, which uses `random()` and `ThreadLocalRandom`, anew in each run. Only the finished proxy and the audit's texts are kept. The earlier sample's answers stay stored, but the proxy then answers those rows.
 
-It was found too late, and no fix was tried. The finder suggests keeping the draw with `passes.once`, or ranking rows by a hash of the row and a seed of the job. Z521 comes from the same unseeded draw.
+**Fix.** A row's draw is a hash of its place and a seed, which the job keeps. Where rows have no place, the job keeps the sample itself. See [Preliminary steps](../preliminary-steps.md).

@@ -2,6 +2,7 @@ package dev.lanternfish.proxy;
 
 import static java.util.Comparator.comparingDouble;
 
+import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.proxy.Thresholds.Trial;
@@ -62,9 +63,11 @@ public final class Learner {
   private final Teacher teacher;
   private final int labels;
   private final Agreement agreement;
+  private final Headroom headroom;
   private final Features features = new Features();
 
-  public Learner(Teacher teacher, int labels, Agreement agreement) {
+  public Learner(Teacher teacher, int labels, Agreement agreement, Headroom headroom) {
+    this.headroom = headroom;
     this.teacher = teacher;
     this.labels = labels;
     this.agreement = agreement;
@@ -73,28 +76,32 @@ public final class Learner {
   /**
    * Empty if the labels cannot be learned.
    *
-   * @param sample in random order, and about as many as the size says
+   * @param training a uniform sample, in random order
+   * @param candidates further rows, of which the least sure are trained on too
+   * @param calibration a uniform sample of all rows, drawn without regard to the others
    * @param earlier a proxy for the same question, whose weights are kept if they still serve
    */
-  public Optional<Proxy> learn(List<Slice> sample, SampleSize size, @Nullable Proxy earlier) {
-    int first = (int) ((long) sample.size() * size.training() / size.drawn());
-    int checks = (int) ((long) sample.size() * size.calibration() / size.drawn());
-    List<Slice> training = sample.subList(0, first);
-    List<Slice> calibration = sample.subList(first, first + checks);
+  public Optional<Proxy> learn(
+      List<Slice> training,
+      List<Slice> candidates,
+      List<Slice> calibration,
+      @Nullable Proxy earlier) {
+    int first = training.size();
+    int checks = calibration.size();
     if (earlier != null) {
       // Deciding on rows of their own keeps the calibration rows out of every choice.
       List<Slice> trial = training.subList(0, Math.min(first, checks));
       int[] answers = ask(concat(trial, calibration));
       BitSet promised = promised(Arrays.copyOf(answers, trial.size()));
-      Proxy tried = calibrate(earlier, trial, answers, 1, promised);
+      Proxy tried = calibrate(earlier, trial, answers, promised);
       if (tried.unsureShare() <= RETRAIN_AT_GROWTH * earlier.firstUnsureShare) {
         int[] rest = Arrays.copyOfRange(answers, trial.size(), answers.length);
-        return Optional.of(calibrate(earlier, calibration, rest, 1, promised));
+        return Optional.of(calibrate(earlier, calibration, rest, promised));
       }
     }
     int[] answers = new int[first + checks];
-    int enough = size.candidates() > 0 ? first : (int) (ENOUGH_TO_TRAIN * first);
-    Fitted fitted = askAndFit(sample, answers, first, enough).orElse(null);
+    int enough = candidates.isEmpty() ? (int) (ENOUGH_TO_TRAIN * first) : first;
+    Fitted fitted = askAndFit(concat(training, calibration), answers, first, enough).orElse(null);
     if (fitted == null) {
       return Optional.empty();
     }
@@ -103,22 +110,38 @@ public final class Learner {
     Set<Long> trained = new HashSet<>();
     training.forEach(text -> trained.add(Proxy.hash(text)));
     LinearModel model = fitted.model;
-    double allRows = 1;
-    if (size.candidates() > 0) {
-      List<Slice> candidates = sample.subList(first, sample.size());
+    if (!candidates.isEmpty()) {
       for (int round = 0; round < ROUNDS; round++) {
         List<Slice> unsure = leastSure(model, candidates, trained, first / 3);
         examples.addAll(examples(unsure, ask(unsure)));
         model = fit(examples);
       }
-      allRows = (double) sample.size() / candidates.size();
     }
     long[] hashes = trained.stream().mapToLong(Long::longValue).sorted().toArray();
     Proxy untested =
         new Proxy(
-            model, new Thresholds(0, new double[labels], promised), hashes, hashes, hashes, 1, -1);
+            model,
+            new Thresholds(0, new double[labels], promised),
+            List.of(),
+            hashes,
+            hashes,
+            hashes,
+            1,
+            -1);
     int[] rest = Arrays.copyOfRange(answers, first, answers.length);
-    return Optional.of(calibrate(untested, calibration, rest, allRows, promised));
+    return Optional.of(calibrate(untested, calibration, rest, promised));
+  }
+
+  /**
+   * @param relabels whether texts that the proxy had answered may now go to the model
+   */
+  public record Kept(Proxy proxy, boolean relabels) {}
+
+  /** See {@link Recalibration}. Unlike learning, it asks about rows that the proxy will answer. */
+  public Kept keep(Proxy proxy, List<Slice> calibration, @Nullable TextSet labelled) {
+    int[] answers = ask(calibration);
+    return new Recalibration(calibration, Ints.asList(answers), agreement, promised(answers))
+        .apply(proxy, labelled);
   }
 
   private record Fitted(List<Example> examples, LinearModel model) {}
@@ -251,26 +274,24 @@ public final class Learner {
     return promised;
   }
 
-  /**
-   * @param allRows the call's rows over those that the texts were drawn from. The others are asked
-   *     about, which leaves their share of the errors to these.
-   */
-  private Proxy calibrate(
-      Proxy weights, List<Slice> texts, int[] answers, double allRows, BitSet promised) {
+  private Proxy calibrate(Proxy weights, List<Slice> texts, int[] answers, BitSet byTraining) {
+    BitSet promised = (BitSet) byTraining.clone();
+    if (headroom == Headroom.FOR_LATER_TESTS) {
+      // Those will go by the calibration rows.
+      promised.or(promised(answers));
+    }
     long[] hashes = texts.stream().mapToLong(Proxy::hash).toArray();
     List<Trial> trials = new ArrayList<>();
     for (int i = 0; i < hashes.length; i++) {
-      boolean asked = Arrays.binarySearch(weights.trained, hashes[i]) >= 0;
+      boolean asked = weights.wasTrainedOn(hashes[i]);
       trials.add(new Trial(weights.model.scores(features.of(texts.get(i))), answers[i], asked));
     }
-    Thresholds thresholds =
-        Thresholds.calibrate(
-            trials, labels, allRows * (1 - agreement.allRows()), agreement, promised);
+    Thresholds thresholds = Thresholds.calibrate(trials, labels, agreement, promised, headroom);
     double unsure =
         (double) trials.stream().filter(t -> t.asked() || !thresholds.accept(t.scores())).count()
             / Math.max(1, trials.size());
     double first = weights.firstUnsureShare < 0 ? unsure : weights.firstUnsureShare;
     return new Proxy(
-        weights.model, thresholds, weights.trained, hashes, new long[0], unsure, first);
+        weights.model, thresholds, List.of(), weights.trained, hashes, new long[0], unsure, first);
   }
 }

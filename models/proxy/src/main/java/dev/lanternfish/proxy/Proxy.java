@@ -17,10 +17,13 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -37,6 +40,12 @@ public final class Proxy {
 
   final LinearModel model;
   private final Thresholds thresholds;
+
+  /** Texts that a view has labelled, and the thresholds that they keep. */
+  record Cohort(TextSet texts, Thresholds thresholds) {}
+
+  /** Oldest first. A text belongs to the first that has it. */
+  final List<Cohort> cohorts;
 
   /** The sorted hashes of the texts that the weights were fitted to. */
   final long[] trained;
@@ -56,6 +65,7 @@ public final class Proxy {
   Proxy(
       LinearModel model,
       Thresholds thresholds,
+      List<Cohort> cohorts,
       long[] trained,
       long[] calibrated,
       long[] audited,
@@ -63,6 +73,7 @@ public final class Proxy {
       double firstUnsureShare) {
     this.model = model;
     this.thresholds = thresholds;
+    this.cohorts = cohorts;
     this.trained = trained;
     this.calibrated = calibrated;
     this.audited = audited;
@@ -95,7 +106,56 @@ public final class Proxy {
   /** The same proxy, but that it leaves these texts to the model too. */
   public Proxy auditing(List<Slice> texts) {
     long[] hashes = texts.stream().mapToLong(Proxy::hash).toArray();
-    return new Proxy(model, thresholds, trained, calibrated, hashes, unsureShare, firstUnsureShare);
+    return new Proxy(
+        model, thresholds, cohorts, trained, calibrated, hashes, unsureShare, firstUnsureShare);
+  }
+
+  /**
+   * The same proxy, but that it never answers these texts, which have the model's labels already.
+   */
+  public Proxy leaving(TextSet answered) {
+    return with(thresholds, List.of(new Cohort(answered, Thresholds.closed(model.labels))));
+  }
+
+  Proxy stricter(Thresholds more) {
+    return with(
+        thresholds.and(more),
+        cohorts.stream().map(each -> new Cohort(each.texts, each.thresholds.and(more))).toList());
+  }
+
+  /** Stricter with all texts but these. */
+  Proxy stricterBeyond(TextSet labelled, Thresholds more) {
+    return with(
+        thresholds.and(more),
+        Stream.concat(cohorts.stream(), Stream.of(new Cohort(labelled, thresholds))).toList());
+  }
+
+  private Proxy with(Thresholds forNewTexts, List<Cohort> earlier) {
+    return new Proxy(
+        model, forNewTexts, earlier, trained, calibrated, audited, unsureShare, firstUnsureShare);
+  }
+
+  Proxy withUnsureShare(double share) {
+    return new Proxy(
+        model, thresholds, cohorts, trained, calibrated, audited, share, firstUnsureShare);
+  }
+
+  boolean isAsStrictAs(Thresholds needed) {
+    return thresholds.isAsStrictAs(needed)
+        && cohorts.stream().allMatch(each -> each.thresholds.isAsStrictAs(needed));
+  }
+
+  Thresholds thresholdsFor(long hash) {
+    for (Cohort cohort : cohorts) {
+      if (cohort.texts.contains(hash)) {
+        return cohort.thresholds;
+      }
+    }
+    return thresholds;
+  }
+
+  boolean wasTrainedOn(long hash) {
+    return Arrays.binarySearch(trained, hash) >= 0;
   }
 
   /** Whether a label has a promise of its own. */
@@ -106,12 +166,13 @@ public final class Proxy {
   private ToIntFunction<Slice> classifier(LongSet asked) {
     Features features = new Features();
     return text -> {
+      long hash = hash(text);
       // This goes first since it spares the commonest texts their scoring.
-      if (asked.contains(hash(text))) {
+      if (asked.contains(hash)) {
         return UNSURE;
       }
       double[] scores = model.scores(features.of(text));
-      return thresholds.accept(scores) ? LinearModel.winner(scores) : UNSURE;
+      return thresholdsFor(hash).accept(scores) ? LinearModel.winner(scores) : UNSURE;
     };
   }
 
@@ -125,7 +186,9 @@ public final class Proxy {
   }
 
   public int retainedBytes() {
-    return model.bytes() + BYTES_PER_HASH * (trained.length + calibrated.length + audited.length);
+    return model.bytes()
+        + BYTES_PER_HASH * (trained.length + calibrated.length + audited.length)
+        + cohorts.stream().mapToInt(each -> each.texts.encode().length).sum();
   }
 
   /** Gzip, whose checksum guards it. */
@@ -135,20 +198,30 @@ public final class Proxy {
         new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(bytes)))) {
       out.writeInt(model.labels);
       model.writeTo(out);
-      out.writeDouble(thresholds.margin);
-      for (double lead : thresholds.leads) {
-        out.writeDouble(lead);
-      }
-      write(thresholds.promised.toLongArray(), out);
+      write(thresholds, out);
       write(trained, out);
       write(calibrated, out);
       write(audited, out);
       out.writeDouble(unsureShare);
       out.writeDouble(firstUnsureShare);
+      for (Cohort cohort : cohorts) {
+        byte[] texts = cohort.texts.encode();
+        out.writeInt(texts.length);
+        out.write(texts);
+        write(cohort.thresholds, out);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  private static void write(Thresholds thresholds, DataOutputStream out) throws IOException {
+    out.writeDouble(thresholds.margin);
+    for (double lead : thresholds.leads) {
+      out.writeDouble(lead);
+    }
+    write(thresholds.promised.toLongArray(), out);
   }
 
   private static void write(long[] hashes, DataOutputStream out) throws IOException {
@@ -163,17 +236,35 @@ public final class Proxy {
       DataInputStream in = new DataInputStream(new ByteArrayInputStream(gzip.readAllBytes()));
       int labels = in.readInt();
       LinearModel model = new LinearModel(labels, in.readNBytes(Features.SLOTS * (labels + 1)));
-      double margin = in.readDouble();
-      double[] leads = new double[labels];
-      for (int label = 0; label < labels; label++) {
-        leads[label] = in.readDouble();
+      Thresholds thresholds = readThresholds(labels, in);
+      Proxy proxy =
+          new Proxy(
+              model,
+              thresholds,
+              List.of(),
+              read(in),
+              read(in),
+              read(in),
+              in.readDouble(),
+              in.readDouble());
+      List<Cohort> cohorts = new ArrayList<>();
+      while (in.available() > 0) {
+        cohorts.add(
+            new Cohort(TextSet.decode(in.readNBytes(in.readInt())), readThresholds(labels, in)));
       }
-      Thresholds thresholds = new Thresholds(margin, leads, BitSet.valueOf(read(in)));
-      return new Proxy(
-          model, thresholds, read(in), read(in), read(in), in.readDouble(), in.readDouble());
+      return proxy.with(thresholds, cohorts);
     } catch (IOException e) {
       throw new SqlException(SqlState.DATA_CORRUPTED, file + " is damaged: " + e.getMessage(), e);
     }
+  }
+
+  private static Thresholds readThresholds(int labels, DataInputStream in) throws IOException {
+    double margin = in.readDouble();
+    double[] leads = new double[labels];
+    for (int label = 0; label < labels; label++) {
+      leads[label] = in.readDouble();
+    }
+    return new Thresholds(margin, leads, BitSet.valueOf(read(in)));
   }
 
   private static long[] read(DataInputStream in) throws IOException {

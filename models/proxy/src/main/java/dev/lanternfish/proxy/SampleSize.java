@@ -33,7 +33,7 @@ public record SampleSize(int training, int calibration, int audit, int candidate
     if (mayDrawAll && rows * withFeatures <= memoryBytes && rows <= 2 * MOST_TRAINING) {
       int first = (int) (training / 2);
       int checks = (int) calibration;
-      return new SampleSize(first, checks, (int) audit, (int) rows - first - checks);
+      return new SampleSize(first, checks, (int) audit, Math.max(0, (int) rows - first));
     }
     double fits = Math.min(1, memoryBytes / 2.0 / ((calibration + audit) * held));
     double left = memoryBytes - fits * (calibration + audit) * held;
@@ -44,8 +44,8 @@ public record SampleSize(int training, int calibration, int audit, int candidate
         0);
   }
 
-  /** The rows to draw. Where there are candidates, that is all of them. */
-  public int drawn() {
-    return training + calibration + (candidates > 0 ? candidates : audit);
+  /** The most rows that are asked about. The least sure candidates are under twice the first. */
+  public int mostCalls() {
+    return (candidates > 0 ? 3 : 1) * training + calibration + audit;
   }
 }

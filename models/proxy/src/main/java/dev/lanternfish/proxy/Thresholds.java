@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.apache.commons.statistics.distribution.BinomialDistribution;
 
 /**
@@ -33,6 +34,13 @@ final class Thresholds {
     boolean isWrong() {
       return !asked && LinearModel.winner(scores) != label;
     }
+
+    /** The same row, if its answer stands whatever thresholds are chosen. */
+    Trial settled() {
+      double[] certain = new double[scores.length];
+      certain[LinearModel.winner(scores)] = Double.POSITIVE_INFINITY;
+      return new Trial(certain, label, asked);
+    }
   }
 
   Thresholds(double margin, double[] leads, BitSet promised) {
@@ -42,11 +50,10 @@ final class Thresholds {
   }
 
   /**
-   * @param errorRate what the rows that the trials stand for may have
    * @param promised the labels that have a promise of their own
    */
   static Thresholds calibrate(
-      List<Trial> trials, int labels, double errorRate, Agreement agreement, BitSet promised) {
+      List<Trial> trials, int labels, Agreement agreement, BitSet promised, Headroom headroom) {
     double risk = promised.isEmpty() ? RISK : RISK / 2;
     double[] leads = new double[labels];
     Arrays.fill(leads, Double.NEGATIVE_INFINITY);
@@ -55,12 +62,14 @@ final class Thresholds {
       leads[label] =
           lowest(
               own.stream().filter(Trial::isWrong).mapToDouble(trial -> lead(trial.scores, label)),
-              allowedErrors(own.size(), 1 - agreement.eachLabel(), risk / promised.cardinality()));
+              allowedErrors(own.size(), 1 - agreement.eachLabel(), risk / promised.cardinality()),
+              headroom);
     }
     return new Thresholds(
         lowest(
             trials.stream().filter(Trial::isWrong).mapToDouble(t -> LinearModel.margin(t.scores)),
-            allowedErrors(trials.size(), errorRate, risk)),
+            allowedErrors(trials.size(), 1 - agreement.allRows(), risk),
+            headroom),
         leads,
         promised);
   }
@@ -73,12 +82,14 @@ final class Thresholds {
   }
 
   /** The lowest threshold that has no more than the allowed errors above it. */
-  private static double lowest(DoubleStream errors, int allowed) {
+  private static double lowest(DoubleStream errors, int allowed, Headroom headroom) {
     double[] sorted = errors.sorted().toArray();
     if (allowed < 0) {
       return Double.POSITIVE_INFINITY;
     }
-    return sorted.length > allowed ? sorted[sorted.length - allowed - 1] : Double.NEGATIVE_INFINITY;
+    int settled = (int) Arrays.stream(sorted).filter(Double::isInfinite).limit(allowed).count();
+    int used = settled + headroom.usable(allowed - settled);
+    return sorted.length > used ? sorted[sorted.length - used - 1] : Double.NEGATIVE_INFINITY;
   }
 
   private static double lead(double[] scores, int label) {
@@ -88,10 +99,33 @@ final class Thresholds {
   boolean accept(double[] scores) {
     int winner = LinearModel.winner(scores);
     for (int label = 0; label < scores.length; label++) {
-      if (label != winner && scores[winner] - scores[label] <= Math.max(margin, leads[label])) {
+      if (label != winner && scores[winner] - scores[label] <= leadOver(label)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** They accept nothing. */
+  static Thresholds closed(int labels) {
+    double[] leads = new double[labels];
+    Arrays.fill(leads, Double.POSITIVE_INFINITY);
+    return new Thresholds(Double.POSITIVE_INFINITY, leads, new BitSet());
+  }
+
+  /** Accepts only what both do, and makes the other's promises. */
+  Thresholds and(Thresholds other) {
+    double[] higher = new double[leads.length];
+    Arrays.setAll(higher, label -> Math.max(leads[label], other.leads[label]));
+    return new Thresholds(Math.max(margin, other.margin), higher, other.promised);
+  }
+
+  boolean isAsStrictAs(Thresholds other) {
+    return IntStream.range(0, leads.length)
+        .allMatch(label -> leadOver(label) >= other.leadOver(label));
+  }
+
+  private double leadOver(int label) {
+    return Math.max(margin, leads[label]);
   }
 }

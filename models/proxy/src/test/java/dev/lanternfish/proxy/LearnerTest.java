@@ -23,6 +23,8 @@ class LearnerTest {
   private static final int LABELS = 4;
   private static final Agreement NINETY_EIGHT = new Agreement(0.98, 0);
 
+  private static final Agreement NINETY_FIVE = new Agreement(0.95, 0);
+
   private static final class Table implements Learner.Teacher {
     final List<Slice> rows = new ArrayList<>();
     final Map<Slice, Integer> labels = new HashMap<>();
@@ -72,9 +74,40 @@ class LearnerTest {
     }
 
     Optional<Proxy> learn(Agreement agreement, SampleSize size, Proxy earlier) {
+      return learn(agreement, size, earlier, Headroom.NONE);
+    }
+
+    Optional<Proxy> learn(Agreement agreement, SampleSize size, Proxy earlier, Headroom headroom) {
+      List<Slice> drawn = draw(size.training() + size.candidates());
+      return new Learner(this, LABELS, agreement, headroom)
+          .learn(
+              drawn.subList(0, size.training()),
+              drawn.subList(size.training(), drawn.size()),
+              draw(size.calibration()),
+              earlier);
+    }
+
+    List<Slice> draw(int count) {
       Collections.shuffle(rows, random);
-      return new Learner(this, LABELS, agreement)
-          .learn(rows.subList(0, size.drawn()), size, earlier);
+      return List.copyOf(rows.subList(0, count));
+    }
+
+    TextSet texts() {
+      TextSet texts = new TextSet(rows.size());
+      rows.forEach(text -> texts.add(Proxy.hash(text)));
+      return texts;
+    }
+
+    /** Adds another's rows, which keep their labels. */
+    Table plus(Table other) {
+      rows.addAll(other.rows);
+      labels.putAll(other.labels);
+      return this;
+    }
+
+    Learner.Kept keep(Proxy proxy, TextSet labelled) {
+      return new Learner(this, LABELS, NINETY_FIVE, Headroom.FOR_LATER_TESTS)
+          .keep(proxy, draw(1000), labelled);
     }
 
     /** Runs the main pass, and gives the share of one label's rows, or all, that came out right. */
@@ -178,7 +211,7 @@ class LearnerTest {
   void theAuditRefutesAProxyOnceTheModelHasChanged() {
     Table table = new Table(1, 100_000, 0.55, "w");
     Proxy learned = table.learn(NINETY_EIGHT, false, null).orElseThrow();
-    Learner learner = new Learner(table, LABELS, NINETY_EIGHT);
+    Learner learner = new Learner(table, LABELS, NINETY_EIGHT, Headroom.NONE);
     List<Slice> sample = table.rows.subList(80_000, 100_000);
     Proxy proxy = Proxy.decode(learned.auditing(sample).encode(), "f");
 
@@ -200,5 +233,55 @@ class LearnerTest {
         .isEqualTo(table.rows.stream().mapToInt(proxy.classifier()).toArray());
     stored[stored.length / 2] ^= 1;
     assertThatThrownBy(() -> Proxy.decode(stored, "f")).hasMessageStartingWith("f is damaged");
+  }
+
+  @Test
+  void aViewsProxyKeepsItsPromiseAndItsLabelsAsRowsAreAdded() {
+    Table first = new Table(1, 10_000, 0.55, "w");
+    Table alike = new Table(2, 10_000, 0.55, "w").plus(first);
+    Table drifted = new Table(3, 10_000, 0.3, "w").plus(first);
+    TextSet labelled = first.texts();
+    List<Slice> watched = first.draw(3000);
+    int runs = 60;
+    int untouched = 0;
+    int relabelled = 0;
+    int broken = 0;
+    int brokenIfUnchecked = 0;
+    for (int run = 0; run < runs; run++) {
+      Proxy proxy =
+          first
+              .learn(NINETY_FIVE, new SampleSize(1000, 1000, 0, 0), null, Headroom.FOR_LATER_TESTS)
+              .orElseThrow();
+      untouched += alike.keep(proxy, labelled).proxy() == proxy ? 1 : 0;
+      Learner.Kept kept = drifted.keep(proxy, labelled);
+      Proxy stored = Proxy.decode(kept.proxy().encode(), "f");
+      broken += drifted.agreement(stored, -1) < 0.95 ? 1 : 0;
+      brokenIfUnchecked += drifted.agreement(proxy, -1) < 0.95 ? 1 : 0;
+      relabelled += kept.relabels() ? 1 : 0;
+      if (!kept.relabels()) {
+        assertThat(watched.stream().mapToInt(stored.classifier()).toArray())
+            .isEqualTo(watched.stream().mapToInt(proxy.classifier()).toArray());
+      }
+    }
+
+    assertThat(brokenIfUnchecked).isGreaterThan(runs / 2);
+    assertThat(broken).isLessThanOrEqualTo(runs / 20);
+    assertThat(relabelled).isLessThanOrEqualTo(1);
+    assertThat(untouched).isGreaterThanOrEqualTo(runs - 3);
+  }
+
+  @Test
+  void aViewsProxyRelabelsOnlyWhereNothingElseKeepsThePromise() {
+    Table hard = new Table(2, 3000, 0.2, "w");
+    Table all = new Table(1, 60_000, 0.8, "w").plus(hard);
+    Proxy proxy =
+        all.learn(NINETY_FIVE, new SampleSize(2000, 2000, 0, 0), null, Headroom.FOR_LATER_TESTS)
+            .orElseThrow();
+
+    Learner.Kept kept = hard.keep(proxy, all.texts());
+
+    assertThat(hard.agreement(proxy, -1)).as("once the easy rows are deleted").isLessThan(0.95);
+    assertThat(kept.relabels()).isTrue();
+    assertThat(hard.agreement(kept.proxy(), -1)).isGreaterThanOrEqualTo(0.95);
   }
 }

@@ -2,6 +2,7 @@ package dev.lanternfish.planner;
 
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.explain.CallReport;
 import dev.lanternfish.planner.explain.InputSample;
 import dev.lanternfish.planner.explain.PlanText;
@@ -9,8 +10,10 @@ import dev.lanternfish.planner.explain.SiteEstimate;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A plan, and what there is to say about it. */
@@ -25,7 +28,7 @@ public final class PlannedQuery {
   private final Function<Function<InputSample, OptionalDouble>, CallReport> report;
 
   private final Supplier<List<ProxySite>> proxySites;
-  private final Function<Map<Integer, String>, PlannedQuery> withProxies;
+  private final BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume;
 
   PlannedQuery(
       DistributedPlan plan,
@@ -33,9 +36,9 @@ public final class PlannedQuery {
       List<SiteEstimate> sites,
       Function<Function<InputSample, OptionalDouble>, CallReport> report,
       Supplier<List<ProxySite>> proxySites,
-      Function<Map<Integer, String>, PlannedQuery> withProxies) {
+      BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume) {
     this.proxySites = proxySites;
-    this.withProxies = withProxies;
+    this.resume = resume;
     this.plan = plan;
     this.text = text;
     this.sites = sites;
@@ -51,9 +54,9 @@ public final class PlannedQuery {
     return any ? proxySites.get() : List.of();
   }
 
-  /** Takes the keys of stored proxies, by call site. */
-  public PlannedQuery withProxies(Map<Integer, String> proxies) {
-    return proxies.isEmpty() ? this : withProxies.apply(proxies);
+  /** Changes the plan as it stood after a phase, and runs the later phases on the result. */
+  public PlannedQuery resume(Phase after, UnaryOperator<Rel> decision) {
+    return resume.apply(after, decision);
   }
 
   /** The requests expected if no answer is stored, or 0 if that would tell of hidden rows. */

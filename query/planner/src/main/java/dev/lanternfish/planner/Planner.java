@@ -11,20 +11,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.Demand;
-import dev.lanternfish.planner.calls.LiftCalls;
-import dev.lanternfish.planner.calls.MarkCopiedCalls;
-import dev.lanternfish.planner.calls.MatchTestedRandomAnswers;
-import dev.lanternfish.planner.calls.NameTestedRandomAnswers;
-import dev.lanternfish.planner.calls.PaceCalls;
-import dev.lanternfish.planner.calls.RaiseCostlyExists;
-import dev.lanternfish.planner.calls.SkipDroppedGroups;
-import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
-import dev.lanternfish.planner.calls.StreamLargeGroups;
-import dev.lanternfish.planner.calls.StreamSharedGroups;
-import dev.lanternfish.planner.calls.SubqueryByRow;
-import dev.lanternfish.planner.calls.UnmatchedToAnti;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.SampledStatistics;
 import dev.lanternfish.planner.cost.StatisticsSource;
@@ -33,37 +20,10 @@ import dev.lanternfish.planner.explain.CallReport;
 import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
 import dev.lanternfish.planner.explain.UnstoppedSites;
-import dev.lanternfish.planner.lists.BreakListTies;
-import dev.lanternfish.planner.lists.CollectedLists;
-import dev.lanternfish.planner.lists.SortQuestionLists;
-import dev.lanternfish.planner.lists.SortWindowTexts;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
-import dev.lanternfish.planner.rewrite.DropConstantKeys;
-import dev.lanternfish.planner.rewrite.ExpandWith;
-import dev.lanternfish.planner.rewrite.FoldConstants;
-import dev.lanternfish.planner.rewrite.HashMoreJoins;
-import dev.lanternfish.planner.rewrite.InlineAliases;
-import dev.lanternfish.planner.rewrite.JoinPartitionTotals;
-import dev.lanternfish.planner.rewrite.LowerAggregates;
-import dev.lanternfish.planner.rewrite.LowerSetOperations;
-import dev.lanternfish.planner.rewrite.LowerValues;
-import dev.lanternfish.planner.rewrite.MatchNearest;
-import dev.lanternfish.planner.rewrite.NarrowShared;
-import dev.lanternfish.planner.rewrite.OrderJoins;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
-import dev.lanternfish.planner.rewrite.PushDownLimits;
-import dev.lanternfish.planner.rewrite.SealViews;
-import dev.lanternfish.planner.rewrite.SpellOutOrder;
-import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
-import dev.lanternfish.planner.subquery.CompareWithExtremes;
-import dev.lanternfish.planner.subquery.ComputeKeysOutside;
-import dev.lanternfish.planner.subquery.Decorrelate;
-import dev.lanternfish.planner.subquery.SimplifySubqueries;
-import dev.lanternfish.planner.subquery.SplitRowMembership;
-import dev.lanternfish.planner.subquery.StopRecursions;
-import dev.lanternfish.planner.subquery.SubqueriesToJoins;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -119,34 +79,64 @@ public final class Planner {
       String name = target == null ? "column" + (column + 1) : target.columns().get(column).name();
       computed.add(Assignment.of(name, output));
     }
-    Query plain =
-        InlineAliases.apply(
-            new Query(
-                ExpandWith.apply(SortWindowTexts.apply(Rels.compute(query.rel(), computed))),
-                computed.stream().<Term>map(Assignment::variable).toList()));
-    List<Variable> outputs = plain.outputs().stream().map(Variable.class::cast).toList();
-    Estimator estimator = new Estimator(environment);
-    Rel rel = rewrite(plain.rel(), rules(context, estimator, outputs, demand));
-    PlanChecker.check(rel, outputs);
-    return finish(
-        MarkCopiedCalls.apply(rel), outputs, target, demand.isPaced(), context, estimator);
+    Query named =
+        new Query(
+            Rels.compute(query.rel(), computed),
+            computed.stream().<Term>map(Assignment::variable).toList());
+    return planFrom(
+        List.of(named),
+        target,
+        new Pipeline(context, new Estimator(environment), demand, smallRows));
   }
 
-  /** Plans a relation that the rules have rewritten. */
+  /**
+   * @param earlier the bound query, and then the plan after each phase that has run
+   */
+  private PlannedQuery planFrom(
+      List<Query> earlier, @Nullable WriteTarget target, Pipeline pipeline) {
+    List<Query> plans = new ArrayList<>(earlier);
+    while (plans.size() <= Phase.values().length) {
+      plans.add(pipeline.run(Phase.values()[plans.size() - 1], plans.getLast()));
+    }
+    return finish(
+        plans.getLast(),
+        target,
+        pipeline.demand().isPaced(),
+        pipeline,
+        (phase, decision) -> {
+          List<Query> kept = new ArrayList<>(plans.subList(0, phase.ordinal() + 1));
+          Query open = plans.get(kept.size());
+          kept.add(new Query(decision.apply(open.rel()), open.outputs()));
+          return planFrom(kept, target, pipeline);
+        });
+  }
+
+  /** Plans a part of a finished plan, as a query of its own. */
+  private PlannedQuery planPart(Query part, Pipeline pipeline) {
+    Rel pruned = PruneUnused.apply(PushDownFilters.apply(part.rel()), Pass.outputsOf(part));
+    return finish(
+        new Query(pruned, part.outputs()),
+        null,
+        false,
+        pipeline,
+        (_, _) -> {
+          throw new IllegalStateException("a preliminary step has none of its own");
+        });
+  }
+
+  /** Makes the physical plan of a query that the passes are done with. */
   private PlannedQuery finish(
-      Rel rel,
-      List<Variable> outputs,
+      Query query,
       @Nullable WriteTarget target,
       boolean readInPart,
-      StatementContext context,
-      Estimator estimator) {
-    ProxySites proxySites =
-        new ProxySites(
-            estimator,
-            (part, column) -> {
-              Rel pruned = PruneUnused.apply(PushDownFilters.apply(part), List.of(column));
-              return finish(pruned, List.of(column), null, false, context, estimator);
-            });
+      Pipeline pipeline,
+      BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume) {
+    Rel rel = query.rel();
+    List<Variable> outputs = Pass.outputsOf(query);
+    StatementContext context = pipeline.context();
+    Estimator estimator = pipeline.estimator();
+    PlanChecker.check(rel, outputs);
+    ProxySites proxySites = new ProxySites(estimator, part -> planPart(part, pipeline));
 
     Annotations annotations = new Annotations();
     List<Fragment> fragments =
@@ -182,83 +172,7 @@ public final class Planner {
                     rel, new Estimator(new SampledStatistics(environment, context)), storedShare),
                 UnstoppedSites.notes(rel, estimator)),
         () -> proxySites.find(rel, plan.limitedSites()),
-        proxies ->
-            finish(
-                ProxySites.assign(rel, proxies), outputs, target, readInPart, context, estimator));
-  }
-
-  private static Rel rewrite(Rel rel, List<UnaryOperator<Rel>> rules) {
-    Rel result = rel;
-    for (UnaryOperator<Rel> rule : rules) {
-      result = rule.apply(result);
-    }
-    return result;
-  }
-
-  private List<UnaryOperator<Rel>> rules(
-      StatementContext context, Estimator estimator, List<Variable> outputs, Demand demand) {
-    UnaryOperator<Rel> prune = rel -> NarrowShared.columns(rel, outputs);
-    Decorrelate decorrelate = new Decorrelate(estimator);
-    return List.of(
-        // Leave fewer kinds of node for the other rules to know.
-        everywhere(new FoldConstants(context)::apply),
-        everywhere(StopRecursions::apply),
-        rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion()),
-        everywhere(LowerValues::apply),
-        everywhere(LowerSetOperations::apply),
-        everywhere(LowerAggregates::apply),
-        everywhere(SimplifySubqueries::apply),
-        everywhere(DropConstantKeys::apply),
-        everywhere(PushDownLimits::apply),
-        everywhere(ComputeKeysOutside::apply),
-        // Filters go down before decorrelation, which copies them with the outer rows.
-        everywhere(SubqueriesToJoins::apply),
-        everywhere(MatchTestedRandomAnswers::apply),
-        everywhere(NameTestedRandomAnswers::apply),
-        rel -> SortQuestionLists.apply(rel, outputs),
-        prune,
-        BreakListTies::apply,
-        everywhere(SealViews::apply),
-        everywhere(PushDownFilters::apply),
-        everywhere(RaiseCostlyExists::laterals),
-        everywhere(new SubqueryByRow(estimator)::apply, demand),
-        rel ->
-            demand.isPaced()
-                ? everywhere(decorrelate::apply).apply(rel)
-                : decorrelate.applyToWhole(SharedQueries.rewrite(rel, decorrelate::apply)),
-        everywhere(InlineAliases::apply),
-        everywhere(PushDownFilters::apply),
-        rel -> NarrowShared.rowsAndColumns(rel, outputs),
-        everywhere(new SplitRowMembership(estimator, smallRows)::apply),
-        everywhere(new CompareWithExtremes(estimator)::apply),
-        everywhere(new SplitDistinctAggregates(estimator, smallRows)::apply),
-        everywhere(UnmatchedToAnti::apply),
-        everywhere(RaiseCostlyExists::apply),
-        everywhere(rel -> OrderJoins.apply(rel, estimator)),
-        new JoinPartitionTotals(estimator, smallRows)::apply,
-        everywhere(new HashMoreJoins(estimator, smallRows)::apply),
-        everywhere(rel -> SkipDroppedGroups.apply(rel, estimator)),
-        everywhere(rel -> StreamLargeGroups.apply(rel, estimator)),
-        rel -> StreamSharedGroups.apply(rel, estimator),
-        everywhere(SkipUnjoinedGroups::apply),
-        // The calls take their places last, so no other rule can move work above them.
-        everywhere((rel, wanted) -> DeferCalls.apply(rel, wanted, estimator), demand),
-        everywhere(PushDownFilters::apply),
-        everywhere(new HashMoreJoins(estimator, smallRows)::belowCalls),
-        everywhere(rel -> MatchNearest.apply(rel, demand.isPaced())),
-        prune,
-        everywhere(new LiftCalls()::apply),
-        everywhere(new PaceCalls(estimator)::apply, demand));
-  }
-
-  private static UnaryOperator<Rel> everywhere(UnaryOperator<Rel> rule) {
-    return rel -> rule.apply(SharedQueries.rewrite(rel, rule));
-  }
-
-  /** A shared query gives all its rows, whatever is wanted of the result. */
-  private static UnaryOperator<Rel> everywhere(BiFunction<Rel, Demand, Rel> rule, Demand demand) {
-    return rel ->
-        rule.apply(SharedQueries.rewrite(rel, shared -> rule.apply(shared, Demand.ALL)), demand);
+        resume);
   }
 
   private static Set<Integer> limitedSites(Rel rel, boolean readInPart) {

@@ -2,11 +2,11 @@ package dev.lanternfish.planner;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -14,7 +14,6 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.calls.CallSites;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
@@ -24,7 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * call, so this looks at the final plan, where every filter and join has taken its place.
  *
  * <pre>
- * Calls(classify(body) if status &lt;&gt; 'open')     a sample:  Filter(status &lt;&gt; 'open' AND random() &lt; p)
+ * Calls(classify(body) if status &lt;&gt; 'open')     a sample:  Filter(status &lt;&gt; 'open' AND draw &lt; p)
  *   Join(tickets, customers)                                 Join(tickets, customers)
  * </pre>
  */
@@ -40,12 +39,12 @@ final class ProxySites {
   static final String SEVERAL_SETS_OF_ROWS = "the call is made for more than one set of rows";
 
   private final Estimator estimator;
-  private final BiFunction<Rel, Variable, PlannedQuery> planner;
+  private final Function<Query, PlannedQuery> planner;
 
   /**
-   * @param planner plans one column of a relation that the rules have already rewritten
+   * @param planner plans a query that the rules have already rewritten
    */
-  ProxySites(Estimator estimator, BiFunction<Rel, Variable, PlannedQuery> planner) {
+  ProxySites(Estimator estimator, Function<Query, PlannedQuery> planner) {
     this.estimator = estimator;
     this.planner = planner;
   }
@@ -93,11 +92,6 @@ final class ProxySites {
     Rels.inputs(node).forEach(input -> collectReadWhole(input, inputs, found));
   }
 
-  /** The same plan, with a stored proxy's key for each site that is given one. */
-  static Rel assign(Rel rel, Map<Integer, String> proxies) {
-    return CallSites.map(rel, site -> site.withProxy(proxies.get(site.id())));
-  }
-
   private static @Nullable String obstacle(
       Rel.Calls calls, Rel.CallStep step, Rel.CallValue call, boolean limited) {
     List<Term> inputs = List.of(call.guard(), call.arguments().getFirst());
@@ -136,12 +130,6 @@ final class ProxySites {
 
   private ProxySite eligible(Rel input, Rel.CallValue call) {
     Rel reaching = Rels.filter(input, Logic.conjuncts(call.guard()));
-    Variable count = new Variable("rows", SqlType.BIGINT);
-    Rel counted =
-        new Rel.Aggregate(
-            reaching,
-            List.of(),
-            List.of(new Rel.AggregateValue(count, "count", List.of(), false, null, List.of())));
     return new ProxySite.Eligible(
         call.site(),
         call.arguments().stream().skip(1).map(Term.Literal.class::cast).toList(),
@@ -151,8 +139,8 @@ final class ProxySites {
             .sorted()
             .toList(),
         texts(reaching, call.arguments().getFirst()),
-        planner.apply(counted, count),
-        share -> sample(reaching, call.arguments().getFirst(), share),
+        call.written(),
+        new RowSampler(reaching, call.arguments().getFirst(), planner),
         estimator.of(input).of(call.arguments().getFirst()).bytes());
   }
 
@@ -164,17 +152,5 @@ final class ProxySites {
         .plan(PruneUnused.apply(texts, output), output, null, false).stream()
             .map(Fragment::root)
             .toList();
-  }
-
-  private PlannedQuery sample(Rel reaching, Term text, double share) {
-    Term drawn =
-        Logic.compare(
-            new Term.Call("random", List.of(), SqlType.DOUBLE),
-            "<",
-            new Term.Literal(SqlType.DOUBLE, share));
-    Assignment value = Assignment.of("text", text);
-    Rel texts = new Rel.Compute(new Rel.Filter(reaching, drawn), List.of(value));
-    return planner.apply(
-        new Rel.Filter(texts, Logic.not(Logic.isNull(value.variable()))), value.variable());
   }
 }

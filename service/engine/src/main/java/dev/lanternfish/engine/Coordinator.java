@@ -300,7 +300,8 @@ public final class Coordinator implements Backend, AutoCloseable {
       new ViewFiles(services).collect(Instant.now(), JobOwners::viewsBeingMade);
       StagedGenerations.retire(services.catalog(), _ -> false);
       Erasures.finish(services.catalog(), services::eraseAnswers);
-      new ProxyStore(services.storage().store()).collect(services.catalog());
+      new ProxyStore(services.storage().store())
+          .collect(services.catalog(), ViewFiles::keptByViews);
     }
     OldJobs.pinTheirPast(services);
     OldJobs.noteTheirDrops(services);

@@ -7,6 +7,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.value.Errors;
+import io.airlift.slice.XxHash64;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +34,7 @@ final class SystemFunctions {
     library.add(
         "sample_draw(bigint, bigint) float8",
         row -> new SplittableRandom(row.whole(0) + row.whole(1)).nextDouble());
+    library.add("text_hash(text) bigint", row -> XxHash64.hash(row.utf8(0)));
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 
     library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0)));

@@ -44,6 +44,8 @@ public final class RowOrigins {
     }
   }
 
+  private static final Variable FILE = new Variable("file", SqlType.TEXT);
+
   /** The columns that {@link #throughSharedQueries} has added. */
   private final Set<Variable> sharedKeys = new HashSet<>();
 
@@ -93,10 +95,7 @@ public final class RowOrigins {
       case Rel.Scan scan when hasPlaces(scan.source()) ->
           Optional.of(
               withHidden(
-                  withHidden(
-                      new Traced(scan, List.of()),
-                      Scan.FILE_PATH,
-                      new Variable("file", SqlType.TEXT)),
+                  withHidden(new Traced(scan, List.of()), Scan.FILE_PATH, FILE.fresh()),
                   Scan.ROW_POSITION,
                   position()));
       case Rel.Rows rows -> Optional.of(numbered(rows));
@@ -132,6 +131,11 @@ public final class RowOrigins {
           of(unary.input()).map(input -> input.under(unary));
       default -> Optional.empty();
     };
+  }
+
+  /** Whether a key is the path of a scanned file. */
+  public static boolean isFile(Variable key) {
+    return key.origin() == FILE;
   }
 
   /** A VALUES list with the position of each row. */

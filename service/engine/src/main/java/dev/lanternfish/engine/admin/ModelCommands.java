@@ -301,7 +301,9 @@ public final class ModelCommands {
     scope
         .transaction()
         .afterCommit(_ -> Erasures.finish(services.catalog(), services::eraseAnswers));
-    scope.transaction().afterCommit(_ -> proxies.collect(services.catalog()));
+    scope
+        .transaction()
+        .afterCommit(_ -> proxies.collect(services.catalog(), ViewFiles::keptByViews));
   }
 
   /** Random, so that a model never finds the answers of a dropped one with its name. */

@@ -74,7 +74,7 @@ public final class SchemaCommands {
             }
           });
     }
-    Compaction.merge(scope, table, table.untidyFiles());
+    Compaction.tidy(scope, relation, table);
     if (compact.retain() != null) {
       scope.transaction().changeTables().forgetRemovedFiles(table.name());
     }

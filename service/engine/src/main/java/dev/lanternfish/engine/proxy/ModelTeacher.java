@@ -10,6 +10,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.engine.activity.ProxyUse;
 import dev.lanternfish.engine.activity.Purpose;
+import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -27,7 +28,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Asks the real model a call site's question about sampled texts, as a query of its own. */
-record ModelTeacher(ProxySite.Eligible eligible, Passes passes, ProxyUse.Holder use)
+record ModelTeacher(ProxySite.Eligible eligible, Subplans subplans, ProxyUse.Holder use)
     implements Learner.Teacher {
   private static final String SOURCE = "the proxy's sample";
   private static final List<SqlType> TYPES = List.of(SqlType.BIGINT, SqlType.TEXT);
@@ -48,8 +49,8 @@ record ModelTeacher(ProxySite.Eligible eligible, Passes passes, ProxyUse.Holder 
             Lists.partition(rows, PAGE_ROWS).iterator(), part -> Values.page(TYPES, part));
     List<?> labels = labels();
     SqlType type = eligible.site().function().resultType();
-    passes.run(
-        passes.plan(query()),
+    subplans.run(
+        subplans.plan(query()),
         Map.of(SOURCE, pages),
         new Purpose(Purpose.Kind.SAMPLE, Map.of(0, use)),
         page -> {
@@ -80,6 +81,6 @@ record ModelTeacher(ProxySite.Eligible eligible, Passes passes, ProxyUse.Holder 
 
   @Override
   public void checkNotCancelled() {
-    passes.checkNotCancelled();
+    subplans.checkNotCancelled();
   }
 }

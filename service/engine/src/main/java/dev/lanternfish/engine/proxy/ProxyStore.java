@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -24,7 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Proxies in the store, as {@code proxies/MODEL/QUESTION/ROWS-ID}. Weights reveal words, so
@@ -93,6 +96,19 @@ public final class ProxyStore {
             });
   }
 
+  /** The one that a view has kept. A refresh commits only once its proxy has been audited. */
+  Optional<Stored> kept(String key) {
+    return read(key).map(proxy -> new Stored(key, proxy, true, true));
+  }
+
+  /**
+   * The seed of the next samples for a question. It changes only when a proxy is stored, retired or
+   * refuted, so a statement that stopped draws the same rows again, and a new proxy gets new ones.
+   */
+  int nextSeed(ProxySite.Eligible site, Asker asker) {
+    return store.list(folder(site, asker)).stream().mapToInt(each -> each.key().hashCode()).sum();
+  }
+
   /** A damaged proxy is dropped, since it can be learned again. */
   private Optional<Proxy> read(String key) {
     try {
@@ -106,10 +122,11 @@ public final class ProxyStore {
     }
   }
 
-  /** Each proxy gets a key of its own, since the workers keep copies by key. */
+  /** Its key follows from its bytes, since the workers keep copies by key, and a job its pieces. */
   Stored add(ProxySite.Eligible site, Asker asker, Proxy proxy) {
-    String key = prefix(site, asker) + UUID.randomUUID();
-    store.put(key, proxy.encode());
+    byte[] bytes = proxy.encode();
+    String key = prefix(site, asker) + UUID.nameUUIDFromBytes(bytes);
+    store.put(key, bytes);
     return new Stored(key, proxy, true, false);
   }
 
@@ -125,16 +142,26 @@ public final class ProxyStore {
   /** Forgets every proxy for the question. */
   void refute(ProxySite.Eligible site, Asker asker) {
     store.list(folder(site, asker)).forEach(each -> store.delete(each.key()));
+    // The mark changes the seed, or the same proxy would be learned and refuted again.
+    retireAll(site, asker);
   }
 
-  /** Deletes the proxies that have expired, or whose model was dropped or cleared. */
-  public void collect(Catalog catalog) {
+  /**
+   * Deletes the proxies that have expired, or whose model was dropped or cleared.
+   *
+   * @param inViews gives a model as each materialized view uses it, whose proxies last as its
+   *     answers do
+   */
+  public void collect(Catalog catalog, BiFunction<ModelEntry, CatalogView, List<Model>> inViews) {
     // Listed first, so that the catalog is no older than any of them.
     List<ObjectStore.Listed> all = store.list(ROOT);
     CatalogView now = new CatalogView(catalog.snapshot());
     Map<String, Duration> lives =
         now.list(Keyspace.MODELS).stream()
-            .map(entry -> entry.resolve(now))
+            .flatMap(
+                entry ->
+                    Stream.concat(
+                        Stream.of(entry.resolve(now)), inViews.apply(entry, now).stream()))
             .collect(Collectors.toMap(ProxyStore::name, Model::cacheTtl));
     for (ObjectStore.Listed each : all) {
       String[] path = each.key().split("/", -1);
@@ -161,7 +188,19 @@ public final class ProxyStore {
         + "/";
   }
 
-  private static String prefix(ProxySite.Eligible site, Asker asker) {
+  /** Names what a call asks and promises, whoever asks it of whatever rows. */
+  static String question(ProxySite.Eligible site) {
+    Model model = site.site().model();
+    return hash(
+        Proxy.VERSION,
+        name(model),
+        AnswerIdentity.of(model, site.question()),
+        model.packRows(),
+        requireNonNull(site.site().agreement()));
+  }
+
+  /** Names a call with its very rows. */
+  static String prefix(ProxySite.Eligible site, Asker asker) {
     return folder(site, asker)
         + hash(
             site.texts().stream().map(Json::write).toList(),

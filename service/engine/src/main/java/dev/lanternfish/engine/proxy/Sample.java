@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.proxy;
 
 import static io.trino.spi.type.BigintType.BIGINT;
-import static io.trino.spi.type.VarbinaryType.VARBINARY;
-import static java.util.Comparator.comparingDouble;
 
+import dev.lanternfish.engine.prepare.Reservoir;
+import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.planner.ProxySite;
 import dev.lanternfish.proxy.SampleSize;
 import io.airlift.slice.DynamicSliceOutput;
@@ -13,94 +13,92 @@ import io.airlift.slice.SliceOutput;
 import io.airlift.slice.Slices;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * Texts drawn uniformly from the rows that reach a call, in random order.
+ * Three independent uniform samples of the texts that reach a call, each in random order.
  *
  * @param rows how many reach it with a text; an estimate unless all were drawn
+ * @param candidates the rest of the rows, after the training ones, if all fit in memory
  */
-record Sample(long rows, List<Slice> texts, SampleSize size) {
+record Sample(
+    long rows,
+    List<Slice> training,
+    List<Slice> candidates,
+    List<Slice> calibration,
+    List<Slice> audit) {
 
-  private static final int TEXT_OVERHEAD_BYTES = 100;
-
-  private record Drawn(double rank, Slice text) {}
-
-  /** The rows of the lowest ranks that fit in memory. */
-  private static final class Reservoir {
-    final PriorityQueue<Drawn> kept = new PriorityQueue<>(comparingDouble(row -> -row.rank));
-    double highestRank = 1;
-    long textBytes;
-    private final long memoryBytes;
-
-    Reservoir(long memoryBytes) {
-      this.memoryBytes = memoryBytes;
-    }
-
-    void offer(Slice text) {
-      double rank = ThreadLocalRandom.current().nextDouble();
-      if (rank < highestRank) {
-        kept.add(new Drawn(rank, text.copy()));
-        textBytes += text.length();
-      }
-      while (textBytes + (long) kept.size() * TEXT_OVERHEAD_BYTES > memoryBytes * 3 / 4) {
-        Drawn dropped = kept.remove();
-        textBytes -= dropped.text.length();
-        highestRank = dropped.rank;
-      }
-    }
-  }
-
-  static long count(ProxySite.Eligible site, Passes passes) {
+  static long count(ProxySite.Eligible site, Subplans subplans) {
     long[] rows = {0};
-    passes.run(site.count(), page -> rows[0] = BIGINT.getLong(page.getBlock(0), 0));
+    subplans.run(site.rows().count(), page -> rows[0] = BIGINT.getLong(page.getBlock(0), 0));
     return rows[0];
   }
 
-  static Sample draw(ProxySite.Eligible site, long counted, long memoryBytes, Passes passes) {
+  /** The same seed draws the same rows, but for those that have moved. */
+  static Sample draw(
+      ProxySite.Eligible site, int seed, long counted, long memoryBytes, Subplans subplans) {
     // The guess of a text's size may be well off, so this draws as if texts were shorter.
-    int wanted = SampleSize.of(counted, site.textBytes() / 2, memoryBytes, true).drawn();
-    double share = Math.min(1, 1.1 * wanted / Math.max(1, counted));
-    Reservoir reservoir = new Reservoir(memoryBytes);
-    passes.run(
-        site.sample().apply(share),
-        page -> {
-          for (int position = 0; position < page.getPositionCount(); position++) {
-            reservoir.offer(VARBINARY.getSlice(page.getBlock(0), position));
-          }
-        });
-    int kept = reservoir.kept.size();
-    double keptShare = share * reservoir.highestRank;
-    long rows = Math.round(kept / keptShare);
-    double textBytes = (double) reservoir.textBytes / Math.max(1, kept);
-    SampleSize size = SampleSize.of(rows, textBytes, memoryBytes, keptShare == 1);
-    List<Slice> texts =
-        reservoir.kept.stream()
-            .sorted(comparingDouble(Drawn::rank))
-            .limit(size.drawn())
-            .map(Drawn::text)
-            .toList();
-    return new Sample(rows, texts, size);
+    SampleSize wanted = SampleSize.of(counted, site.textBytes() / 2, memoryBytes, true);
+
+    var training =
+        new Reservoir(
+            3L * seed, share(wanted.training() + wanted.candidates(), counted), memoryBytes / 2);
+    var calibration =
+        new Reservoir(3L * seed + 1, share(wanted.calibration(), counted), memoryBytes / 4);
+    var audit = new Reservoir(3L * seed + 2, share(wanted.audit(), counted), memoryBytes / 8);
+    Reservoir.fill(List.of(training, calibration, audit), site.rows(), subplans);
+
+    SampleSize size =
+        SampleSize.of(
+            training.population(), training.meanTextBytes(), memoryBytes, training.holdsEveryRow());
+    List<Slice> drawn = training.first(size.training() + size.candidates());
+    int asked = Math.min(size.training(), drawn.size());
+    return new Sample(
+        training.population(),
+        drawn.subList(0, asked),
+        drawn.subList(asked, drawn.size()),
+        calibration.first(size.calibration()),
+        audit.first(size.audit()));
   }
 
-  static byte[] encode(List<Slice> texts) {
-    SliceOutput out = new DynamicSliceOutput(0);
-    texts.forEach(text -> out.appendInt(text.length()).appendBytes(text));
+  /** A share that is all but sure to give so many rows. */
+  private static double share(int wanted, long counted) {
+    return (1.1 * wanted + 5 * Math.sqrt(wanted)) / Math.max(1, counted);
+  }
+
+  byte[] encode() {
+    SliceOutput out = new DynamicSliceOutput(0).appendLong(rows);
+    Stream.of(training, candidates, calibration, audit)
+        .forEach(texts -> write(texts, out.appendInt(texts.size())));
     return out.slice().getBytes();
   }
 
-  static List<Slice> decode(byte[] encoded) {
+  static Sample decode(byte[] encoded) {
+    SliceInput in = Slices.wrappedBuffer(encoded).getInput();
+    Supplier<List<Slice>> next = () -> read(in, in.readInt());
+    return new Sample(in.readLong(), next.get(), next.get(), next.get(), next.get());
+  }
+
+  static byte[] encodeTexts(List<Slice> texts) {
+    SliceOutput out = new DynamicSliceOutput(0);
+    write(texts, out);
+    return out.slice().getBytes();
+  }
+
+  static List<Slice> decodeTexts(byte[] encoded) {
+    return read(Slices.wrappedBuffer(encoded).getInput(), Integer.MAX_VALUE);
+  }
+
+  private static void write(List<Slice> texts, SliceOutput out) {
+    texts.forEach(text -> out.appendInt(text.length()).appendBytes(text));
+  }
+
+  private static List<Slice> read(SliceInput in, int most) {
     List<Slice> texts = new ArrayList<>();
-    for (SliceInput in = Slices.wrappedBuffer(encoded).getInput(); in.isReadable(); ) {
+    while (texts.size() < most && in.isReadable()) {
       texts.add(in.readSlice(in.readInt()));
     }
     return texts;
-  }
-
-  /** The last rows, which neither train nor calibrate unless every row was drawn. */
-  List<Slice> forAudit() {
-    long count = (long) texts.size() * size.audit() / Math.max(1, size.drawn());
-    return List.copyOf(texts.subList(texts.size() - (int) count, texts.size()));
   }
 }

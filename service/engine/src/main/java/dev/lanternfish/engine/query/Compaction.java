@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
@@ -18,6 +19,24 @@ import java.util.stream.Stream;
 /** Writes the rows of some of a table's files again, into as few as their partitions allow. */
 public final class Compaction {
   private Compaction() {}
+
+  /** OPTIMIZE, and that part of VACUUM. */
+  public static void tidy(StatementScope scope, RelationEntry relation, Table table) {
+    List<String> untidy = table.untidyFiles();
+    ViewFiles.Pieces last =
+        relation
+            .materialized()
+            .map(view -> new ViewFiles(scope.services()).read(view.pieces()))
+            .orElse(ViewFiles.Pieces.NONE);
+    // A refresh keeps rows by their files, and computes those of a merged file again.
+    if (last.repeatable() || last.pieces().isEmpty()) {
+      merge(scope, table, untidy);
+    } else if (!untidy.isEmpty()) {
+      scope.remark(
+          "the files of \"%s\" stay apart, so that its next refresh keeps any random answers in them"
+              .formatted(relation.name()));
+    }
+  }
 
   public static void merge(StatementScope scope, Table table, List<String> files) {
     if (files.isEmpty()) {

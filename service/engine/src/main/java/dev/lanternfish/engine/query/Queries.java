@@ -26,12 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class Queries {
   private final StatementScope scope;
   private final Executions executions;
-  private final ProxiedQueries proxied;
+  private final StrategyRunner strategies;
 
   public Queries(StatementScope scope) {
     this.scope = scope;
     executions = new Executions(scope);
-    proxied = new ProxiedQueries(scope, executions);
+    strategies = new StrategyRunner(scope, executions);
   }
 
   public Binder binder() {
@@ -61,7 +61,7 @@ public final class Queries {
 
   /** Runs a query for its pages. */
   public RowStream stream(Query query) {
-    return proxied.stream(planToRun(query, null, Long.MAX_VALUE), Map.of());
+    return strategies.stream(planToRun(query, null, Long.MAX_VALUE), Map.of());
   }
 
   /**
@@ -71,7 +71,7 @@ public final class Queries {
     var bound = (BoundStatement.Rows) bind(query);
     return new Result.Rows(
         bound.columns(),
-        proxied.stream(planToRun(bound.query(), null, rowLimit), Map.of()),
+        strategies.stream(planToRun(bound.query(), null, rowLimit), Map.of()),
         "SELECT %d");
   }
 
@@ -93,7 +93,7 @@ public final class Queries {
   private List<List<@Nullable Object>> collect(
       PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
     List<SqlType> types = plan.plan().root().root().types();
-    return proxied.collect(plan, inputs).stream()
+    return strategies.collect(plan, inputs).stream()
         .flatMap(page -> Values.rows(types, page).stream())
         .toList();
   }
@@ -120,7 +120,7 @@ public final class Queries {
     }
     // A sample that fails is only left out.
     scope.tracked().checkNotCancelled();
-    lines.addAll(proxied.explain(plan));
+    lines.addAll(strategies.explain(plan));
     return lines;
   }
 }

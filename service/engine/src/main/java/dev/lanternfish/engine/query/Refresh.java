@@ -7,7 +7,9 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.engine.prepare.ViewDecisions;
 import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -44,7 +46,12 @@ public final class Refresh implements Submitter, CarryOver {
   /** A job's own, or one that lasts only as long as the statement. */
   private final Supplier<PieceLog> log;
 
-  private ViewFiles.Pieces made = ViewFiles.Pieces.NONE;
+  /** What the last refresh left. With {@code model_cache = 'off'} none of it is used. */
+  private final Supplier<ViewFiles.Pieces> last;
+
+  private final Supplier<ViewDecisions> decisions;
+  private String madeLineage = "";
+  private List<Piece> made = List.of();
 
   /** Binds the view's query, with the privileges of its owner. */
   public Refresh(StatementScope outer, RelationEntry entry) {
@@ -61,6 +68,9 @@ public final class Refresh implements Submitter, CarryOver {
     table = outer.transaction().table(entry);
     present = Suppliers.memoize(() -> Set.copyOf(table.files()));
     files = new ViewFiles(outer.services());
+    boolean afresh = outer.caller().settings().models().cache() == ModelSettings.Cache.OFF;
+    last = Suppliers.memoize(() -> afresh ? ViewFiles.Pieces.NONE : files.read(view.pieces()));
+    decisions = Suppliers.memoize(() -> new ViewDecisions(last.get().decisions()));
     log =
         Suppliers.memoize(
             () -> outer.caller().pieces().orElseGet(() -> files.stage(outer.tracked().id())));
@@ -90,9 +100,13 @@ public final class Refresh implements Submitter, CarryOver {
             Sets.difference(present.get(), byLocation.keySet()),
             List.copyOf(
                 Maps.filterKeys(byLocation, file -> !present.get().contains(file)).values()));
+    boolean repeatable =
+        new ColumnLineage(bound.query())
+            .calls().stream().allMatch(call -> call.model().reuseAnswers());
+    var pieces = new ViewFiles.Pieces(madeLineage, made, repeatable, decisions().toKeep());
     var refreshed =
         new RelationEntry.Stored(
-            view.refreshed(files.write(made), withData, scope.context().asker()));
+            view.refreshed(files.write(pieces), withData, scope.context().asker()));
     scope.changeRelation(
         entry,
         latest -> {
@@ -146,6 +160,10 @@ public final class Refresh implements Submitter, CarryOver {
     return Stream.concat(Stream.of("Refresh: " + how), queries.explain(plan).stream()).toList();
   }
 
+  ViewDecisions decisions() {
+    return decisions.get();
+  }
+
   RelationEntry entry() {
     return entry;
   }
@@ -183,12 +201,8 @@ public final class Refresh implements Submitter, CarryOver {
   /** Pieces with failed rows are done again, which tries those rows again. */
   @Override
   public List<Piece> earlier(String lineage) {
-    if (scope.caller().settings().models().cache() == ModelSettings.Cache.OFF) {
-      return List.of();
-    }
-    ViewFiles.Pieces last = files.read(view.pieces());
-    return last.pieces().stream()
-        .filter(piece -> last.lineage().equals(lineage) && piece.failedRows().isEmpty())
+    return last.get().pieces().stream()
+        .filter(piece -> last.get().lineage().equals(lineage) && piece.failedRows().isEmpty())
         .filter(piece -> !piece.metTimeWord())
         .filter(
             piece ->
@@ -200,6 +214,7 @@ public final class Refresh implements Submitter, CarryOver {
 
   @Override
   public void finished(String lineage, List<Piece> pieces) {
-    made = new ViewFiles.Pieces(lineage, pieces);
+    madeLineage = lineage;
+    made = pieces;
   }
 }

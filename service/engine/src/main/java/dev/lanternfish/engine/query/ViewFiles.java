@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
@@ -51,9 +52,19 @@ public final class ViewFiles {
   /** How long something that no view uses may still be an open transaction's. */
   private static final Duration GRACE = Duration.ofDays(1);
 
-  /** The pieces of the last refresh. */
-  record Pieces(String lineage, List<Piece> pieces) {
-    static final Pieces NONE = new Pieces("", List.of());
+  /**
+   * The pieces of the last refresh.
+   *
+   * @param repeatable whether computing them again is known to give the same rows, which it does
+   *     not with random answers
+   * @param decisions as in {@link dev.lanternfish.engine.prepare.ViewDecisions}
+   */
+  record Pieces(
+      String lineage,
+      List<Piece> pieces,
+      boolean repeatable,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, JsonNode> decisions) {
+    static final Pieces NONE = new Pieces("", List.of(), true, Map.of());
   }
 
   /**

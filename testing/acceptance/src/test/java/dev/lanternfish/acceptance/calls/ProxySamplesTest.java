@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was paid for a proxy's sample should serve the next run of its view or job. */
 class ProxySamplesTest {
@@ -42,7 +44,6 @@ class ProxySamplesTest {
   }
 
   @Test
-  @KnownBug("Z521")
   void aViewWhoseTextsAreUnchangedIsRefreshedWithoutACall() throws Exception {
     sql.run("CREATE TABLE notes AS SELECT id, body FROM tickets WHERE id % 2 = 0");
     sql.run("INSERT INTO notes SELECT id, body FROM tickets WHERE id % 2 = 1");
@@ -52,12 +53,15 @@ class ProxySamplesTest {
             + LABEL
             + " AS label FROM notes JOIN teams ON k = id % 10");
 
+    sql.run("CREATE TEMP TABLE before AS TABLE labelled");
     Map<String, Long> callsAfter = new LinkedHashMap<>();
     for (String step :
         List.of(
             "SELECT 1",
             "OPTIMIZE notes",
             "UPDATE teams SET name = 'new' WHERE k = 1",
+            "VACUUM notes",
+            "OPTIMIZE labelled",
             "CLEAR MODEL CACHE")) {
       sql.run(step);
       cluster.gateway().reset();
@@ -66,16 +70,97 @@ class ProxySamplesTest {
     }
 
     assertThat(callsAfter.values()).as("calls after %s", callsAfter).containsOnly(0L);
+    assertThat(relabelled("labelled")).isZero();
+  }
+
+  private double relabelled(String view) throws Exception {
+    return sql.number(
+        "SELECT count(*) FROM before b JOIN %s v USING (id) WHERE b.label <> v.label"
+            .formatted(view));
+  }
+
+  /** Its label says where it is from, so that a change of either shows. */
+  private void createView(String name, String where) throws Exception {
+    sql.run("CREATE TABLE %s_rows AS SELECT id, body FROM tickets WHERE %s".formatted(name, where));
+    sql.run(
+        "CREATE MATERIALIZED VIEW %1$s AS SELECT id, body, %2$s || ' ' || ai_source(%2$s) AS label FROM %1$s_rows"
+            .formatted(name, LABEL));
+    sql.run("CREATE TEMP TABLE before AS TABLE " + name);
+  }
+
+  private long callsToRefresh(String view, String change) throws Exception {
+    sql.run(change);
+    cluster.gateway().reset();
+    sql.run("REFRESH MATERIALIZED VIEW " + view);
+    assertThat(relabelled(view)).as("rows relabelled after %s", change).isZero();
+    return cluster.gateway().stats().arrivals;
+  }
+
+  @Test
+  void aViewsUntouchedRowsKeepTheirLabelsAsOthersComeAndGo() throws Exception {
+    createView("fed", "true");
+
+    // A change may draw another row or two into the calibration sample.
+    assertThat(callsToRefresh("fed", "INSERT INTO fed_rows VALUES (-1, 'a new text')"))
+        .isLessThan(5);
+    assertThat(callsToRefresh("fed", "DELETE FROM fed_rows WHERE id = 7"))
+        .as("at most one calibration sample")
+        .isLessThan(1050);
+    assertThat(callsToRefresh("fed", "OPTIMIZE fed_rows")).isZero();
+    assertThat(callsToRefresh("fed", "ALTER TABLE fed_rows RENAME TO renamed")).isZero();
+    assertThat(callsToRefresh("fed", "REFRESH MATERIALIZED VIEW fed WITH NO DATA")).isZero();
+    assertThat(sql.number("SELECT count(*) FROM fed WHERE label LIKE '%proxy'"))
+        .isGreaterThan(4000);
+  }
+
+  @Test
+  @KnownBug("Z780")
+  void aViewsRowsKeepTheirDrawsWhenTheirFileIsRewritten() throws Exception {
+    createView("moved", "true");
+
+    assertThat(callsToRefresh("moved", "DELETE FROM moved_rows WHERE id = 7")).isLessThan(5);
+  }
+
+  @Test
+  void aViewKeepsItsPromiseAndItsLabelsWhenNewRowsMisleadItsProxy() throws Exception {
+    createView("drifting", "true");
+
+    callsToRefresh(
+        "drifting", "INSERT INTO drifting_rows SELECT -1 - id, md5(id::text) FROM tickets");
+
+    assertThat(
+            sql.number(
+                "SELECT avg((left(label, 1) = ai_classify(body, ARRAY['a', 'b', 'c']))::int) FROM drifting"))
+        .isGreaterThanOrEqualTo(0.9);
+  }
+
+  @Test
+  void aViewThatGrowsLargeEnoughForAProxyUsesItOnlyForNewTexts() throws Exception {
+    createView("grown", "id % 10 = 0");
+
+    callsToRefresh(
+        "grown", "INSERT INTO grown_rows SELECT id, body FROM tickets WHERE id % 10 > 0");
+
+    assertThat(sql.number("SELECT count(*) FROM grown WHERE label LIKE '%proxy'")).isPositive();
+    assertThat(callsToRefresh("grown", "TRUNCATE grown_rows")).isZero();
   }
 
   /** The budget is less than the sample, so the job always stops while it learns. */
-  @Test
-  @KnownBug("Z522")
-  void aJobThatStoppedWhileItLearnedUsesTheSampleThatItPaidFor() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tickets",
+        "read_parquet('@/*.parquet') t JOIN (SELECT DISTINCT status FROM tickets) s USING (status)",
+        // A recursion's rows have no origin.
+        "tickets, (WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r) TABLE r) r"
+      })
+  void aJobThatStoppedWhileItLearnedUsesTheSampleThatItPaidFor(String rows) throws Exception {
+    sql.run("DROP JOB IF EXISTS resumed");
+    sql.run("DROP TABLE IF EXISTS resumed");
     sql.run("SET max_model_calls = 1000");
     sql.run(
-        "SUBMIT JOB resumed AS CREATE TABLE resumed AS SELECT body, ai_source(%s) AS source FROM tickets"
-            .formatted(LABEL));
+        "SUBMIT JOB resumed AS CREATE TABLE resumed AS SELECT body, ai_source(%s) AS source FROM %s"
+            .formatted(LABEL, rows.replace("@", cluster.dir().resolve("tickets").toString())));
     assertThatThrownBy(() -> sql.run("WAIT FOR JOB resumed"))
         .hasMessageContaining("max_model_calls");
     assertThat(cluster.gateway().stats().distinctAnswered).isPositive();

@@ -95,7 +95,6 @@ class MaterializedViewsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"VACUUM", "OPTIMIZE"})
-  @KnownBug("Z585")
   void aViewKeepsItsSamplesWhenItIsCompacted(String command) throws Exception {
     sql.run("CREATE MODEL IF NOT EXISTS sampler WITH (gateway = 'main', temperature = 0.7)");
     sql.run(
@@ -106,6 +105,19 @@ class MaterializedViewsTest {
     sql.run(command + " jokes");
 
     assertThat(callsOf("REFRESH MATERIALIZED VIEW jokes")).as("samples bought again").isZero();
+  }
+
+  @Test
+  @KnownBug("Z781")
+  void aViewKeepsItsRandomAnswersWhenItsTableIsCompacted() throws Exception {
+    sql.run("CREATE MODEL IF NOT EXISTS sampler WITH (gateway = 'main', temperature = 0.7)");
+    sql.run("INSERT INTO tickets VALUES (201, 'new')");
+    sql.run(
+        "CREATE MATERIALIZED VIEW jokes AS SELECT id, ai_complete(body, model => 'sampler') FROM tickets");
+
+    sql.run("OPTIMIZE tickets");
+
+    assertThat(callsOf("REFRESH MATERIALIZED VIEW jokes")).isZero();
   }
 
   @ParameterizedTest

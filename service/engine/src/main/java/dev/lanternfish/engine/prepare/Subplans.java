@@ -1,4 +1,4 @@
-package dev.lanternfish.engine.proxy;
+package dev.lanternfish.engine.prepare;
 
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Purpose;
@@ -7,11 +7,12 @@ import dev.lanternfish.planner.PlannedQuery;
 import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Runs queries on a statement's behalf, under its snapshot, budgets and cancel. */
-public interface Passes {
+public interface Subplans {
   PlannedQuery plan(Query query);
 
   /**
@@ -32,4 +33,7 @@ public interface Passes {
 
   /** What a job's first run made under this name. Other statements just make it. */
   byte[] once(String name, Supplier<byte[]> make);
+
+  /** Empty unless the statement refreshes a materialized view. */
+  Optional<ViewDecisions> view();
 }

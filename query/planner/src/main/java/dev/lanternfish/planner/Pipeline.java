@@ -1,0 +1,169 @@
+package dev.lanternfish.planner;
+
+import static dev.lanternfish.planner.Pass.each;
+import static dev.lanternfish.planner.Pass.whole;
+import static dev.lanternfish.planner.Pass.withOutputs;
+
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.calls.DeferCalls;
+import dev.lanternfish.planner.calls.Demand;
+import dev.lanternfish.planner.calls.LiftCalls;
+import dev.lanternfish.planner.calls.MarkCopiedCalls;
+import dev.lanternfish.planner.calls.MatchTestedRandomAnswers;
+import dev.lanternfish.planner.calls.NameTestedRandomAnswers;
+import dev.lanternfish.planner.calls.PaceCalls;
+import dev.lanternfish.planner.calls.RaiseCostlyExists;
+import dev.lanternfish.planner.calls.SkipDroppedGroups;
+import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
+import dev.lanternfish.planner.calls.StreamLargeGroups;
+import dev.lanternfish.planner.calls.StreamSharedGroups;
+import dev.lanternfish.planner.calls.SubqueryByRow;
+import dev.lanternfish.planner.calls.UnmatchedToAnti;
+import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.lists.BreakListTies;
+import dev.lanternfish.planner.lists.CollectedLists;
+import dev.lanternfish.planner.lists.SortQuestionLists;
+import dev.lanternfish.planner.lists.SortWindowTexts;
+import dev.lanternfish.planner.rewrite.DropConstantKeys;
+import dev.lanternfish.planner.rewrite.ExpandWith;
+import dev.lanternfish.planner.rewrite.FoldConstants;
+import dev.lanternfish.planner.rewrite.HashMoreJoins;
+import dev.lanternfish.planner.rewrite.InlineAliases;
+import dev.lanternfish.planner.rewrite.JoinPartitionTotals;
+import dev.lanternfish.planner.rewrite.LowerAggregates;
+import dev.lanternfish.planner.rewrite.LowerSetOperations;
+import dev.lanternfish.planner.rewrite.LowerValues;
+import dev.lanternfish.planner.rewrite.MatchNearest;
+import dev.lanternfish.planner.rewrite.NarrowShared;
+import dev.lanternfish.planner.rewrite.OrderJoins;
+import dev.lanternfish.planner.rewrite.PushDownFilters;
+import dev.lanternfish.planner.rewrite.PushDownLimits;
+import dev.lanternfish.planner.rewrite.SealViews;
+import dev.lanternfish.planner.rewrite.SpellOutOrder;
+import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
+import dev.lanternfish.planner.subquery.CompareWithExtremes;
+import dev.lanternfish.planner.subquery.ComputeKeysOutside;
+import dev.lanternfish.planner.subquery.Decorrelate;
+import dev.lanternfish.planner.subquery.SimplifySubqueries;
+import dev.lanternfish.planner.subquery.SplitRowMembership;
+import dev.lanternfish.planner.subquery.StopRecursions;
+import dev.lanternfish.planner.subquery.SubqueriesToJoins;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * The passes of each phase, in the order in which they run.
+ *
+ * @param demand what the client wants of the result
+ * @param smallRows the most rows that are not worth sharing out among the workers
+ */
+record Pipeline(StatementContext context, Estimator estimator, Demand demand, long smallRows) {
+  private static final Pass PRUNE = withOutputs("NarrowShared.columns", NarrowShared::columns);
+  private static final Pass PUSH_DOWN_FILTERS = each("PushDownFilters", PushDownFilters::apply);
+
+  Query run(Phase phase, Query input) {
+    Query plan = input;
+    for (Pass pass : passes(phase)) {
+      plan = pass.rewrite().apply(plan);
+    }
+    return plan;
+  }
+
+  List<Pass> passes(Phase phase) {
+    return switch (phase) {
+      case NORMALIZE -> normalize();
+      case DECORRELATE -> decorrelate();
+      case ORDER_JOINS -> orderJoins();
+      case PLACE_CALLS -> placeCalls();
+      case PACE -> pace();
+    };
+  }
+
+  private List<Pass> normalize() {
+    return List.of(
+        whole("SortWindowTexts", SortWindowTexts::apply),
+        whole("ExpandWith", ExpandWith::apply),
+        new Pass("InlineAliases.outputs", InlineAliases::apply),
+        each("FoldConstants", new FoldConstants(context)::apply),
+        each("StopRecursions", StopRecursions::apply),
+        whole(
+            "SpellOutOrder",
+            rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion())),
+        each("LowerValues", LowerValues::apply),
+        each("LowerSetOperations", LowerSetOperations::apply),
+        each("LowerAggregates", LowerAggregates::apply),
+        each("SimplifySubqueries", SimplifySubqueries::apply),
+        each("DropConstantKeys", DropConstantKeys::apply),
+        each("PushDownLimits", PushDownLimits::apply));
+  }
+
+  private List<Pass> decorrelate() {
+    Decorrelate decorrelate = new Decorrelate(estimator);
+    return List.of(
+        each("ComputeKeysOutside", ComputeKeysOutside::apply),
+        each("SubqueriesToJoins", SubqueriesToJoins::apply),
+        each("MatchTestedRandomAnswers", MatchTestedRandomAnswers::apply),
+        each("NameTestedRandomAnswers", NameTestedRandomAnswers::apply),
+        withOutputs("SortQuestionLists", SortQuestionLists::apply),
+        PRUNE,
+        whole("BreakListTies", BreakListTies::apply),
+        each("SealViews", SealViews::apply),
+        // Filters go down before decorrelation, which copies them with the outer rows.
+        PUSH_DOWN_FILTERS,
+        each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
+        withDemand("SubqueryByRow", new SubqueryByRow(estimator)::apply),
+        whole(
+            "Decorrelate",
+            rel ->
+                demand.isPaced()
+                    ? SharedQueries.everywhere(rel, decorrelate::apply)
+                    : decorrelate.applyToWhole(SharedQueries.rewrite(rel, decorrelate::apply))));
+  }
+
+  private List<Pass> orderJoins() {
+    return List.of(
+        each("InlineAliases", InlineAliases::apply),
+        PUSH_DOWN_FILTERS,
+        withOutputs("NarrowShared.rowsAndColumns", NarrowShared::rowsAndColumns),
+        each("SplitRowMembership", new SplitRowMembership(estimator, smallRows)::apply),
+        each("CompareWithExtremes", new CompareWithExtremes(estimator)::apply),
+        each("SplitDistinctAggregates", new SplitDistinctAggregates(estimator, smallRows)::apply),
+        each("UnmatchedToAnti", UnmatchedToAnti::apply),
+        each("RaiseCostlyExists", RaiseCostlyExists::apply),
+        each("OrderJoins", rel -> OrderJoins.apply(rel, estimator)),
+        whole("JoinPartitionTotals", new JoinPartitionTotals(estimator, smallRows)::apply),
+        each("HashMoreJoins", new HashMoreJoins(estimator, smallRows)::apply));
+  }
+
+  private List<Pass> placeCalls() {
+    return List.of(
+        each("SkipDroppedGroups", rel -> SkipDroppedGroups.apply(rel, estimator)),
+        each("StreamLargeGroups", rel -> StreamLargeGroups.apply(rel, estimator)),
+        whole("StreamSharedGroups", rel -> StreamSharedGroups.apply(rel, estimator)),
+        each("SkipUnjoinedGroups", SkipUnjoinedGroups::apply),
+        withDemand("DeferCalls", (rel, wanted) -> DeferCalls.apply(rel, wanted, estimator)),
+        PUSH_DOWN_FILTERS,
+        each("HashMoreJoins.belowCalls", new HashMoreJoins(estimator, smallRows)::belowCalls),
+        each("MatchNearest", rel -> MatchNearest.apply(rel, demand.isPaced())),
+        PRUNE,
+        each("LiftCalls", new LiftCalls()::apply));
+  }
+
+  private List<Pass> pace() {
+    return List.of(
+        withDemand("PaceCalls", new PaceCalls(estimator)::apply),
+        whole("MarkCopiedCalls", MarkCopiedCalls::apply));
+  }
+
+  /** A shared query gives all its rows, whatever is wanted of the result. */
+  private Pass withDemand(String name, BiFunction<Rel, Demand, Rel> rule) {
+    return whole(
+        name,
+        rel ->
+            rule.apply(
+                SharedQueries.rewrite(rel, shared -> rule.apply(shared, Demand.ALL)), demand));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.lanternfish.engine.proxy;
+
+import com.google.errorprone.annotations.FormatMethod;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.engine.activity.ProxyUse;
+import dev.lanternfish.planner.ProxySite;
+import dev.lanternfish.proxy.SampleSize;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What a statement tells of its proxies, in notices and in {@code system.call_sites}. */
+final class ProxyReport {
+  private final Consumer<String> remarks;
+  private final Map<Integer, ProxyUse.Holder> uses = new HashMap<>();
+
+  ProxyReport(Consumer<String> remarks) {
+    this.remarks = remarks;
+  }
+
+  Map<Integer, ProxyUse.Holder> uses() {
+    return Map.copyOf(uses);
+  }
+
+  ProxyUse.Holder use(ProxySite site) {
+    return uses.computeIfAbsent(site.site().id(), _ -> new ProxyUse.Holder());
+  }
+
+  void tooFew(ProxySite site) {
+    asksAll(
+        site, String.format(Locale.ROOT, "fewer than %,d rows reach it", SampleSize.FEWEST_ROWS));
+  }
+
+  void asksAll(ProxySite site, String reason) {
+    use(site).fellBack(reason);
+    remark(site, "the model is asked about every row, since %s", reason);
+  }
+
+  @FormatMethod
+  void remark(ProxySite site, String format, Object... values) {
+    remarks.accept(name(site) + ": " + String.format(Locale.ROOT, format, values));
+  }
+
+  static String name(ProxySite proxied) {
+    CallSite site = proxied.site();
+    return site.function().sqlName() + " #" + site.id();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.engine.activity.Purpose;
+import dev.lanternfish.engine.prepare.Strategy;
+import dev.lanternfish.engine.prepare.Subplans;
+import dev.lanternfish.engine.prepare.ViewDecisions;
+import dev.lanternfish.engine.proxy.ProxyStore;
+import dev.lanternfish.engine.proxy.StatementProxies;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.planner.PlannedQuery;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a plan between the preliminary steps and the checks of its {@link Strategy strategies}. */
+record StrategyRunner(StatementScope scope, Executions executions) implements Subplans {
+
+  /** The stream fails at its end if a decision is refuted. */
+  RowStream stream(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
+    return stream(plan, inputs, strategies(scope::remark));
+  }
+
+  /** All the pages. If a decision is refuted, it runs the plan again without any. */
+  List<Page> collect(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
+    Strategies strategies = strategies(scope::remark);
+    List<Page> pages = new ArrayList<>();
+    try {
+      stream(plan, inputs, strategies).forEach(pages::add);
+    } catch (Strategy.Refuted refuted) {
+      scope.remark(refuted.getMessage() + "; starting again without it");
+      strategies.all.forEach(Strategy::withdraw);
+      pages.clear();
+      executions.start(plan, inputs, strategies.purpose.get()).forEach(pages::add);
+    }
+    return pages;
+  }
+
+  List<String> explain(PlannedQuery plan) {
+    List<String> lines = new ArrayList<>();
+    strategies(lines::add).all.forEach(strategy -> strategy.explain(plan));
+    return lines;
+  }
+
+  private RowStream stream(
+      PlannedQuery plan, Map<String, Iterator<Page>> inputs, Strategies strategies) {
+    PlannedQuery prepared = plan;
+    for (Strategy strategy : strategies.all) {
+      prepared = strategy.prepare(prepared);
+    }
+    RowStream rows = executions.start(prepared, inputs, strategies.purpose.get());
+    return new RowStream() {
+      @Override
+      public @Nullable Page next() {
+        Page page = rows.next();
+        if (page == null) {
+          strategies.all.forEach(Strategy::verify);
+        }
+        return page;
+      }
+
+      @Override
+      public void want(long totalRows) {
+        rows.want(totalRows);
+      }
+    };
+  }
+
+  @Override
+  public PlannedQuery plan(Query query) {
+    return executions.plan(query, null, Long.MAX_VALUE);
+  }
+
+  @Override
+  public void run(
+      PlannedQuery plan, Map<String, Iterator<Page>> inputs, Purpose purpose, Consumer<Page> rows) {
+    executions.start(plan, inputs, purpose).forEach(rows);
+  }
+
+  @Override
+  public void checkNotCancelled() {
+    scope.tracked().checkNotCancelled();
+  }
+
+  @Override
+  public ModelSettings.Cache cache() {
+    return scope.caller().settings().models().cache();
+  }
+
+  @Override
+  public byte[] once(String name, Supplier<byte[]> make) {
+    return scope.caller().once(name, make);
+  }
+
+  @Override
+  public Optional<ViewDecisions> view() {
+    return Optional.ofNullable(scope.refresh()).map(Refresh::decisions);
+  }
+
+  /**
+   * @param all in the order of the phases that they resume after, since resuming undoes later
+   *     decisions
+   * @param purpose what they have to report with the statement's own plan
+   */
+  private record Strategies(List<Strategy> all, Supplier<Purpose> purpose) {}
+
+  private Strategies strategies(Consumer<String> remarks) {
+    var proxies =
+        new StatementProxies(
+            new ProxyStore(scope.services().storage().store()),
+            this,
+            () -> scope.user() + "/" + scope.caller().principal().id(),
+            scope.caller().now(),
+            scope.caller().settings().timeZone(),
+            remarks);
+    return new Strategies(List.of(proxies), proxies::purpose);
+  }
+}
