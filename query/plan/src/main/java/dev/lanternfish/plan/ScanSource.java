@@ -21,20 +21,26 @@ public sealed interface ScanSource {
    *
    * @param fieldIds tell its columns from earlier ones of the same names; null if they are unknown
    * @param schemaHash of another engine's table, which also tells apart the fields of its structs
+   * @param outside for a catalog's table, its metadata, of which the location is then only a name
    */
   record Table(
       String name,
       List<Column> columns,
       String metadataLocation,
       @Nullable List<Integer> fieldIds,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String schemaHash)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String schemaHash,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String outside)
       implements ScanSource {
     public Table(String name, List<Column> columns, String metadataLocation) {
-      this(name, columns, metadataLocation, null, null);
+      this(name, columns, metadataLocation, null, null, null);
     }
 
     public Table withSchemaHash(String hash) {
-      return new Table(name, columns, metadataLocation, fieldIds, hash);
+      return new Table(name, columns, metadataLocation, fieldIds, hash, outside);
+    }
+
+    public Table withOutside(String snapshot) {
+      return new Table(name, columns, metadataLocation, fieldIds, schemaHash, snapshot);
     }
 
     /** Only its first columns, under other names. */
@@ -44,7 +50,8 @@ public sealed interface ScanSource {
           first,
           metadataLocation,
           fieldIds == null ? null : fieldIds.subList(0, first.size()),
-          schemaHash);
+          schemaHash,
+          outside);
     }
   }
 

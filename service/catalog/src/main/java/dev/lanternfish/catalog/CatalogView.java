@@ -1,5 +1,7 @@
 package dev.lanternfish.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -46,6 +48,16 @@ public final class CatalogView {
   /** The entries whose names are a {@link Keyspace#path} in this group. */
   public <T> List<T> list(Keyspace<T> space, String group) {
     return List.copyOf(current().list(space.key(Keyspace.path(group, "")), space.type()).values());
+  }
+
+  /** A relation's entry. Any name in another system's catalog has one, stored or not. */
+  public Optional<RelationEntry> relation(QualifiedName name) {
+    return get(Keyspace.RELATIONS, RelationEntry.key(name))
+        .or(
+            () ->
+                CatalogEntry.of(this, requireNonNull(name.schema()))
+                    .filter(_ -> !FunctionName.isSignature(name.name()))
+                    .map(catalog -> catalog.table(name)));
   }
 
   /** The functions of a schema that are called by this name. */
@@ -121,7 +133,7 @@ public final class CatalogView {
 
   /** The relation as it stands now, unless another transaction has dropped or renamed it. */
   public RelationEntry latest(RelationEntry seen) {
-    return get(Keyspace.RELATIONS, seen.key())
+    return relation(seen.qualifiedName())
         .filter(found -> found.oid() == seen.oid())
         .orElseThrow(
             () ->

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * The only models that a column's values may be sent to. It is kept under the column's first id, so
@@ -15,9 +16,29 @@ import java.util.TreeSet;
 public record ColumnRule(String columnId, int relation, String origin, Set<String> models) {
   public static final Keyspace<ColumnRule> KEYSPACE = Keyspace.of("column-rule", ColumnRule.class);
 
+  private static final String BY_NAME = "name/";
+
   /** A column that got a new id with a new type. */
   record Retyped(String columnId, int relation, String firstId) {
     static final Keyspace<Retyped> KEYSPACE = Keyspace.of("retyped-column", Retyped.class);
+  }
+
+  /**
+   * A second key for the rule of a catalog's column. The other engine may make the table again,
+   * with new ids, and its grants would then outlive the rule.
+   */
+  public static String keyByName(String table, String column) {
+    return BY_NAME + Keyspace.path(table, column);
+  }
+
+  public boolean isByName() {
+    return columnId.startsWith(BY_NAME);
+  }
+
+  public static void removeIf(CatalogView catalog, Predicate<ColumnRule> unwanted) {
+    catalog.removeAll(
+        KEYSPACE,
+        catalog.list(KEYSPACE).stream().filter(unwanted).map(ColumnRule::columnId).toList());
   }
 
   public static String firstId(CatalogView catalog, String columnId) {
@@ -48,9 +69,7 @@ public record ColumnRule(String columnId, int relation, String origin, Set<Strin
     Set<Integer> readable = new HashSet<>();
     catalog.list(Keyspace.RELATIONS).forEach(relation -> readable.add(relation.oid()));
     catalog.list(DroppedRelation.KEYSPACE).forEach(relation -> readable.add(relation.oid()));
-    catalog.list(KEYSPACE).stream()
-        .filter(rule -> !readable.contains(rule.relation))
-        .forEach(rule -> catalog.remove(KEYSPACE, rule.columnId));
+    removeIf(catalog, rule -> !readable.contains(rule.relation));
     catalog.list(Retyped.KEYSPACE).stream()
         .filter(column -> !readable.contains(column.relation))
         .forEach(column -> catalog.remove(Retyped.KEYSPACE, column.columnId));

@@ -41,7 +41,8 @@ public record Principal(String name, long id, boolean administrator, Set<String>
   }
 
   public boolean owns(Access access) {
-    return administrator || roles.contains(access.owner());
+    return administrator
+        || (roles.contains(access.owner()) && !access.owner().equals(CatalogEntry.OWNER));
   }
 
   public boolean may(Privilege privilege, Access access) {

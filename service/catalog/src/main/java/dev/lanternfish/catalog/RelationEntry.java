@@ -18,10 +18,12 @@ import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.iceberg.ExternalTables;
+import dev.lanternfish.tables.outside.OutsideName;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +35,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record RelationEntry(
     int oid, String schema, String name, Access access, Body body, Map<String, String> comments) {
+  /** Lower numbers belong to built-in objects. */
+  public static final int FIRST_OID = 1 << 20;
+
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
   @JsonSubTypes({
     @JsonSubTypes.Type(value = Stored.class, name = "stored"),
     @JsonSubTypes.Type(value = External.class, name = "external"),
+    @JsonSubTypes.Type(value = Outside.class, name = "outside"),
     @JsonSubTypes.Type(value = View.class, name = "view"),
     @JsonSubTypes.Type(value = Routine.class, name = "function")
   })
@@ -90,6 +96,13 @@ public record RelationEntry(
   }
 
   /**
+   * A table of a {@link CatalogEntry}.
+   *
+   * @param columns as they were at its last grant or rule
+   */
+  public record Outside(UUID catalogId, OutsideName name, List<Column> columns) implements Body {}
+
+  /**
    * @param columnNames as written in CREATE VIEW
    * @param columns as they were when it was made
    */
@@ -101,7 +114,7 @@ public record RelationEntry(
       return dependencies.stream()
           .map(Dependency::target)
           .distinct()
-          .flatMap(name -> catalog.get(Keyspace.RELATIONS, key(name)).stream())
+          .flatMap(name -> catalog.relation(name).stream())
           .toList();
     }
 
@@ -174,7 +187,7 @@ public record RelationEntry(
   public String kind() {
     return switch (body) {
       case Stored stored -> stored.view() == null ? "table" : "materialized view";
-      case External _ -> "table";
+      case External _, Outside _ -> "table";
       case View _ -> "view";
       case Routine _ -> "function";
     };
@@ -226,6 +239,28 @@ public record RelationEntry(
     }
   }
 
+  public boolean isOutside() {
+    return body instanceof Outside;
+  }
+
+  /** The catalog of an outside table, unless that has been dropped. */
+  public Optional<CatalogEntry> catalog(CatalogView view) {
+    return CatalogEntry.of(view, schema)
+        .filter(
+            catalog -> body instanceof Outside outside && outside.catalogId().equals(catalog.id()));
+  }
+
+  public void refuseIfOutside() {
+    if (isOutside()) {
+      throw readOnly(qualifiedName());
+    }
+  }
+
+  public static SqlException readOnly(QualifiedName outside) {
+    return SqlException.unsupported(
+        "creating or changing \"" + outside + "\", in another system's catalog,");
+  }
+
   public boolean temporary() {
     return schema.startsWith(SchemaEntry.TEMPORARY_PREFIX);
   }
@@ -247,6 +282,7 @@ public record RelationEntry(
     return switch (body) {
       case Stored _ -> new TableName(schema, name);
       case External _ -> throw SqlException.unsupported("changing the external table " + name);
+      case Outside _ -> throw readOnly(qualifiedName());
       case View _, Routine _ ->
           throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
     };

@@ -32,6 +32,7 @@ import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.io.DiskCache;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.RangeCache;
+import dev.lanternfish.tables.outside.NodeEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -113,7 +114,9 @@ public final class Node implements AutoCloseable {
         Location.isRemote(store)
             ? own(new DiskCache(directory.data(), config.dataDiskBytes()))
             : RangeCache.NONE;
-    Storage storage = own(new Storage(store, s3, dataCache));
+    var environment =
+        new NodeEnvironment(config.secrets().apiKeys()::get, Secrets.OWN, NodeDirectory::isOne);
+    Storage storage = own(new Storage(store, s3, dataCache, environment));
     StoreIdentity.firstLocation(catalog.cached()).ifPresent(storage::wasFirstAt);
     MemoryPool memory = new MemoryPool(config.memory().operatorBytes());
 

@@ -31,6 +31,11 @@ final class NodeDirectory implements AutoCloseable {
     }
   }
 
+  /** Whether a directory is that of a node, this or another. */
+  static boolean isOne(Path directory) {
+    return Files.exists(directory.resolve("answers/store-id"));
+  }
+
   /**
    * Holds one store's answers, and adopts those that name none. Another store's are set aside until
    * the node is started on that one again, since some may be nowhere else.

@@ -18,8 +18,14 @@ public final class Secrets {
   public static final String CLUSTER_SECRET_FILE = "LANTERNFISH_SECRET_FILE";
   public static final String ADMIN_PASSWORD = "LANTERNFISH_ADMIN_PASSWORD";
 
-  private static final Set<String> NOT_API_KEYS =
-      Set.of(CLUSTER_SECRET, ADMIN_PASSWORD, "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN");
+  /** The variables that no option of a gateway or a catalog may name. */
+  static final Set<String> OWN =
+      Set.of(
+          CLUSTER_SECRET,
+          ADMIN_PASSWORD,
+          "AWS_SECRET_ACCESS_KEY",
+          "AWS_SESSION_TOKEN",
+          "AWS_CONTAINER_AUTHORIZATION_TOKEN");
 
   /** The tail of a wrapped line must not pass for a secret. */
   private static final int SHORTEST_IN_FILE = 16;
@@ -56,7 +62,7 @@ public final class Secrets {
 
   /** The variables that api_key_env may name, which sends their value to the gateway's URL. */
   Map<String, String> apiKeys() {
-    return Maps.filterKeys(environment, name -> !NOT_API_KEYS.contains(name));
+    return Maps.filterKeys(environment, name -> !OWN.contains(name));
   }
 
   private List<String> parse(List<String> fileTexts) {

@@ -7,9 +7,11 @@ import dev.lanternfish.core.SqlState;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
@@ -31,11 +33,41 @@ public final class S3Settings {
 
   private final @Nullable URI endpoint;
   private final Map<String, String> environment;
+  private final @Nullable Supplier<Keys> keys;
+
+  /** An access key, with its session's token if it is temporary. */
+  public record Keys(String id, String secret, @Nullable String token) {
+    private AwsCredentials credentials() {
+      return token == null
+          ? AwsBasicCredentials.create(id, secret)
+          : AwsSessionCredentials.create(id, secret, token);
+    }
+
+    @Override
+    public String toString() {
+      return id;
+    }
+  }
 
   /** Takes the {@code --s3-endpoint} option, if given, and the process's environment. */
   public S3Settings(@Nullable URI endpoint, Map<String, String> environment) {
+    this(endpoint, environment, null);
+  }
+
+  private S3Settings(
+      @Nullable URI endpoint, Map<String, String> environment, @Nullable Supplier<Keys> keys) {
     this.endpoint = endpoint;
     this.environment = environment;
+    this.keys = keys;
+  }
+
+  /** With other keys, which are asked for at each request. A null endpoint or region is kept. */
+  public S3Settings withKeys(
+      Supplier<Keys> others, @Nullable URI otherEndpoint, @Nullable String otherRegion) {
+    return new S3Settings(
+        otherEndpoint == null ? endpoint() : otherEndpoint,
+        Map.of("AWS_REGION", requireNonNullElse(otherRegion, region())),
+        others);
   }
 
   /** Null stands for Amazon's endpoint in the region. */
@@ -51,14 +83,14 @@ public final class S3Settings {
 
   /** A role's credentials are renewed before they expire. */
   AwsCredentialsProvider credentials() {
+    if (keys instanceof Supplier<Keys> given) {
+      return () -> given.get().credentials();
+    }
     String key = first("AWS_ACCESS_KEY_ID");
     String secret = first("AWS_SECRET_ACCESS_KEY");
     if (key != null && secret != null) {
-      String token = first("AWS_SESSION_TOKEN");
       return StaticCredentialsProvider.create(
-          token == null
-              ? AwsBasicCredentials.create(key, secret)
-              : AwsSessionCredentials.create(key, secret, token));
+          new Keys(key, secret, first("AWS_SESSION_TOKEN")).credentials());
     }
     String role = first("AWS_ROLE_ARN");
     String tokenFile = first("AWS_WEB_IDENTITY_TOKEN_FILE");

@@ -25,6 +25,8 @@ import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.load.LoadedFiles;
+import dev.lanternfish.tables.outside.NodeEnvironment;
+import dev.lanternfish.tables.outside.OutsideCatalogs;
 import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -61,6 +63,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final TextScanner textScanner;
   private final LoadedFiles loadedFiles;
   private final ExternalColumns externalColumns;
+  private final OutsideCatalogs catalogs;
   private volatile Predicate<List<String>> eraseCopies = _ -> true;
   private volatile @Nullable String firstLocation;
 
@@ -71,13 +74,19 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** The same, with a cache for the tables' data, which also stays the caller's. */
   public Storage(ObjectStore store, S3Settings s3, RangeCache cache) {
+    this(store, s3, cache, NodeEnvironment.NONE);
+  }
+
+  /** The same, with what other systems' catalogs need. */
+  public Storage(ObjectStore store, S3Settings s3, RangeCache cache, NodeEnvironment node) {
     this.store = new WatchedStore(store);
     locations = new Locations(this.store, s3);
     metadata = new MetadataFiles(locations);
     ParquetFiles parquet = new ParquetFiles(locations, cache);
     FileEstimator estimator = new FileEstimator(parquet);
     deletes = new PositionDeletes(locations, parquet);
-    tableScanner = new TableScanner(metadata, parquet, deletes, estimator);
+    catalogs = new OutsideCatalogs(store, locations, s3, node);
+    tableScanner = new TableScanner(metadata, this::metadataOf, parquet, deletes, estimator);
     parquetScanner = new ParquetScanner(parquet, estimator);
     textScanner = new TextScanner(locations);
     loadedFiles = new LoadedFiles(this.store);
@@ -103,10 +112,20 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** For each column of a table, an id that no other column has and that a rename keeps. */
   public List<String> columnIds(ScanSource table) {
-    TableMetadata found = metadata.table(((ScanSource.Table) table).metadataLocation());
+    TableMetadata found = metadataOf((ScanSource.Table) table);
     return found.schema().columns().stream()
         .map(field -> found.uuid() + "/" + field.fieldId())
         .toList();
+  }
+
+  private TableMetadata metadataOf(ScanSource.Table table) {
+    return table.outside() == null
+        ? metadata.table(table.metadataLocation())
+        : catalogs.scanner().metadata(table);
+  }
+
+  public OutsideCatalogs catalogs() {
+    return catalogs;
   }
 
   public Partitioner partitioner(WriteTarget target) {
@@ -183,6 +202,7 @@ public final class Storage implements Scanner, AutoCloseable {
 
   @Override
   public void close() {
+    catalogs.close();
     locations.close();
   }
 
@@ -254,7 +274,7 @@ public final class Storage implements Scanner, AutoCloseable {
 
   private Scanner scanner(Scan scan) {
     return switch (scan.source()) {
-      case ScanSource.Table _ -> tableScanner;
+      case ScanSource.Table table -> table.outside() == null ? tableScanner : catalogs.scanner();
       case ScanSource.Files files ->
           files.format() == ScanSource.Format.PARQUET ? parquetScanner : textScanner;
       case ScanSource.Coordinator rows ->

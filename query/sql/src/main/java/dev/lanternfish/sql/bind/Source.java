@@ -36,8 +36,9 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
       boolean scalar,
       Term present) {
     boolean isNamed(List<String> qualifier) {
-      return name.name().equals(qualifier.getLast())
-          && (qualifier.size() == 1 || qualifier.get(qualifier.size() - 2).equals(name.schema()));
+      QualifiedName written = QualifiedName.of(qualifier);
+      return name.name().equals(written.name())
+          && (written.schema() == null || written.schema().equals(name.schema()));
     }
   }
 

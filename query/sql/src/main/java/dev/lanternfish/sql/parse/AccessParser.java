@@ -129,7 +129,7 @@ final class AccessParser {
       if (tokens.accept("for", "role") || tokens.accept("for", "user")) {
         creators = tokens.list(this::grantee);
       } else if (tokens.accept("in", "schema")) {
-        schemas = tokens.list(tokens::name);
+        schemas = tokens.list(tokens::ownSchema);
       } else {
         throw tokens.syntaxError();
       }
@@ -185,10 +185,10 @@ final class AccessParser {
 
   private Securable securable() {
     if (tokens.accept("all", "tables", "in", "schema")) {
-      return new Securable.AllTablesInSchemas(tokens.list(tokens::name));
+      return new Securable.AllTablesInSchemas(tokens.list(tokens::ownSchema));
     }
     if (tokens.accept("all", "functions", "in", "schema")) {
-      return new Securable.AllFunctionsInSchemas(tokens.list(tokens::name));
+      return new Securable.AllFunctionsInSchemas(tokens.list(tokens::ownSchema));
     }
     // A table may itself be named "model" or "schema".
     boolean keyword = tokens.peek(1).isWordOrName() && !tokens.peek(1).isIn(Set.of("to", "from"));
@@ -199,7 +199,7 @@ final class AccessParser {
       return new Securable.Models(tokens.list(tokens::name));
     }
     if (keyword && tokens.accept("schema")) {
-      return new Securable.Schemas(tokens.list(tokens::name));
+      return new Securable.Schemas(tokens.list(tokens::ownSchema));
     }
     if (keyword && !tokens.accept("table")) {
       throw SqlException.unsupported(

@@ -8,7 +8,6 @@ import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.sql.syntax.QualifiedName;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,14 +32,14 @@ final class SchemaParser {
     if (tokens.accept("create", "schema")) {
       boolean ifNotExists = tokens.accept("if", "not", "exists");
       tokens.refuseAny(Set.of("authorization"), "CREATE SCHEMA");
-      Statement create = new SchemaStatement.CreateSchema(tokens.name(), ifNotExists);
+      Statement create = new SchemaStatement.CreateSchema(tokens.ownSchema(), ifNotExists);
       tokens.refuseAny(Set.of("authorization"), "CREATE SCHEMA ...");
       return Optional.of(create);
     }
     if (tokens.accept("drop", "schema")) {
       boolean ifExists = tokens.accept("if", "exists");
       return Optional.of(
-          new SchemaStatement.DropSchemas(tokens.list(tokens::name), ifExists, cascade()));
+          new SchemaStatement.DropSchemas(tokens.list(tokens::ownSchema), ifExists, cascade()));
     }
     if (tokens.accept("truncate")) {
       tokens.accept("table");
@@ -58,7 +57,9 @@ final class SchemaParser {
     if (tokens.accept("comment", "on")) {
       return Optional.of(comment());
     }
-    return tokens.at("create") ? create() : dropOrAlter();
+    return new CatalogParser(tokens)
+        .statement()
+        .or(() -> tokens.at("create") ? create() : dropOrAlter());
   }
 
   private Optional<Statement> create() {
@@ -169,13 +170,12 @@ final class SchemaParser {
     QualifiedName relation;
     String column = null;
     if (tokens.accept("column")) {
-      List<String> parts = new ArrayList<>(List.of(tokens.name()));
-      do {
-        tokens.expect(".");
-        parts.addFirst(tokens.label());
-      } while (tokens.at("."));
-      column = parts.get(0);
-      relation = new QualifiedName(parts.size() > 2 ? parts.get(2) : null, parts.get(1));
+      List<String> parts = tokens.dottedName();
+      if (parts.size() == 1) {
+        throw tokens.syntaxError();
+      }
+      column = parts.getLast();
+      relation = QualifiedName.of(parts.subList(0, parts.size() - 1));
     } else if (tokens.acceptAny("table", "view") || tokens.accept("materialized", "view")) {
       relation = tokens.qualifiedName();
     } else if (tokens.accept("function")) {

@@ -9,6 +9,7 @@ import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
 import dev.lanternfish.sql.statement.ModelStatement;
+import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.sql.syntax.Change;
@@ -121,6 +122,8 @@ public final class StatementParser {
     boolean secret =
         statement instanceof AccessStatement.CreateRole
             || statement instanceof AccessStatement.AlterRole
+            || statement instanceof SchemaStatement.CreateCatalog
+            || statement instanceof SchemaStatement.AlterCatalog
             || statement instanceof ModelStatement.CreateGateway
             || statement instanceof ModelStatement.AlterGateway;
     return new ParsedStatement(

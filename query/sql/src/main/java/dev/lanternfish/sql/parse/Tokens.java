@@ -149,14 +149,24 @@ final class Tokens {
     return next().text();
   }
 
-  /** A cluster has one database, whose name may stand before the schema. */
   QualifiedName qualifiedName() {
-    QualifiedName name = new QualifiedName(null, name());
-    for (int dots = 0; dots < 2 && accept("."); dots++) {
-      if (dots > 0 && !QualifiedName.DATABASE.equals(name.schema())) {
-        throw SqlException.unsupported("a reference to another database");
-      }
-      name = new QualifiedName(name.name(), label());
+    return QualifiedName.of(dottedName());
+  }
+
+  /** The parts of a name such as {@code a.b.c}. */
+  List<String> dottedName() {
+    List<String> parts = new ArrayList<>(List.of(name()));
+    while (accept(".")) {
+      parts.add(label());
+    }
+    return parts;
+  }
+
+  /** The name of a schema that is not a catalog's. */
+  String ownSchema() {
+    String name = name();
+    if (at(".")) {
+      throw SqlException.unsupported("this statement on a catalog's schema");
     }
     return name;
   }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Statements that define tables, views, functions and schemas. */
+/** Statements that define tables, views, functions, schemas and catalogs. */
 public sealed interface SchemaStatement extends Statement {
   enum RelationKind {
     TABLE,
@@ -73,4 +73,12 @@ public sealed interface SchemaStatement extends Statement {
 
   record DropSchemas(List<String> names, boolean ifExists, boolean cascade)
       implements SchemaStatement {}
+
+  record CreateCatalog(String name, boolean ifNotExists, Map<String, String> options)
+      implements SchemaStatement {}
+
+  record AlterCatalog(String name, Map<String, String> options, List<String> reset)
+      implements SchemaStatement {}
+
+  record DropCatalog(String name, boolean ifExists, boolean cascade) implements SchemaStatement {}
 }

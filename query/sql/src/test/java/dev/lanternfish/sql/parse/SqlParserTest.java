@@ -68,7 +68,8 @@ class SqlParserTest {
           ROLLBACK TO SAVEPOINT a | RollbackToSavepoint[name=a]
           FETCH FORWARD 10 FROM c | Fetch[cursor=c, count=10, discard=false]
           ALTER TABLE t ADD b int DEFAULT 1 + 1 NOT NULL | AlterRelation[kind=TABLE, name=t, ifExists=false, alterations=[AddColumn[column=ColumnDefinition[name=b, type=integer, notNull=true, defaultSql=1 + 1], ifNotExists=false]]]
-          COMMENT ON COLUMN db.s.t.c IS NULL | Comment[relation=s.t, column=c, text=null]
+          COMMENT ON COLUMN lanternfish.s.t.c IS NULL | Comment[relation=s.t, column=c, text=null]
+          COMMENT ON COLUMN lake.s.t.c IS NULL | Comment[relation=lake.s.t, column=c, text=null]
           """)
   void parsesUtilityStatements(String sql, String expected) {
     assertThat(SqlParser.parse(sql)).singleElement().hasToString(expected);

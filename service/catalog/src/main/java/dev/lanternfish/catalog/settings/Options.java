@@ -1,7 +1,11 @@
 package dev.lanternfish.catalog.settings;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +51,30 @@ public final class Options {
                 .formatted(subject, name, String.join(", ", known)));
       }
     }
+  }
+
+  /**
+   * Parses an HTTP address.
+   *
+   * @param keyOption where a key belongs, rather than in the address
+   */
+  public static URI url(String value, String keyOption) {
+    String expected = "expected a URL such as https://host/v1";
+    try {
+      var url = new URI(value);
+      checkArgument(url.getHost() != null && url.getPort() <= 65_535, expected);
+      checkArgument("http".equals(url.getScheme()) || "https".equals(url.getScheme()), expected);
+      checkArgument(url.getUserInfo() == null, "a URL may hold no key: use %s", keyOption);
+      return url;
+    } catch (URISyntaxException _) {
+      throw new IllegalArgumentException(expected);
+    }
+  }
+
+  public static String variableName(String value) {
+    checkArgument(
+        value.matches("[A-Za-z_]\\w*"), "expected the name of an environment variable, not a key");
+    return value;
   }
 
   private static SqlException invalid(String message) {

@@ -89,6 +89,10 @@ public final class Authorizer {
           isSelf(create.name()) || skipsCreating(create)
               ? Stream.of()
               : administrator("create a schema that is not named after them");
+      case SchemaStatement.CreateCatalog _,
+          SchemaStatement.AlterCatalog _,
+          SchemaStatement.DropCatalog _ ->
+          administrator("define catalogs");
       case SchemaStatement.DropSchemas drop ->
           drop.names().stream().map(name -> new RequiredPrivilege.OnSchema(name, null));
     };

@@ -10,8 +10,6 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
@@ -68,9 +66,9 @@ public final class GatewayOptions {
     var gateway =
         new Gateway(
             name,
-            given.required("url", GatewayOptions::url),
+            given.required("url", value -> Options.url(value, "api_key_env")),
             quota(given, api),
-            given.optional("api_key_env", GatewayOptions::variableName).orElse(null),
+            given.optional("api_key_env", Options::variableName).orElse(null),
             given.optional("timeout", GatewayOptions::timeout).orElse(Gateway.DEFAULT_TIMEOUT),
             given
                 .optional(
@@ -121,8 +119,8 @@ public final class GatewayOptions {
       return null;
     }
     return new Gateway.OAuth(
-        given.required("token_url", GatewayOptions::url),
-        given.required("client_env", GatewayOptions::variableName),
+        given.required("token_url", value -> Options.url(value, "api_key_env")),
+        given.required("client_env", Options::variableName),
         given.optional("scope", String::strip).orElse(null));
   }
 
@@ -181,31 +179,8 @@ public final class GatewayOptions {
     }
   }
 
-  private static URI url(String value) {
-    String expected = "expected a URL such as https://host/v1";
-    try {
-      var url = new URI(value);
-      checkArgument(url.getHost() != null && url.getPort() <= 65_535, expected);
-      checkArgument("http".equals(url.getScheme()) || "https".equals(url.getScheme()), expected);
-      checkArgument(url.getUserInfo() == null, "a URL may hold no key: use api_key_env");
-      return url;
-    } catch (URISyntaxException _) {
-      throw new IllegalArgumentException(expected);
-    }
-  }
-
-  private static String variableName(String value) {
-    checkArgument(
-        value.matches("[A-Za-z_]\\w*"), "expected the name of an environment variable, not a key");
-    return value;
-  }
-
   private static List<String> variableNames(String value) {
-    return Splitter.on(',')
-        .trimResults()
-        .splitToStream(value)
-        .map(GatewayOptions::variableName)
-        .toList();
+    return Splitter.on(',').trimResults().splitToStream(value).map(Options::variableName).toList();
   }
 
   private static String file(String value) {

@@ -5,12 +5,18 @@ import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SchemaEntry;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Grant;
 import dev.lanternfish.sql.statement.AccessStatement.Revoke;
 import dev.lanternfish.sql.statement.AccessStatement.Securable;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
@@ -23,6 +29,17 @@ final class Grants {
   }
 
   void grant(Grant grant) {
+    if (grant.on() instanceof Securable.Tables tables) {
+      for (QualifiedName name : tables.names()) {
+        RelationEntry table = scope.names().require(name);
+        if (table.isOutside()) {
+          if (!grant.privileges().equals(Set.of(AccessStatement.Privilege.SELECT))) {
+            throw SqlException.unsupported("granting more than SELECT on a catalog's table");
+          }
+          new OutsideTables(scope).register(table);
+        }
+      }
+    }
     change(grant.on(), grant.grantees(), (on, role) -> on.grant(role, grant.privileges()));
   }
 
@@ -89,6 +106,15 @@ final class Grants {
   }
 
   private void changeRelation(RelationEntry relation, UnaryOperator<Access> update) {
+    // REVOKE must work while a catalog is down, so it cannot tell a mistyped name.
+    if (relation.isOutside() && !scope.catalog().contains(Keyspace.RELATIONS, relation.key())) {
+      scope
+          .caller()
+          .notice(
+              Notice.warning(
+                  SqlState.WARNING, "nothing is granted on \"" + relation.qualifiedName() + "\""));
+      return;
+    }
     scope.changeRelation(relation, old -> old.withAccess(update.apply(old.access())));
   }
 

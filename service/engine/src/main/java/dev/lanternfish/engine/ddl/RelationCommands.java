@@ -3,6 +3,7 @@ package dev.lanternfish.engine.ddl;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
@@ -15,6 +16,7 @@ import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.engine.query.StatementScope;
@@ -45,8 +47,6 @@ public final class RelationCommands {
   private static final String EXTERNAL_LOCATION = "external_location";
   static final String EXTERNAL_VERSION = "external_version";
   private static final int MAX_COLUMNS = 1600;
-  // Lower numbers belong to built-in objects.
-  private static final int FIRST_OID = 1 << 20;
 
   private final StatementScope scope;
 
@@ -109,7 +109,10 @@ public final class RelationCommands {
         List<ColumnDefinition> columns =
             source.body() instanceof RelationEntry.Stored
                 ? StatementCatalog.stored(scope.transaction().table(source)).columns()
-                : StatementCatalog.columns(scope, source);
+                : source.isOutside()
+                    ? Lists.transform(
+                        new OutsideTables(scope).require(source).columns(), ColumnDefinition::of)
+                    : StatementCatalog.columns(scope, source);
         yield columns.stream()
             .map(
                 c ->
@@ -149,7 +152,7 @@ public final class RelationCommands {
             .collect(Collectors.toSet());
     int oid =
         ThreadLocalRandom.current()
-            .ints(FIRST_OID, Integer.MAX_VALUE)
+            .ints(RelationEntry.FIRST_OID, Integer.MAX_VALUE)
             .filter(candidate -> !taken.contains(candidate))
             .findFirst()
             .orElseThrow();
@@ -213,6 +216,7 @@ public final class RelationCommands {
       find(name, drop.ifExists())
           .ifPresent(
               relation -> {
+                relation.refuseIfOutside();
                 requireKind(relation, drop.kind());
                 relations.add(relation);
               });
@@ -288,6 +292,7 @@ public final class RelationCommands {
 
   void comment(SchemaStatement.Comment comment) {
     RelationEntry relation = scope.names().require(comment.relation());
+    relation.refuseIfOutside();
     String column = requireNonNullElse(comment.column(), "");
     if (!column.isEmpty()
         && StatementCatalog.columns(scope, relation).stream()

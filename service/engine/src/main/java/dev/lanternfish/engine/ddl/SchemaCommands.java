@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.ddl;
 
 import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
@@ -16,6 +17,7 @@ import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.Tables;
 import java.time.Duration;
@@ -48,6 +50,12 @@ public final class SchemaCommands {
       case SchemaStatement.Compact compact -> done("VACUUM", () -> vacuum(compact));
       case SchemaStatement.CreateSchema create -> done("CREATE SCHEMA", () -> createSchema(create));
       case SchemaStatement.DropSchemas drop -> done("DROP SCHEMA", () -> dropSchemas(drop));
+      case SchemaStatement.CreateCatalog create ->
+          done("CREATE CATALOG", () -> new CatalogCommands(scope).create(create));
+      case SchemaStatement.AlterCatalog alter ->
+          done("ALTER CATALOG", () -> new CatalogCommands(scope).alter(alter));
+      case SchemaStatement.DropCatalog drop ->
+          done("DROP CATALOG", () -> new CatalogCommands(scope).drop(drop));
     };
   }
 
@@ -123,7 +131,13 @@ public final class SchemaCommands {
       throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"");
     }
     var schema = new SchemaEntry(name, Access.ownedBy(scope.user()));
-    scope.change(catalog -> catalog.create(Keyspace.SCHEMAS, name, schema));
+    scope.change(
+        catalog -> {
+          if (CatalogEntry.of(catalog, name).isPresent()) {
+            throw RelationEntry.readOnly(new QualifiedName(null, name));
+          }
+          catalog.create(Keyspace.SCHEMAS, name, schema);
+        });
   }
 
   private void dropSchemas(SchemaStatement.DropSchemas drop) {

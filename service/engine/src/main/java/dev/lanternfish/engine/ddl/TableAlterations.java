@@ -9,14 +9,17 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.ColumnRules;
+import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.expr.type.Casts;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.Alteration;
 import dev.lanternfish.sql.statement.ColumnDefinition;
@@ -77,6 +80,9 @@ public final class TableAlterations {
   }
 
   private void apply(Alteration alteration) {
+    if (!(alteration instanceof Alteration.SetColumnModels)) {
+      relation.refuseIfOutside();
+    }
     switch (alteration) {
       case Alteration.Rename rename ->
           rename(
@@ -228,7 +234,41 @@ public final class TableAlterations {
   }
 
   private void setModels(Alteration.SetColumnModels set) {
-    String id = columnId(set.name());
+    if (relation.isOutside()) {
+      outsideRuleKeys(set).forEach(key -> setRule(key, set));
+    } else {
+      setRule(columnId(set.name()), set);
+    }
+  }
+
+  /**
+   * Registers a catalog's table, and gives the keys of a column's rule, by its id and by its name.
+   */
+  private List<String> outsideRuleKeys(Alteration.SetColumnModels set) {
+    var tables = new OutsideTables(scope);
+    tables.register(relation);
+    ScanSource source = tables.require(relation);
+    List<String> ids = scope.services().storage().columnIds(source);
+    scope.change(
+        catalog ->
+            ColumnRule.removeIf(
+                catalog,
+                rule ->
+                    rule.relation() == relation.oid()
+                        && !rule.isByName()
+                        && !ids.contains(rule.columnId())));
+    String byName = ColumnRule.keyByName(source.name(), set.name());
+    int position = Lists.transform(source.columns(), Column::name).indexOf(set.name());
+    if (position >= 0) {
+      return List.of(byName, ids.get(position));
+    }
+    if (scope.catalog().contains(ColumnRule.KEYSPACE, byName)) {
+      return List.of(byName);
+    }
+    throw missingColumn(set.name(), relation.name());
+  }
+
+  private void setRule(String id, Alteration.SetColumnModels set) {
     if (relation.body() instanceof RelationEntry.Stored) {
       scope.transaction().changeTables().relyOnColumns(relation.tableName());
     }

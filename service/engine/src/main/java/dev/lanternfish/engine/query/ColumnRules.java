@@ -98,11 +98,17 @@ public final class ColumnRules {
   /** The ids of the stored columns that a value is made from. */
   private Stream<String> sources(Term value) {
     return lineage.get().of(value).stream()
-        .filter(column -> column.source() instanceof ScanSource.Table)
-        .map(
+        .flatMap(
             column ->
-                columnIds
-                    .computeIfAbsent(column.source(), source -> columnIds(scope, source))
-                    .get(column.position()));
+                column.source() instanceof ScanSource.Table table
+                    ? ruleKeys(table, column.position())
+                    : Stream.empty());
+  }
+
+  private Stream<String> ruleKeys(ScanSource.Table table, int position) {
+    String id = columnIds.computeIfAbsent(table, source -> columnIds(scope, source)).get(position);
+    return table.outside() == null
+        ? Stream.of(id)
+        : Stream.of(id, ColumnRule.keyByName(table.name(), table.columns().get(position).name()));
   }
 }

@@ -3,6 +3,7 @@ package dev.lanternfish.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
@@ -103,8 +104,7 @@ public final class Names {
             .map(schema -> new QualifiedName(schema, name.name()))
             .filter(
                 full ->
-                    scope.system().table(full).isPresent()
-                        || catalog.contains(Keyspace.RELATIONS, RelationEntry.key(full)))
+                    scope.system().table(full).isPresent() || catalog.relation(full).isPresent())
             .findFirst()
             .map(full -> new QualifiedName(usable(requireNonNull(full.schema())), full.name()))
             .or(
@@ -158,12 +158,7 @@ public final class Names {
   /** A table, view or function that a user made. */
   public Optional<RelationEntry> find(QualifiedName name) {
     return resolve(name)
-        .map(
-            full ->
-                scope
-                    .catalog()
-                    .get(Keyspace.RELATIONS, RelationEntry.key(full))
-                    .orElseThrow(() -> builtIn(full.toString())));
+        .map(full -> scope.catalog().relation(full).orElseThrow(() -> builtIn(full.toString())));
   }
 
   public Optional<ScanSource> builtInTable(QualifiedName name) {
@@ -217,9 +212,26 @@ public final class Names {
     if (SystemCatalog.isSchema(schema)) {
       throw builtIn(schema);
     }
+    refuseOtherDatabase(name);
+    if (CatalogEntry.of(scope.catalog(), schema).isPresent()) {
+      throw RelationEntry.readOnly(name);
+    }
     scope.catalog().require(Keyspace.SCHEMAS, schema);
     scope.require(new RequiredPrivilege.OnSchema(schema, Privilege.CREATE));
     return schema;
+  }
+
+  /** Fails for a name of three parts whose first is no catalog. */
+  void refuseOtherDatabase(QualifiedName name) {
+    if (name.schema() instanceof String schema
+        && schema.contains(".")
+        && !scope.catalog().contains(Keyspace.SCHEMAS, schema)
+        && CatalogEntry.of(scope.catalog(), schema).isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "catalog \"%s\" does not exist, and a reference to another database is not supported"
+              .formatted(schema.substring(0, schema.indexOf('.'))));
+    }
   }
 
   public Optional<String> currentSchema() {

@@ -104,6 +104,7 @@ public final class StatementCatalog implements BinderCatalog {
           // The catalog functions that the view calls may read other tables than they did then.
           .or(() -> scope.system().table(name).map(_ -> relationAt(name)));
     }
+    scope.names().refuseOtherDatabase(name);
     Optional<Relation> found = scope.names().resolve(name).map(this::relationAt);
     found.ifPresent(
         relation -> used.add(Dependency.on(name, relation.name(), columnNames(relation))));
@@ -157,6 +158,8 @@ public final class StatementCatalog implements BinderCatalog {
                   .storage()
                   .icebergColumns(external.location())
                   .orElse(external.columns()));
+      case RelationEntry.Outside outside ->
+          definitions(new OutsideTables(scope).listedColumns(entry, outside));
       case RelationEntry.View definition -> definitions(definition.columns());
       case RelationEntry.Routine _ -> List.of();
     };
@@ -180,6 +183,11 @@ public final class StatementCatalog implements BinderCatalog {
       }
       case RelationEntry.External external ->
           readOnly(name, pinnedFiles("iceberg", external.location(), external.options()));
+      case RelationEntry.Outside _ -> {
+        // First, so that nobody learns without a grant whether the table exists.
+        require(new RequiredPrivilege.OnRelation(entry, Privilege.SELECT));
+        yield readOnly(name, new OutsideTables(scope).require(entry));
+      }
       case RelationEntry.View definition ->
           new Relation.View(name, definition.columnNames(), definition.sql());
       case RelationEntry.Routine _ ->
@@ -229,6 +237,9 @@ public final class StatementCatalog implements BinderCatalog {
   public void checkPrivilege(Relation relation, Privilege privilege) {
     if (scope.system().table(relation.name()).isEmpty()) {
       RelationEntry entry = entry(relation.name());
+      if (privilege != Privilege.SELECT) {
+        entry.refuseIfOutside();
+      }
       require(new RequiredPrivilege.OnRelation(handedOn(entry), privilege));
       if (privilege != Privilege.SELECT) {
         entry.refuseIfMaterialized();
@@ -431,6 +442,6 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   private RelationEntry entry(QualifiedName name) {
-    return scope.catalog().require(Keyspace.RELATIONS, RelationEntry.key(name));
+    return scope.catalog().relation(name).orElseThrow(() -> RelationEntry.missing(name));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
+import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ClusterSetting;
 import dev.lanternfish.catalog.ColumnRule;
@@ -25,7 +26,31 @@ final class AccessTables {
   private AccessTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(sessions(), defaultPrivileges(), clusterSettings(), columnModels());
+    return List.of(sessions(), defaultPrivileges(), clusterSettings(), columnModels(), catalogs());
+  }
+
+  private static BuiltInTable<CatalogEntry> catalogs() {
+    BuiltInTable<CatalogEntry> table =
+        BuiltInTable.inSystem(
+                "catalogs",
+                scope ->
+                    scope.principal().administrator()
+                        ? scope.catalog().list(CatalogEntry.KEYSPACE)
+                        : List.<CatalogEntry>of())
+            .text("name", CatalogEntry::name);
+    for (String option :
+        List.of(
+            "type",
+            "uri",
+            "warehouse",
+            "token_env",
+            "credential_env",
+            "token_url",
+            "scope",
+            "vended_credentials")) {
+      table = table.text(option, catalog -> catalog.options().get(option));
+    }
+    return table;
   }
 
   private static BuiltInTable<SessionInfo> sessions() {
@@ -104,6 +129,21 @@ final class AccessTables {
             .collect(Collectors.toSet());
     List<RuledColumn> all = new ArrayList<>();
     for (RelationInfo table : RelationInfo.where(scope, each -> ruled.contains(each.oid()))) {
+      if (requireNonNull(table.entry()).isOutside()) {
+        // By the names that they were set on, so that the catalog need not be asked.
+        catalog.list(ColumnRule.KEYSPACE).stream()
+            .filter(rule -> rule.relation() == table.oid())
+            .map(rule -> rule.on("", table.oid()))
+            .distinct()
+            .forEach(
+                rule ->
+                    all.add(
+                        new RuledColumn(
+                            table,
+                            rule.origin().substring(table.simpleName().length() + 1),
+                            rule)));
+        continue;
+      }
       Streams.forEachPair(
           table.columns().stream(),
           ColumnRules.columnIds(scope, requireNonNull(table.entry())).stream(),

@@ -5,12 +5,14 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.query.SystemCatalog;
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
@@ -76,6 +78,17 @@ final class PgRelations {
                     name,
                     Access.ownedBy(Bootstrap.ADMINISTRATOR)
                         .grant(Access.PUBLIC, Set.of(Privilege.USAGE)))));
+    new OutsideTables(scope)
+        .visible().stream()
+            .map(RelationEntry::schema)
+            .distinct()
+            .forEach(
+                name ->
+                    schemas.add(
+                        new SchemaEntry(
+                            name,
+                            Access.ownedBy(CatalogEntry.OWNER)
+                                .grant(Access.PUBLIC, Set.of(Privilege.USAGE)))));
     String temporary = scope.names().temporarySchema();
     if (!scope.catalog().list(Keyspace.RELATIONS, temporary).isEmpty()) {
       schemas.add(new SchemaEntry(temporary, Access.ownedBy(scope.caller().viewer().user())));

@@ -9,6 +9,7 @@ import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.AccessStatement;
@@ -55,8 +56,10 @@ record RelationInfo(StatementScope scope, QualifiedName name, @Nullable Relation
   private static Stream<RelationEntry> entries(StatementScope scope) {
     Set<String> schemas =
         PgRelations.schemas(scope).stream().map(SchemaEntry::name).collect(Collectors.toSet());
-    return scope.catalog().list(Keyspace.RELATIONS).stream()
-        .filter(entry -> schemas.contains(entry.schema()));
+    return Stream.concat(
+        scope.catalog().list(Keyspace.RELATIONS).stream()
+            .filter(entry -> !entry.isOutside() && schemas.contains(entry.schema())),
+        new OutsideTables(scope).visible().stream());
   }
 
   static List<RelationInfo> where(StatementScope scope, Predicate<RelationInfo> condition) {

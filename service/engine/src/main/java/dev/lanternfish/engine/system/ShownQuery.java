@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.lanternfish.catalog.Dependency;
-import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.engine.query.StatementScope;
@@ -137,8 +136,7 @@ final class ShownQuery {
   private Optional<String> relation(Mention mention, Dependency on) {
     boolean found = means(mention.name(), on.target(), this::exists);
     String table = quoted(found ? mention.name() : on.target());
-    RelationEntry entry =
-        scope.catalog().get(Keyspace.RELATIONS, RelationEntry.key(on.target())).orElse(null);
+    RelationEntry entry = scope.catalog().relation(on.target()).orElse(null);
     boolean stored = entry != null && entry.body() instanceof RelationEntry.Stored;
     List<String> now =
         entry == null || entry.body() instanceof RelationEntry.View
@@ -250,8 +248,7 @@ final class ShownQuery {
   }
 
   private boolean exists(QualifiedName name) {
-    return BuiltInTables.find(name).isPresent()
-        || scope.catalog().contains(Keyspace.RELATIONS, RelationEntry.key(name));
+    return BuiltInTables.find(name).isPresent() || scope.catalog().relation(name).isPresent();
   }
 
   private static String quoted(QualifiedName name) {

@@ -91,11 +91,15 @@ public final class MetadataFiles implements FileIO {
           "\"" + file.location() + "\" is not the metadata of an Iceberg table",
           e);
     }
+    requireKnownFormat(metadata);
+    tables.put(uri, metadata);
+    return metadata;
+  }
+
+  public static void requireKnownFormat(TableMetadata metadata) {
     if (metadata.formatVersion() > NEWEST_FORMAT) {
       throw SqlException.unsupported("Iceberg format " + metadata.formatVersion());
     }
-    tables.put(uri, metadata);
-    return metadata;
   }
 
   void write(String uri, byte[] content) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,6 +62,7 @@ public final class TableScanner implements Scanner {
       Set.of(Type.TypeID.VARIANT, Type.TypeID.GEOMETRY, Type.TypeID.GEOGRAPHY);
 
   private final MetadataFiles metadata;
+  private final Function<ScanSource.Table, TableMetadata> tables;
   private final SnapshotFiles snapshots;
   private final ParquetFiles parquet;
   private final PositionDeletes positions;
@@ -68,11 +70,13 @@ public final class TableScanner implements Scanner {
 
   public TableScanner(
       MetadataFiles metadata,
+      Function<ScanSource.Table, TableMetadata> tables,
       ParquetFiles parquet,
       PositionDeletes positions,
       FileEstimator estimator) {
     this.positions = positions;
     this.metadata = metadata;
+    this.tables = tables;
     this.snapshots = new SnapshotFiles(metadata);
     this.parquet = parquet;
     this.estimator = estimator;
@@ -242,7 +246,7 @@ public final class TableScanner implements Scanner {
   }
 
   private TableMetadata table(Scan scan) {
-    return metadata.table(((ScanSource.Table) scan.source()).metadataLocation());
+    return tables.apply((ScanSource.Table) scan.source());
   }
 
   private List<FileColumn> locate(TableMetadata table, TableSchema schema, ScanSource.File file) {

@@ -10,6 +10,7 @@ import dev.lanternfish.store.S3Store;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +26,7 @@ public final class Locations implements AutoCloseable {
   private final S3Settings s3;
   private final Map<String, ObjectStore> buckets = new ConcurrentHashMap<>();
 
-  private final @Nullable UnaryOperator<String> keys;
+  private final @Nullable Function<String, Location> resolver;
 
   public Locations(ObjectStore own, S3Settings s3) {
     this(own, s3, null);
@@ -33,34 +34,51 @@ public final class Locations implements AutoCloseable {
 
   /** Finds everything in one store, under the key that a function gives for each URI. */
   public static Locations within(ObjectStore store, UnaryOperator<String> keys) {
-    return new Locations(store, S3Settings.NONE, keys);
+    return new Locations(store, S3Settings.NONE, uri -> new Location(store, keys.apply(uri)));
   }
 
-  private Locations(ObjectStore own, S3Settings s3, @Nullable UnaryOperator<String> keys) {
-    this.keys = keys;
+  /**
+   * Finds the same files, but opens buckets in another way, and passes each file through a check.
+   */
+  public Locations restricted(
+      Function<String, ObjectStore> openBucket, UnaryOperator<Location> check) {
+    return new Locations(own, s3, uri -> check.apply(find(uri, openBucket)));
+  }
+
+  private Locations(ObjectStore own, S3Settings s3, @Nullable Function<String, Location> resolver) {
+    this.resolver = resolver;
     this.own = own;
     this.s3 = s3;
   }
 
-  public Location resolve(String uri) {
-    if (keys != null) {
-      return new Location(own, keys.apply(uri));
-    }
+  private Location find(String uri, Function<String, ObjectStore> openBucket) {
     String root = own.uri("");
     if (uri.startsWith(root) && !uri.contains("..")) {
       return new Location(own, uri.substring(root.length()));
     }
     Matcher bucket = S3.matcher(uri);
     if (bucket.matches()) {
-      return new Location(bucket(bucket.group(1)), bucket.group(2));
+      return new Location(openBucket.apply(bucket.group(1)), bucket.group(2));
     }
+    return local(localPath(uri));
+  }
+
+  public static Location local(Path absolute) {
+    return new Location(LOCAL, absolute.toString().substring(1));
+  }
+
+  public static Path localPath(String uri) {
     String path = uri.replaceFirst("^file:(//)?", "");
     if (!path.startsWith("/")) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "\"" + uri + "\" is neither an absolute path nor s3://bucket/key");
     }
-    return new Location(LOCAL, Path.of(path).normalize().toString().substring(1));
+    return Path.of(path).normalize();
+  }
+
+  public Location resolve(String uri) {
+    return resolver == null ? find(uri, this::bucket) : resolver.apply(uri);
   }
 
   /** A file whose reads fail if it is no longer the version that was found. */
@@ -77,7 +95,8 @@ public final class Locations implements AutoCloseable {
     return location.store() == own && location.isTableData();
   }
 
-  private ObjectStore bucket(String name) {
+  /** A bucket, with the node's own credentials. */
+  public ObjectStore bucket(String name) {
     if (buckets.size() >= MAX_BUCKETS && !buckets.containsKey(name)) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "a node can use at most " + MAX_BUCKETS + " S3 buckets");

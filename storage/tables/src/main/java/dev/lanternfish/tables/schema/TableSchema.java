@@ -61,6 +61,11 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
         metadata.schema().columns().stream().map(field -> column(metadata, field)).toList());
   }
 
+  /** Whether a table property is needed to read the columns. */
+  public static boolean describesColumns(String property) {
+    return property.startsWith(PROPERTY) || property.equals(TableProperties.DEFAULT_NAME_MAPPING);
+  }
+
   /** Whether Lanternfish wrote the table. */
   public static boolean isOurs(TableMetadata metadata) {
     return metadata.properties().keySet().stream().anyMatch(key -> key.startsWith(PROPERTY));
@@ -110,6 +115,7 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
         plainColumns(),
         metadataLocation,
         iceberg.columns().stream().map(NestedField::fieldId).toList(),
+        null,
         null);
   }
 

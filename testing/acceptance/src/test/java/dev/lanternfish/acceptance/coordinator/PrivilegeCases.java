@@ -80,6 +80,7 @@ final class PrivilegeCases {
       GRANT SELECT ON s.calling TO reads_view;
       ALTER VIEW s.calling OWNER TO owns;
       CREATE ROLE other;
+      CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = 'URL');
       CREATE GATEWAY spare WITH (url = 'URL', requests_per_second = 1);
       COPY s.t TO 'DIR/t.csv' WITH (FORMAT csv);
       SUBMIT JOB done AS CREATE TABLE done AS SELECT 1;
@@ -157,6 +158,9 @@ final class PrivilegeCases {
           of("CREATE GATEWAY g WITH (url = 'URL', requests_per_second = 1)", ADMINISTERS),
           of("ALTER GATEWAY spare SET (requests_per_second = 2)", ADMINISTERS),
           of("DROP GATEWAY spare", ADMINISTERS),
+          of("CREATE CATALOG c WITH (type = 'iceberg_rest', uri = 'URL')", ADMINISTERS),
+          of("ALTER CATALOG lake SET (warehouse = 'w')", ADMINISTERS),
+          of("DROP CATALOG lake", ADMINISTERS),
           of("CREATE MODEL m WITH (gateway = 'main')", ADMINISTERS),
           of("ALTER MODEL small SET (input_price = 0)", ADMINISTERS),
           of("ALTER MODEL small SET DEFAULT", ADMINISTERS),

@@ -11,10 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.AbstractThrowableAssert;
 
 /** Short ways to run statements that fail, or that take a while. */
-final class SqlAssertions {
+public final class SqlAssertions {
   private SqlAssertions() {}
 
-  static AbstractThrowableAssert<?, ? extends Throwable> assertFails(
+  public static AbstractThrowableAssert<?, ? extends Throwable> assertFails(
       Sql sql, String statement, String state) {
     return assertThatThrownBy(() -> sql.run(statement))
         .as(statement)

@@ -1,0 +1,103 @@
+package dev.lanternfish.catalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import dev.lanternfish.catalog.settings.Options;
+import dev.lanternfish.catalog.settings.Quantities;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.outside.CatalogConfig;
+import dev.lanternfish.tables.outside.OutsideName;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Another system's catalog. Its namespace {@code support} is our schema {@code lake.support}, which
+ * has no entry. A table there gets a stored entry only once it has a grant or a rule. See
+ * journal/iceberg-folders-and-catalogs.md.
+ *
+ * @param id tells it from a dropped catalog of its name
+ * @param options as they were written, which hold no secret
+ */
+public record CatalogEntry(UUID id, String name, Map<String, String> options) {
+  public static final Keyspace<CatalogEntry> KEYSPACE = Keyspace.of("catalog", CatalogEntry.class);
+
+  /**
+   * The owner of every catalog's tables. It stands for the administrators, and never for a role.
+   */
+  public static final String OWNER = "pg_database_owner";
+
+  /** The catalog that a schema lies in, if any. */
+  public static Optional<CatalogEntry> of(CatalogView catalog, String schema) {
+    int dot = schema.indexOf('.');
+    return dot < 0 ? Optional.empty() : catalog.get(KEYSPACE, schema.substring(0, dot));
+  }
+
+  public boolean holds(String schema) {
+    return schema.startsWith(name + ".");
+  }
+
+  public QualifiedName nameOf(OutsideName table) {
+    return new QualifiedName(name + "." + table.schema(), table.table());
+  }
+
+  /** The entry of a table that has no stored one, whether or not the table exists. */
+  public RelationEntry table(QualifiedName table) {
+    String schema = requireNonNull(table.schema());
+    int hash = Hashing.sha256().hashString(id + RelationEntry.key(table), UTF_8).asInt();
+    return new RelationEntry(
+        RelationEntry.FIRST_OID + Math.floorMod(hash, Integer.MAX_VALUE - RelationEntry.FIRST_OID),
+        schema,
+        table.name(),
+        Access.ownedBy(OWNER),
+        new RelationEntry.Outside(
+            id, new OutsideName(schema.substring(name.length() + 1), table.name()), List.of()),
+        Map.of());
+  }
+
+  /** Fails unless the options are valid. */
+  public CatalogConfig config() {
+    var given = new Options("catalog", options);
+    if (given
+        .required("type", value -> Quantities.choice(value, "iceberg_rest", "postgres"))
+        .equals("postgres")) {
+      throw SqlException.unsupported("a catalog of type postgres");
+    }
+    var config =
+        new CatalogConfig.IcebergRest(
+            name,
+            given.required("uri", value -> Options.url(value, "token_env or credential_env")),
+            given.optional("warehouse", CatalogEntry::plainText).orElse(null),
+            given.optional("token_env", Options::variableName).orElse(null),
+            given.optional("credential_env", Options::variableName).orElse(null),
+            given.optional("token_url", value -> Options.url(value, "credential_env")).orElse(null),
+            given.optional("scope", CatalogEntry::plainText).orElse(null),
+            given
+                .optional("vended_credentials", value -> Quantities.choice(value, "on", "off"))
+                .orElse("on")
+                .equals("on"));
+    given.rejectUnknown();
+    if (config.tokenEnv() != null && config.credentialEnv() != null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a catalog takes token_env or credential_env, not both");
+    }
+    if (config.credentialEnv() == null && (config.tokenUrl() != null || config.scope() != null)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "token_url and scope need credential_env");
+    }
+    return config;
+  }
+
+  /** Iceberg's client would replace {@code env:NAME} with any variable, and send that. */
+  private static String plainText(String value) {
+    checkArgument(!value.startsWith("env:"), "it may not start with env:");
+    return value;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.lanternfish.engine.query;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lanternfish.catalog.CatalogEntry;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.tables.outside.OutsideCatalogs;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The tables of other systems' catalogs, as a statement sees them. */
+public final class OutsideTables {
+  private final StatementScope scope;
+  private final OutsideCatalogs catalogs;
+
+  public OutsideTables(StatementScope scope) {
+    this.scope = scope;
+    this.catalogs = scope.services().storage().catalogs();
+  }
+
+  /**
+   * A table at the one snapshot that the statement or job reads. The catalog is asked only the
+   * first time, so a job that is taken over does not need it.
+   */
+  @CanIgnoreReturnValue
+  public ScanSource require(RelationEntry table) {
+    return scope.caller().pinnedFiles().computeIfAbsent("outside/" + table.key(), _ -> load(table));
+  }
+
+  private ScanSource load(RelationEntry table) {
+    var outside = (RelationEntry.Outside) table.body();
+    // An old transaction must not go on reading new rows through a catalog that has been dropped.
+    CatalogEntry catalog =
+        table
+            .catalog(scope.caller().definitions())
+            .orElseThrow(() -> RelationEntry.missing(table.qualifiedName()));
+    return scope.tracked().await(catalogs.table(catalog.config(), outside.name()));
+  }
+
+  /** Those that the user may read. Waits a second at most, and not for a catalog that is slow. */
+  public List<RelationEntry> visible() {
+    CatalogView view = scope.catalog();
+    if (view.isEmpty(CatalogEntry.KEYSPACE)) {
+      return List.of();
+    }
+    Principal user = scope.principal();
+    Map<String, RelationEntry> byKey = new TreeMap<>();
+    view.list(Keyspace.RELATIONS).stream()
+        .filter(entry -> entry.isOutside() && user.may(Privilege.SELECT, entry.access()))
+        .forEach(entry -> byKey.put(entry.key(), entry));
+    List<CatalogEntry> used =
+        view.list(CatalogEntry.KEYSPACE).stream()
+            .filter(
+                catalog ->
+                    user.administrator()
+                        || byKey.values().stream().anyMatch(table -> catalog.holds(table.schema())))
+            .toList();
+    CompletableFuture.allOf(
+            used.stream()
+                .map(catalog -> catalogs.refreshListing(catalog.config()))
+                .toArray(CompletableFuture[]::new))
+        .join();
+    if (user.administrator()) {
+      for (CatalogEntry catalog : used) {
+        catalogs.listed(catalog.config()).keySet().stream()
+            .map(name -> catalog.table(catalog.nameOf(name)))
+            .forEach(entry -> byKey.putIfAbsent(entry.key(), entry));
+      }
+    }
+    return List.copyOf(byKey.values());
+  }
+
+  /** As they were last seen, without asking the catalog. */
+  List<Column> listedColumns(RelationEntry table, RelationEntry.Outside outside) {
+    return table
+        .catalog(scope.catalog())
+        .map(catalog -> catalogs.listed(catalog.config()).get(outside.name()))
+        .filter(columns -> !columns.isEmpty())
+        .orElse(outside.columns());
+  }
+
+  /** Gives a table that exists a stored entry, which keeps its grants and rules. */
+  public void register(RelationEntry table) {
+    var outside = (RelationEntry.Outside) table.body();
+    var seen =
+        new RelationEntry.Outside(outside.catalogId(), outside.name(), require(table).columns());
+    scope.changeRelation(table, entry -> entry.withBody(seen));
+  }
+}

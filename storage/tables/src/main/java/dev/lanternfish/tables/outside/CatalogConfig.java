@@ -1,0 +1,29 @@
+package dev.lanternfish.tables.outside;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** How to reach a catalog. It names the variables that hold secrets, and so may be stored. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+@JsonSubTypes(@JsonSubTypes.Type(value = CatalogConfig.IcebergRest.class, name = "iceberg_rest"))
+public sealed interface CatalogConfig {
+  String name();
+
+  /**
+   * @param credentialEnv holds {@code id:secret}, which OAuth exchanges for tokens
+   * @param tokenUrl null for the catalog's own
+   * @param vendedCredentials whether to ask it for the keys to each table's files
+   */
+  record IcebergRest(
+      String name,
+      URI uri,
+      @Nullable String warehouse,
+      @Nullable String tokenEnv,
+      @Nullable String credentialEnv,
+      @Nullable URI tokenUrl,
+      @Nullable String scope,
+      boolean vendedCredentials)
+      implements CatalogConfig {}
+}

@@ -1,0 +1,63 @@
+package dev.lanternfish.tables.outside;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.io.Locations;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a catalog's tables out of the cluster's own files. Whoever writes to a catalog chooses the
+ * paths in its tables, and could otherwise have nodes read what no grant allows.
+ */
+record Confinement(ObjectStore store, NodeEnvironment node) {
+  /** Fails with 42501 if the file is the cluster's. Returns it with any links followed. */
+  Location check(Location file) {
+    if (file.isRemote()) {
+      // Some S3 services resolve dots and doubled slashes as a file system does.
+      if (Location.isRemote(store)
+          && normalized(file.uri()).startsWith(normalized(store.uri("")))) {
+        throw refusal(file);
+      }
+      return file;
+    }
+    Path path = realPath(file.uri());
+    if ((!Location.isRemote(store) && path.startsWith(realPath(store.uri(""))))
+        || Stream.iterate(path.getParent(), Objects::nonNull, Path::getParent)
+            .anyMatch(node.isNodeDirectory())) {
+      throw refusal(file);
+    }
+    if (!Files.isRegularFile(path)) {
+      throw StoreException.missing(file.uri());
+    }
+    return Locations.local(path);
+  }
+
+  private static Path normalized(String s3Uri) {
+    return Path.of(s3Uri.substring("s3:/".length())).normalize();
+  }
+
+  private static Path realPath(String uri) {
+    try {
+      return Locations.localPath(uri).toRealPath();
+    } catch (NoSuchFileException _) {
+      throw StoreException.missing(uri);
+    } catch (IOException e) {
+      throw new SqlException(SqlState.IO_ERROR, "could not read \"" + uri + "\"", e);
+    }
+  }
+
+  private static SqlException refusal(Location file) {
+    return new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE,
+        "permission denied: a catalog's table names \"%s\", which lies in the store or in a node's directory"
+            .formatted(file.uri()));
+  }
+}

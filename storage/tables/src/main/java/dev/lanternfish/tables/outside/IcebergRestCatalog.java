@@ -1,0 +1,225 @@
+package dev.lanternfish.tables.outside;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.exceptions.ServiceFailureException;
+import org.apache.iceberg.exceptions.ServiceUnavailableException;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTCatalogProperties;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.apache.iceberg.rest.ResourcePaths;
+import org.apache.iceberg.rest.auth.AuthProperties;
+import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.rest.auth.OAuth2Properties;
+import org.jspecify.annotations.Nullable;
+
+/** An Iceberg REST catalog, through Iceberg's own client. It logs in when it is first used. */
+final class IcebergRestCatalog implements OutsideCatalog {
+  private static final Map<String, String> HTTP_OPTIONS =
+      Map.of(
+          "rest.client.connection-timeout-ms",
+          "5000",
+          "rest.client.socket-timeout-ms",
+          "20000",
+          "rest.client.max-retries",
+          "2");
+
+  private record Loaded(TableMetadata metadata, Optional<TableConfig.Vended> vended) {}
+
+  private final CatalogConfig.IcebergRest config;
+  private final @Nullable String secret;
+  private final HTTPClient http;
+  private volatile @Nullable RESTSessionCatalog session;
+
+  IcebergRestCatalog(CatalogConfig.IcebergRest config, NodeEnvironment node) {
+    this.config = config;
+    String variable = config.tokenEnv() != null ? config.tokenEnv() : config.credentialEnv();
+    secret = variable == null ? null : node.secret(variable);
+    http =
+        HTTPClient.builder(HTTP_OPTIONS)
+            .uri(config.uri().toString())
+            .withHeaders(
+                config.vendedCredentials()
+                    ? Map.of("X-Iceberg-Access-Delegation", "vended-credentials")
+                    : Map.of())
+            .build();
+  }
+
+  @Override
+  public Optional<ScanSource> table(OutsideName name) {
+    return load(name)
+        .map(
+            table ->
+                IcebergSnapshot.source(config, name, table.vended().isPresent(), table.metadata()));
+  }
+
+  /** Fresh keys to a table's files. */
+  Optional<TableConfig.Vended> vend(OutsideName name) {
+    return load(name).flatMap(Loaded::vended);
+  }
+
+  private Optional<Loaded> load(OutsideName name) {
+    var identifier = TableIdentifier.of(Namespace.of(name.schema().split("\\.", -1)), name.table());
+    return ask(
+        catalog -> {
+          try {
+            // The client takes a name such as tickets.files for a table of metadata, which is none.
+            return catalog.loadTable(SessionContext.createEmpty(), identifier)
+                    instanceof BaseTable table
+                ? Optional.of(readable(table))
+                : Optional.empty();
+          } catch (NoSuchTableException | NoSuchNamespaceException _) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  private Loaded readable(BaseTable table) {
+    TableMetadata metadata = table.operations().current();
+    var given = (TableConfig) table.io();
+    MetadataFiles.requireKnownFormat(metadata);
+    if (given.plansScansItself()) {
+      throw SqlException.unsupported("a table whose catalog must plan its scans");
+    }
+    if (metadata.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
+      throw SqlException.unsupported("an encrypted Iceberg table");
+    }
+    return new Loaded(
+        metadata,
+        config.vendedCredentials() ? given.vended(metadata.location()) : Optional.empty());
+  }
+
+  @Override
+  public List<OutsideName> list(int limit) {
+    return ask(catalog -> list(catalog, limit));
+  }
+
+  private static List<OutsideName> list(RESTSessionCatalog catalog, int limit) {
+    SessionContext context = SessionContext.createEmpty();
+    List<OutsideName> names = new ArrayList<>();
+    Deque<Namespace> unvisited =
+        new ArrayDeque<>(catalog.listNamespaces(context, Namespace.empty()));
+    Set<Namespace> visited = new HashSet<>();
+    while (names.size() < limit
+        && visited.size() < limit
+        && unvisited.poll() instanceof Namespace next) {
+      if (visited.add(next)) {
+        ifAllowed(() -> catalog.listTables(context, next))
+            .forEach(table -> names.add(new OutsideName(next.toString(), table.name())));
+        unvisited.addAll(ifAllowed(() -> catalog.listNamespaces(context, next)));
+      }
+    }
+    return names.stream().limit(limit).toList();
+  }
+
+  /** A namespace may have just been dropped, be closed to us, or lie where none can nest. */
+  private static <T> List<T> ifAllowed(Supplier<List<T>> listing) {
+    try {
+      return listing.get();
+    } catch (NoSuchNamespaceException | ForbiddenException | BadRequestException _) {
+      return List.of();
+    }
+  }
+
+  private <T> T ask(Function<RESTSessionCatalog, T> request) {
+    try {
+      if (session instanceof RESTSessionCatalog known) {
+        try {
+          return request.apply(known);
+        } catch (RESTException e) {
+          // Catalogs refuse an expired token with several statuses, so any refusal gets a login.
+          if (e.getCause() instanceof IOException
+              || e instanceof ServiceFailureException
+              || e instanceof ServiceUnavailableException) {
+            throw e;
+          }
+        }
+      }
+      RESTSessionCatalog fresh = logIn();
+      session = fresh;
+      return request.apply(fresh);
+    } catch (RuntimeException e) {
+      throw e instanceof SqlException own ? own : failure(e);
+    }
+  }
+
+  /**
+   * All sessions share one client, so they need no closing, and the catalog's configuration cannot
+   * send requests to another address.
+   */
+  private RESTSessionCatalog logIn() {
+    Map<String, String> properties = new HashMap<>();
+    properties.put(CatalogProperties.URI, config.uri().toString());
+    properties.put(RESTCatalogProperties.METRICS_REPORTING_ENABLED, "false");
+    properties.compute(CatalogProperties.WAREHOUSE_LOCATION, (_, _) -> config.warehouse());
+    if (secret != null) {
+      properties.put(AuthProperties.AUTH_TYPE, AuthProperties.AUTH_TYPE_OAUTH2);
+      properties.put(
+          config.tokenEnv() != null ? OAuth2Properties.TOKEN : OAuth2Properties.CREDENTIAL, secret);
+      properties.put(OAuth2Properties.TOKEN_REFRESH_ENABLED, "false");
+      properties.put(
+          OAuth2Properties.OAUTH2_SERVER_URI,
+          Objects.toString(config.tokenUrl(), ResourcePaths.tokens()));
+      properties.compute(OAuth2Properties.SCOPE, (_, _) -> config.scope());
+    }
+    var catalog =
+        new RESTSessionCatalog(
+            _ -> http.withAuthSession(AuthSession.EMPTY), (_, given) -> new TableConfig(given));
+    catalog.initialize(config.name(), properties);
+    return catalog;
+  }
+
+  /** Without the cause, since a server may repeat the secret in its message. */
+  private SqlException failure(RuntimeException cause) {
+    String message = String.valueOf(Throwables.getRootCause(cause).getMessage());
+    if (secret != null) {
+      message = message.replace(secret.replaceFirst("^[^:]*:(?=.)", ""), "***");
+    }
+    boolean refused =
+        cause instanceof NotAuthorizedException || cause instanceof ForbiddenException;
+    return new SqlException(
+        refused ? SqlState.INVALID_AUTHORIZATION_SPECIFICATION : SqlState.IO_ERROR,
+        "could not read catalog \"%s\": %s"
+            .formatted(config.name(), Ascii.truncate(message, 500, "...")));
+  }
+
+  @Override
+  public void close() {
+    try {
+      http.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

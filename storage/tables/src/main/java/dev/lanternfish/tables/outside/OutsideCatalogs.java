@@ -1,0 +1,142 @@
+package dev.lanternfish.tables.outside;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.tables.io.Locations;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/**
+ * A node's way to other systems' catalogs. Each has its own connections, and each request its own
+ * thread, so one that hangs delays only those who ask it. Thread-safe.
+ */
+public final class OutsideCatalogs implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Frees what a dropped or altered catalog has left. */
+  private static final Duration IDLE = Duration.ofDays(1);
+
+  private final NodeEnvironment node;
+  private final LoadingCache<CatalogConfig, OutsideCatalog> clients;
+  private final LoadingCache<CatalogConfig, Listing> listings;
+  private final VendedBuckets vended;
+  private final CatalogScanner scanner;
+
+  public OutsideCatalogs(
+      ObjectStore store, Locations locations, S3Settings s3, NodeEnvironment node) {
+    this.node = node;
+    clients =
+        Caffeine.newBuilder()
+            .expireAfterAccess(IDLE)
+            .<CatalogConfig, OutsideCatalog>removalListener(
+                (_, client, _) -> requireNonNull(client).close())
+            .build(this::connect);
+    listings =
+        Caffeine.newBuilder()
+            .expireAfterAccess(IDLE)
+            .build(config -> new Listing(() -> clients.get(config)));
+    vended = new VendedBuckets(s3, this::vend);
+    scanner = new CatalogScanner(locations, new Confinement(store, node), vended);
+  }
+
+  private OutsideCatalog connect(CatalogConfig config) {
+    return switch (config) {
+      case CatalogConfig.IcebergRest rest -> new IcebergRestCatalog(rest, node);
+    };
+  }
+
+  /** Whether a variable holds one of the cluster's own secrets. */
+  public boolean isOwnSecret(String variable) {
+    return node.ownSecrets().contains(variable);
+  }
+
+  /** A table at its present snapshot. Fails with 42P01 if there is none. */
+  public CompletableFuture<ScanSource> table(CatalogConfig catalog, OutsideName name) {
+    return ask(
+        catalog,
+        client ->
+            client
+                .table(name)
+                .orElseThrow(
+                    () ->
+                        new SqlException(
+                            SqlState.UNDEFINED_TABLE,
+                            "relation \"%s.%s\" does not exist".formatted(catalog.name(), name))));
+  }
+
+  /**
+   * Brings {@link #listed} up to date if that is quick. Completes within a second, and never fails.
+   */
+  public CompletableFuture<?> refreshListing(CatalogConfig catalog) {
+    return listings.get(catalog).refresh();
+  }
+
+  /** The tables and columns that a catalog was last seen to have. */
+  public Map<OutsideName, List<Column>> listed(CatalogConfig catalog) {
+    return listings.get(catalog).tables();
+  }
+
+  public CatalogScanner scanner() {
+    return scanner;
+  }
+
+  private CompletableFuture<TableConfig.Vended> vend(
+      CatalogConfig.IcebergRest catalog, OutsideName name) {
+    return ask(
+        catalog,
+        client ->
+            ((IcebergRestCatalog) client)
+                .vend(name)
+                .orElseThrow(
+                    () ->
+                        new SqlException(
+                            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                            "catalog \"%s\" no longer hands out credentials for \"%s\""
+                                .formatted(catalog.name(), name))));
+  }
+
+  private <T> CompletableFuture<T> ask(CatalogConfig catalog, Function<OutsideCatalog, T> request) {
+    var reply = new CompletableFuture<T>();
+    Thread asking =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                reply.complete(request.apply(clients.get(catalog)));
+              } catch (RuntimeException e) {
+                reply.completeExceptionally(e);
+              }
+            });
+    return reply
+        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+        .exceptionally(
+            failure -> {
+              if (!(failure instanceof TimeoutException)) {
+                throw SqlException.from(failure);
+              }
+              asking.interrupt();
+              throw new SqlException(
+                  SqlState.IO_ERROR,
+                  "catalog \"%s\" did not answer within %d s"
+                      .formatted(catalog.name(), TIMEOUT.toSeconds()));
+            });
+  }
+
+  @Override
+  public void close() {
+    clients.invalidateAll();
+    vended.close();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.lanternfish.tables.outside;
+
+import dev.lanternfish.store.S3Settings;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.StorageCredential;
+import org.apache.iceberg.io.SupportsStorageCredentials;
+import org.apache.iceberg.rest.RESTCatalogProperties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a catalog says about reading one table. Iceberg's client passes that only to the table's
+ * {@link FileIO}, so this stands in for one, and opens no file.
+ */
+final class TableConfig implements FileIO, SupportsStorageCredentials {
+  /** For keys whose end the catalog does not give. It is the least that Amazon's last. */
+  private static final Duration ASSUMED_LIFE = Duration.ofMinutes(15);
+
+  /** The way to a table's files on S3. */
+  record Vended(
+      S3Settings.Keys keys, Instant expires, @Nullable URI endpoint, @Nullable String region) {}
+
+  private final transient Map<String, String> properties;
+  private transient List<StorageCredential> credentials = List.of();
+
+  TableConfig(Map<String, String> properties) {
+    this.properties = properties;
+  }
+
+  /** Such a catalog may hide rows or files, so reading its manifests could give other rows. */
+  boolean plansScansItself() {
+    return "server".equalsIgnoreCase(properties.get(RESTCatalogProperties.SCAN_PLANNING_MODE));
+  }
+
+  Optional<Vended> vended(String tableLocation) {
+    Map<String, String> all = new HashMap<>(properties);
+    credentials.stream()
+        .filter(each -> (tableLocation + "/").startsWith(each.prefix()))
+        .max(Comparator.comparingInt(each -> each.prefix().length()))
+        .ifPresent(closest -> all.putAll(closest.config()));
+    String id = all.get("s3.access-key-id");
+    String secret = all.get("s3.secret-access-key");
+    if (id == null || secret == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Vended(
+            new S3Settings.Keys(id, secret, all.get("s3.session-token")),
+            all.get("s3.session-token-expires-at-ms") instanceof String millis
+                ? Instant.ofEpochMilli(Long.parseLong(millis))
+                : Instant.now().plus(ASSUMED_LIFE),
+            all.get("s3.endpoint") instanceof String endpoint ? URI.create(endpoint) : null,
+            all.getOrDefault("client.region", all.get("s3.region"))));
+  }
+
+  @Override
+  public void setCredentials(List<StorageCredential> given) {
+    credentials = given;
+  }
+
+  @Override
+  public List<StorageCredential> credentials() {
+    return credentials;
+  }
+
+  @Override
+  public InputFile newInputFile(String path) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public OutputFile newOutputFile(String path) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void deleteFile(String path) {
+    throw new UnsupportedOperationException();
+  }
+}

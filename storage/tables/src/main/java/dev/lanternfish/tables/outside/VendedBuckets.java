@@ -1,0 +1,85 @@
+package dev.lanternfish.tables.outside;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.S3Store;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buckets that are read with the keys that a catalog hands out for a table. Each node asks for its
+ * own, so no key is ever in a plan or a job.
+ */
+final class VendedBuckets implements AutoCloseable {
+  private static final int MAX_CLIENTS = 256;
+
+  /** Keys in use are renewed this often in the background. If that fails, the old ones serve on. */
+  private static final Duration RENEWAL = Duration.ofMinutes(5);
+
+  private static final Duration CLOCK_SKEW = Duration.ofSeconds(30);
+
+  private record Table(CatalogConfig.IcebergRest catalog, OutsideName name) {}
+
+  private record Bucket(
+      Table table, String name, @Nullable URI endpoint, @Nullable String region) {}
+
+  private final S3Settings s3;
+  private final AsyncLoadingCache<Table, TableConfig.Vended> keys;
+  private final Cache<Bucket, ObjectStore> clients =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_CLIENTS)
+          .<Bucket, ObjectStore>removalListener((_, client, _) -> requireNonNull(client).close())
+          .build();
+
+  VendedBuckets(
+      S3Settings s3,
+      BiFunction<CatalogConfig.IcebergRest, OutsideName, CompletableFuture<TableConfig.Vended>>
+          vend) {
+    this.s3 = s3;
+    keys =
+        Caffeine.newBuilder()
+            .refreshAfterWrite(RENEWAL)
+            .expireAfter(
+                Expiry.<Table, TableConfig.Vended>writing(
+                    (_, given) ->
+                        Duration.between(Instant.now(), given.expires()).minus(CLOCK_SKEW)))
+            .buildAsync((table, _) -> vend.apply(table.catalog(), table.name()));
+  }
+
+  ObjectStore open(IcebergSnapshot snapshot, String bucket) {
+    var table = new Table(snapshot.catalog(), snapshot.name());
+    TableConfig.Vended first = current(table);
+    return clients.get(
+        new Bucket(table, bucket, first.endpoint(), first.region()),
+        _ ->
+            new S3Store(
+                bucket,
+                "",
+                s3.withKeys(() -> current(table).keys(), first.endpoint(), first.region())));
+  }
+
+  private TableConfig.Vended current(Table table) {
+    try {
+      return keys.get(table).join();
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    clients.invalidateAll();
+  }
+}

@@ -1,0 +1,2 @@
+/** Other systems' catalogs, and the scans of their tables. */
+package dev.lanternfish.tables.outside;

@@ -1,0 +1,512 @@
+package dev.lanternfish.acceptance.catalogs;
+
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.store.Minio;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reading another engine's tables through its REST catalog. */
+class IcebergCatalogTest {
+  @TempDir static Path files;
+  @AutoClose private static Minio minio;
+  @AutoClose private static Lake lake;
+  @AutoClose private static TestCluster cluster;
+  @AutoClose private static Sql admin;
+  @AutoClose private static Sql ana;
+
+  @BeforeAll
+  static void start() throws Exception {
+    minio = new Minio(Files.createDirectories(files.resolve("minio")));
+    lake = new Lake(files.resolve("lake"));
+    cluster =
+        TestCluster.start(
+                2,
+                2,
+                shape -> shape,
+                Map.of(
+                    "LAKE_CLIENT",
+                    "reader:" + Lake.CLIENT_SECRET,
+                    "LAKE_TOKEN",
+                    Lake.TOKEN,
+                    "WRONG_TOKEN",
+                    "a-wrong-token",
+                    "AWS_ENDPOINT_URL",
+                    minio.endpoint().toString(),
+                    "AWS_ACCESS_KEY_ID",
+                    "stranger",
+                    "AWS_SECRET_ACCESS_KEY",
+                    "unknown-to-minio",
+                    "AWS_EC2_METADATA_DISABLED",
+                    "true"))
+            .withModels(1_000);
+    admin = cluster.connect();
+    createCatalog("lake", "warehouse = 'prod', credential_env = 'LAKE_CLIENT'");
+    admin.run("CREATE USER ana PASSWORD 'her-long-password'; GRANT USAGE ON MODEL small TO ana");
+    ana =
+        new Sql(
+            DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "ana", "her-long-password"));
+    lake.python(
+        """
+        for name in 'tickets granted viewed ruled moving racing expiring dropped planned'.split():
+            make('support.' + name, {'id': [1, 2, 3], 'body': [f'{name} {n}' for n in range(3)]})
+        make('eu.north.tickets', {'id': [9]})
+        lake.create_table('support.empty', pa.schema([('id', pa.int64())]))""");
+  }
+
+  @AfterEach
+  void heal() {
+    lake.answer();
+    cluster.gateway().configure(Map.of("stalled", false));
+  }
+
+  private static void createCatalog(String name, String options) throws SQLException {
+    admin.run(catalogSql(name, options));
+  }
+
+  private static String catalogSql(String name, String options) {
+    return "CREATE CATALOG %s WITH (type = 'iceberg_rest', uri = '%s', %s)"
+        .formatted(name, lake.uri(), options);
+  }
+
+  private static String rows(Sql session, String query) throws SQLException {
+    return session.rows(query).stream()
+        .map(row -> String.join("|", row))
+        .collect(Collectors.joining(" "));
+  }
+
+  @Test
+  void tablesAreNamedInThreeParts() throws Exception {
+    admin.run("CREATE SCHEMA support; CREATE TABLE support.tickets AS SELECT 2 AS id");
+
+    assertThat(
+            rows(
+                admin,
+                "SELECT lake.support.tickets.id, body FROM lake.support.tickets, support.tickets WHERE lake.support.tickets.id > support.tickets.id"))
+        .isEqualTo("3|tickets 2");
+    assertThat(rows(admin, "SELECT tickets.id FROM lake.eu.north.tickets")).isEqualTo("9");
+    assertThat(rows(admin, "SELECT count(*) FROM lake.support.empty")).isEqualTo("0");
+    for (String missing :
+        List.of("lake.support.none", "lake.none.tickets", "lake.support.tickets.files")) {
+
+      assertFails(admin, "SELECT * FROM " + missing, "42P01");
+    }
+    assertFails(admin, "TABLE none.support.tickets", "0A000")
+        .hasMessageContaining("catalog \"none\" does not exist");
+    assertFails(admin, "CREATE SCHEMA \"lake.support\"", "0A000");
+  }
+
+  @Test
+  void randomHistoriesAndFiltersGiveTheRowsThatPyicebergReads() throws Exception {
+    String cases =
+        lake.python(
+            """
+        import random
+        from pyiceberg.types import LongType
+        random.seed(34)
+        def rows(step):
+            return {'id': list(range(step * 50, step * 50 + 50)), 'k': [random.choice([None, 0, 1, 2, 3]) for _ in range(50)]}
+        for version in 1, 2:
+            table = make(f'random.v{version}', rows(0), properties={'format-version': str(version)})
+            for step in range(1, 7):
+                if step == 3:
+                    with table.update_spec() as spec: spec.add_identity('k')
+                table.append(pa.table(rows(step)))
+                table.delete(f'k = {random.randrange(4)} and id > {random.randrange(300)}')
+            with table.update_schema() as change: change.rename_column('id', 'n')
+            with table.update_schema() as change: change.add_column('id', LongType())
+            for _ in range(12):
+                tests = [f'k = {random.randrange(4)}', 'k is null', 'id is null', f'n < {random.randrange(350)}', f'n >= {random.randrange(350)}']
+                where = random.choice([' and ', ' or ']).join(random.sample(tests, 2))
+                found = sorted(table.scan(row_filter=where).to_arrow()['n'].to_pylist())
+                print(f'SELECT n FROM lake.random.v{version} WHERE {where} ORDER BY n;', *found)""");
+
+    List<String> lines = cases.lines().filter(line -> line.startsWith("SELECT")).toList();
+    assertThat(lines).hasSize(24);
+    for (String line : lines) {
+      List<String> parts = Splitter.on(';').trimResults().splitToList(line);
+      assertThat(rows(admin, parts.getFirst())).as(parts.getFirst()).isEqualTo(parts.getLast());
+    }
+  }
+
+  @Test
+  void readingNeedsAGrant() throws Exception {
+    assertFails(ana, "SELECT * FROM lake.support.granted", "42501");
+    assertFails(ana, "SELECT * FROM lake.support.none", "42501");
+    assertFails(ana, "CREATE TEMP TABLE shape (LIKE lake.support.granted)", "42501");
+    assertFails(admin, "GRANT SELECT ON lake.support.none TO ana", "42P01");
+
+    admin.run("GRANT SELECT ON lake.support.granted TO ana");
+    assertThat(rows(ana, "SELECT sum(id) FROM lake.support.granted")).isEqualTo("6");
+    assertThat(
+            rows(
+                ana,
+                "SELECT table_schema, table_name, column_name FROM information_schema.columns WHERE table_schema LIKE 'lake.%' ORDER BY ordinal_position"))
+        .isEqualTo("lake.support|granted|id lake.support|granted|body");
+    for (String forbidden :
+        List.of(
+            "GRANT SELECT ON lake.support.tickets TO ana",
+            "ALTER TABLE lake.support.granted ALTER body RESET (models)",
+            catalogSql("hers", "token_env = 'LAKE_TOKEN'"),
+            "ALTER CATALOG lake RESET (warehouse)",
+            "DROP CATALOG lake")) {
+      assertFails(ana, forbidden, "42501");
+    }
+    assertThat(rows(ana, "SELECT * FROM system.catalogs")).isEmpty();
+
+    cluster.gateway().configure(Map.of("stalled", true));
+    ana.run(
+        "SUBMIT JOB hers AS CREATE TABLE hers AS SELECT ai_summarize(body) FROM lake.support.granted");
+    lake.hang();
+    admin.run("REVOKE SELECT ON lake.support.granted FROM ana");
+    assertFails(ana, "WAIT FOR JOB hers", "42501");
+    assertFails(ana, "SELECT * FROM lake.support.granted", "42501");
+  }
+
+  @Test
+  void viewsFollowTheTable() throws Exception {
+    admin.run(
+        """
+        CREATE VIEW recent AS SELECT id FROM lake.support.viewed WHERE id > 2;
+        CREATE MATERIALIZED VIEW kept AS SELECT id, ai_summarize(body) FROM lake.support.viewed;
+        GRANT SELECT ON recent TO ana""");
+    lake.python(
+        """
+        table = lake.load_table('support.viewed')
+        table.append(pa.table({'id': [4], 'body': ['more']})); table.delete('id = 1')
+        with table.update_schema() as change: change.move_first('body')""");
+    admin.run("REFRESH MATERIALIZED VIEW kept");
+
+    assertThat(rows(ana, "SELECT * FROM recent ORDER BY 1")).isEqualTo("3 4");
+    assertThat(rows(admin, "SELECT id FROM kept ORDER BY 1")).isEqualTo("2 3 4");
+    assertThat(rows(admin, "SELECT pg_get_viewdef('recent')")).contains("FROM lake.support.viewed");
+  }
+
+  @Test
+  void aColumnsModelsOutlastARenameAndANewTableOfThatName() throws Exception {
+    admin.run("ALTER TABLE lake.support.ruled ALTER body SET (models = 'vectors')");
+    admin.run("CREATE TABLE copied AS SELECT * FROM lake.support.ruled");
+    assertFails(admin, "SELECT ai_summarize(body) FROM lake.support.ruled", "42501");
+    assertFails(admin, "SELECT ai_summarize(body) FROM copied", "42501");
+    assertThat(admin.rows("SELECT ai_embed(body) FROM lake.support.ruled")).hasSize(3);
+    String rules =
+        "SELECT column_name, models FROM system.column_models WHERE table_name = 'ruled'";
+    assertThat(rows(admin, rules)).isEqualTo("body|{vectors}");
+
+    lake.python(
+        "lake.load_table('support.ruled').update_schema().rename_column('body', 'words').commit()");
+    assertFails(admin, "SELECT ai_summarize(words) FROM lake.support.ruled", "42501");
+    lake.python("lake.drop_table('support.ruled'); make('support.ruled', {'body': ['anew']})");
+    assertFails(admin, "SELECT ai_summarize(body) FROM lake.support.ruled", "42501");
+
+    admin.run("ALTER TABLE lake.support.ruled ALTER body RESET (models)");
+    assertThat(admin.rows("SELECT ai_summarize(body) FROM lake.support.ruled")).hasSize(1);
+    assertThat(rows(admin, rules)).isEmpty();
+  }
+
+  @Test
+  void aJobKeepsItsSnapshotThroughATakeoverWhileTheCatalogHangs() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", true));
+    try (var second = new Sql(cluster.nodes().connect(1))) {
+      second.run(
+          "SUBMIT JOB night AS CREATE TABLE digest AS SELECT id, ai_summarize(body) AS s FROM lake.support.moving");
+    }
+    lake.python(
+        "lake.load_table('support.moving').overwrite(pa.table({'id': [7], 'body': ['later']}))");
+    lake.hang();
+
+    cluster.nodes().nodes(Member.Role.COORDINATOR).get(1).kill();
+    cluster.gateway().configure(Map.of("stalled", false));
+    admin.run("WAIT FOR JOB night");
+
+    assertThat(rows(admin, "SELECT id FROM digest WHERE s IS NOT NULL ORDER BY 1"))
+        .isEqualTo("1 2 3");
+  }
+
+  @Test
+  void aJobThatLosesARaceKeepsItsSnapshot() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", true));
+    admin.run(
+        "CREATE TABLE raced AS SELECT id, 0 AS n, NULL::text AS s FROM generate_series(2, 4) id");
+    admin.run(
+        "SUBMIT JOB loser AS UPDATE raced SET s = ai_summarize(body) FROM lake.support.racing t WHERE t.id = raced.id");
+    lake.python(
+        "lake.load_table('support.racing').append(pa.table({'id': [4], 'body': ['later']}))");
+    admin.run("UPDATE raced SET n = 1");
+    cluster.gateway().configure(Map.of("stalled", false));
+    admin.run("WAIT FOR JOB loser");
+
+    assertThat(rows(admin, "SELECT id, n, s IS NULL FROM raced ORDER BY 1"))
+        .isEqualTo("2|1|f 3|1|f 4|1|t");
+  }
+
+  @Test
+  void aJobWhoseSnapshotHasExpiredSaysSo() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", true));
+    admin.run(
+        "SUBMIT JOB late AS CREATE TABLE late AS SELECT ai_summarize(body) FROM lake.support.expiring");
+    admin.run("CANCEL JOB late");
+    lake.python(
+        """
+        table = lake.load_table('support.expiring')
+        old, tasks = table.current_snapshot(), table.scan().plan_files()
+        table.overwrite(pa.table({'id': [7], 'body': ['later']}))
+        table.maintenance.expire_snapshots().by_id(old.snapshot_id).commit()
+        for path in old.manifest_list, *(task.file.file_path for task in tasks): table.io.delete(path)""");
+    cluster.gateway().configure(Map.of("stalled", false));
+    admin.run("RESUME JOB late");
+
+    assertFails(admin, "WAIT FOR JOB late", "58P01")
+        .hasMessageContainingAll("lake.support.expiring", "has expired");
+    assertFails(admin, "SELECT * FROM late", "42P01");
+  }
+
+  @Test
+  void aCatalogThatHangsDelaysOnlyItsOwnStatements() throws Exception {
+    String listing = "SELECT count(*) > 0 FROM information_schema.columns";
+    lake.hang();
+    int before = lake.requests.get();
+    try (Sql waiting = cluster.connect();
+        var statement = waiting.connection().createStatement();
+        Sql other = cluster.connect()) {
+      var read = new FutureTask<>(() -> statement.execute("SELECT * FROM lake.support.tickets"));
+      Thread.startVirtualThread(read);
+      await().until(() -> lake.requests.get() > before);
+
+      other.run("SET statement_timeout = '10s'");
+      other.run("CREATE TABLE meanwhile AS SELECT 1 AS n");
+      assertThat(rows(other, listing)).isEqualTo("t");
+      assertThat(read.isDone()).isFalse();
+
+      statement.cancel();
+      assertThatThrownBy(() -> read.get(10, TimeUnit.SECONDS))
+          .hasMessageContaining("canceling statement");
+    }
+  }
+
+  @Test
+  void listingsFollowPagesAndNestedNamespaces() throws Exception {
+    createCatalog("listed", "token_env = 'LAKE_TOKEN'");
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () ->
+                assertThat(
+                        rows(
+                            admin,
+                            "SELECT table_schema, column_name FROM information_schema.columns WHERE table_schema LIKE 'listed.%' AND table_name = 'tickets' ORDER BY 1, 2"))
+                    .isEqualTo("listed.eu.north|id listed.support|body listed.support|id"));
+    var psql =
+        new ProcessBuilder(
+                TestCluster.tool("psql").toString(),
+                "-X",
+                "-c",
+                "\\d \"listed.support\".tickets",
+                "-c",
+                "COPY listed.eu.north.tickets TO STDOUT")
+            .redirectErrorStream(true);
+    psql.environment().putAll(cluster.nodes().clientEnvironment(0));
+    assertThat(psql.start().inputReader(UTF_8).readAllAsString())
+        .containsPattern("body +\\| text")
+        .endsWith("9\n");
+  }
+
+  @Test
+  void droppingACatalogTakesItsGrantsAndViews() throws Exception {
+    createCatalog("brief", "token_env = 'LAKE_TOKEN'");
+    admin.run(
+        "GRANT SELECT ON brief.support.dropped TO ana; CREATE VIEW over_brief AS TABLE brief.support.tickets");
+    assertFails(admin, "DROP CATALOG brief", "2BP01");
+    ana.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM brief.support.dropped");
+
+    admin.run("DROP CATALOG brief CASCADE");
+    createCatalog("brief", "token_env = 'LAKE_TOKEN'");
+
+    assertFails(ana, "SELECT * FROM brief.support.dropped", "42501");
+    ana.run("ROLLBACK");
+    assertFails(ana, "SELECT * FROM brief.support.dropped", "42501");
+    assertFails(admin, "SELECT * FROM over_brief", "42P01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO lake.support.tickets VALUES (4, '')",
+        "UPDATE lake.support.tickets SET id = 1",
+        "DELETE FROM lake.support.tickets",
+        "MERGE INTO lake.support.tickets t USING (SELECT 1 AS id) s ON t.id = s.id WHEN MATCHED THEN DELETE",
+        "TRUNCATE lake.support.tickets",
+        "COPY lake.support.tickets FROM '/nowhere.csv'",
+        "VACUUM lake.support.tickets",
+        "DROP TABLE lake.support.tickets",
+        "ALTER TABLE lake.support.tickets RENAME TO other",
+        "ALTER TABLE lake.support.tickets OWNER TO ana",
+        "COMMENT ON COLUMN lake.support.tickets.id IS 'x'",
+        "CREATE TABLE lake.support.more AS SELECT 1",
+        "CREATE VIEW lake.support.more AS SELECT 1",
+        "CREATE SCHEMA lake.more",
+        "SUBMIT JOB writing AS INSERT INTO lake.support.tickets VALUES (4, '')",
+        "GRANT INSERT ON lake.support.tickets TO ana",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA lake.support TO ana",
+        "CREATE CATALOG ops WITH (type = 'postgres', uri = 'postgresql://reader@127.0.0.1:1/helpdesk')"
+      })
+  void whatIsNotBuiltIsRefused(String statement) {
+    assertFails(admin, statement, "0A000");
+  }
+
+  @Test
+  void secretsAreNeitherSentAstrayNorKept() throws Exception {
+    for (String options :
+        List.of(
+            "token_env = 'LANTERNFISH_SECRET'",
+            "credential_env = 'AWS_SECRET_ACCESS_KEY'",
+            "warehouse = 'env:LANTERNFISH_SECRET'",
+            "token_env = '" + Lake.TOKEN + "'",
+            "token = '" + Lake.TOKEN + "'")) {
+      assertFails(admin, catalogSql("leaky", options), "22023").hasMessageNotContaining(Lake.TOKEN);
+    }
+    createCatalog("guarded", "token_env = 'UNSET'");
+    String query = "SELECT count(*) FROM guarded.support.tickets";
+    assertFails(admin, query, "28000").hasMessageContaining("UNSET");
+    admin.run("ALTER CATALOG guarded SET (token_env = 'WRONG_TOKEN')");
+    assertFails(admin, query, "28000").hasMessageContaining("unknown token ***");
+    admin.run("ALTER CATALOG guarded SET (token_env = 'LAKE_TOKEN')");
+    admin.run("SUBMIT JOB counted AS CREATE TABLE counted AS " + query + ", lake.support.empty");
+    admin.run("WAIT FOR JOB counted");
+
+    String[] secrets = {Lake.TOKEN, Lake.CLIENT_SECRET, "a-wrong-token"};
+    assertThat(
+            rows(admin, "SELECT * FROM system.catalogs")
+                + rows(admin, "SELECT * FROM system.queries"))
+        .contains("LAKE_TOKEN")
+        .doesNotContain(secrets);
+    assertNotKept(secrets);
+  }
+
+  private static void assertNotKept(String... secrets) throws IOException {
+    for (Path file : MoreFiles.fileTraverser().breadthFirst(cluster.dir())) {
+      if (file.toString().endsWith(".json") || file.toString().endsWith(".log")) {
+        assertThat(Files.readString(file, ISO_8859_1)).as("%s", file).doesNotContain(secrets);
+      }
+    }
+  }
+
+  @Test
+  void aTokenIsKeptUntilItIsRefused() throws Exception {
+    admin.run("TABLE lake.support.tickets");
+    int logins = lake.logins.get();
+    admin.run("TABLE lake.support.tickets");
+    assertThat(lake.logins).hasValue(logins);
+
+    lake.expireTokens();
+
+    assertThat(admin.rows("TABLE lake.support.tickets")).hasSize(3);
+    assertThat(lake.logins).hasValueGreaterThan(logins);
+  }
+
+  @Test
+  void aTableMayNotNameTheClustersOwnFiles() throws Exception {
+    admin.run("CREATE TABLE private AS SELECT 1::bigint AS id");
+    Path tables = Path.of(cluster.nodes().shape().orElseThrow().store().location(), "tables");
+    Path stored =
+        Streams.stream(MoreFiles.fileTraverser().breadthFirst(tables))
+            .filter(file -> file.toString().endsWith(".parquet"))
+            .findFirst()
+            .orElseThrow();
+    List<Path> paths =
+        List.of(
+            stored,
+            Files.createSymbolicLink(files.resolve("link.parquet"), stored),
+            Files.copy(
+                stored,
+                cluster
+                    .nodes()
+                    .nodes(Member.Role.WORKER)
+                    .getFirst()
+                    .dir()
+                    .resolve("copy.parquet")));
+    lake.python(
+        """
+        from pyiceberg.manifest import DataFile
+        from pyiceberg.typedef import Record
+        for n, path in enumerate('%s'.split(',')):
+            table = make(f'astray.t{n}', {'id': [1]})
+            file = DataFile.from_args(content=0, file_path=path, file_format='PARQUET', partition=Record(), record_count=1, file_size_in_bytes=os.path.getsize(path))
+            file.spec_id = 0
+            with table.transaction() as change, change.update_snapshot().fast_append() as append: append.append_data_file(file)"""
+            .formatted(Joiner.on(',').join(paths)));
+
+    for (int n = 0; n < paths.size(); n++) {
+      assertFails(admin, "TABLE lake.astray.t" + n, "42501")
+          .hasMessageContaining("lies in the store");
+    }
+  }
+
+  @Test
+  void filesAreReadWithTheKeysThatTheCatalogHandsOut() throws Exception {
+    String secret = Minio.CREDENTIALS.get("AWS_SECRET_ACCESS_KEY");
+    lake.tableConfigs.put(
+        "remote", Map.of("s3.endpoint", minio.endpoint().toString(), "client.region", "us-east-1"));
+    lake.credentials.put(
+        "remote",
+        Map.of(
+            "s3.access-key-id",
+            Minio.CREDENTIALS.get("AWS_ACCESS_KEY_ID"),
+            "s3.secret-access-key",
+            secret));
+    lake.python(
+        """
+        lake.properties.update(%s | %s)
+        make('support.remote', {'id': list(range(300_000))}, location='s3://%s/remote')"""
+            .formatted(
+                Json.MAPPER.writeValueAsString(lake.tableConfigs.get("remote")),
+                Json.MAPPER.writeValueAsString(lake.credentials.get("remote")),
+                Minio.BUCKET));
+
+    admin.run("SUBMIT JOB fetched AS CREATE TABLE fetched AS TABLE lake.support.remote");
+    admin.run("WAIT FOR JOB fetched");
+
+    assertThat(rows(admin, "SELECT count(DISTINCT id) FROM fetched")).isEqualTo("300000");
+    assertNotKept(secret);
+    createCatalog("own_keys", "token_env = 'LAKE_TOKEN', vended_credentials = 'off'");
+    assertFails(admin, "SELECT sum(id) FROM own_keys.support.remote", "58030")
+        .hasMessageContaining("403");
+  }
+
+  @Test
+  void aTableWhoseCatalogMustPlanItsScansIsNotRead() {
+    lake.tableConfigs.put("planned", Map.of("scan-planning-mode", "server"));
+
+    assertFails(admin, "TABLE lake.support.planned", "0A000");
+  }
+}

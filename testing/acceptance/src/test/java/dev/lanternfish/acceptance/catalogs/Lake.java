@@ -1,0 +1,198 @@
+package dev.lanternfish.acceptance.catalogs;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lanternfish.acceptance.execution.Python;
+import dev.lanternfish.core.Json;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Filter;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.iceberg.inmemory.InMemoryCatalog;
+import org.apache.iceberg.rest.HTTPRequest;
+import org.apache.iceberg.rest.RESTCatalogAdapter;
+import org.apache.iceberg.rest.RESTCatalogServlet;
+import org.apache.iceberg.rest.RESTResponse;
+import org.apache.iceberg.rest.credentials.ImmutableCredential;
+import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.util.component.LifeCycle;
+
+/**
+ * Iceberg's own REST server on loopback, behind bearer tokens, with PyIceberg as its other engine.
+ */
+final class Lake implements AutoCloseable {
+  static final String TOKEN = "a-lasting-token";
+  static final String CLIENT_SECRET = "a-client-secret";
+
+  final AtomicInteger logins = new AtomicInteger();
+  final AtomicInteger requests = new AtomicInteger();
+
+  /** What it says about reading each table, by the table's own name. */
+  final Map<String, Map<String, String>> tableConfigs = new ConcurrentHashMap<>();
+
+  final Map<String, Map<String, String>> credentials = new ConcurrentHashMap<>();
+
+  private final Set<String> issuedTokens = ConcurrentHashMap.newKeySet();
+  private final Server server =
+      new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  private final InMemoryCatalog catalog = new InMemoryCatalog();
+  private volatile CompletableFuture<Boolean> answering = CompletableFuture.completedFuture(true);
+
+  Lake(Path warehouse) throws Exception {
+    catalog.initialize("lake", Map.of("warehouse", "file://" + warehouse));
+    var context = new ServletContextHandler();
+    context.addServlet(new RESTCatalogServlet(new Adapter()), "/*");
+    context.addFilter(
+        (Filter)
+            (request, response, next) ->
+                guard((HttpServletRequest) request, (HttpServletResponse) response, next),
+        "/*",
+        EnumSet.of(DispatcherType.REQUEST));
+    server.setHandler(context);
+    server.start();
+  }
+
+  String uri() {
+    return "http://127.0.0.1:" + server.getURI().getPort();
+  }
+
+  void expireTokens() {
+    issuedTokens.clear();
+  }
+
+  void hang() {
+    answering = new CompletableFuture<>();
+  }
+
+  void answer() {
+    answering.complete(true);
+  }
+
+  /** Runs a script that has {@code lake}, and {@code make(name, rows)} to create a table. */
+  @CanIgnoreReturnValue
+  String python(String script) throws Exception {
+    return Python.run(
+        """
+        import os, sys
+        os.environ.update(AWS_EC2_METADATA_DISABLED='true', no_proxy='127.0.0.1')
+        import pyarrow as pa, pyarrow.parquet as pq
+        from pyiceberg.catalog.rest import RestCatalog
+        lake = RestCatalog('lake', uri=sys.argv[1], token=sys.argv[2])
+        def make(name, rows, **options):
+            namespace = name.rpartition('.')[0]
+            if not lake.namespace_exists(namespace): lake.create_namespace(namespace)
+            table = lake.create_table(name, pa.table(rows).schema, **options)
+            table.append(pa.table(rows))
+            return table
+        """
+            + script,
+        uri(),
+        TOKEN);
+  }
+
+  private void guard(HttpServletRequest request, HttpServletResponse response, FilterChain next)
+      throws IOException, ServletException {
+    requests.incrementAndGet();
+    answering.join();
+    String token = String.valueOf(request.getHeader("Authorization")).replace("Bearer ", "");
+    if (request.getRequestURI().endsWith("/oauth/tokens")
+        && CLIENT_SECRET.equals(request.getParameter("client_secret"))) {
+      String issued = "issued-" + logins.incrementAndGet();
+      issuedTokens.add(issued);
+      response
+          .getOutputStream()
+          .write(
+              Json.write(
+                  Map.of("access_token", issued, "token_type", "bearer", "expires_in", 3600)));
+    } else if (token.equals(TOKEN) || issuedTokens.contains(token)) {
+      next.doFilter(inPagesOfOne(request), response);
+    } else {
+      response.setStatus(401);
+      response
+          .getOutputStream()
+          .write(
+              Json.write(
+                  Map.of(
+                      "error",
+                      Map.of(
+                          "message",
+                          "unknown token " + token,
+                          "type",
+                          "NotAuthorizedException",
+                          "code",
+                          401))));
+    }
+  }
+
+  private static HttpServletRequest inPagesOfOne(HttpServletRequest request) {
+    return new HttpServletRequestWrapper(request) {
+      /** The server parts namespaces by an escaped dot, which Python's HTTP client unescapes. */
+      @Override
+      public String getRequestURI() {
+        return super.getRequestURI().replace(".", "%2E");
+      }
+
+      @Override
+      public Map<String, String[]> getParameterMap() {
+        Map<String, String[]> parameters = new HashMap<>(super.getParameterMap());
+        parameters.put("pageSize", new String[] {"1"});
+        return parameters;
+      }
+    };
+  }
+
+  private final class Adapter extends RESTCatalogAdapter {
+    Adapter() {
+      super(catalog);
+    }
+
+    @Override
+    protected <T extends RESTResponse> T execute(
+        HTTPRequest request,
+        Class<T> type,
+        Consumer<ErrorResponse> errors,
+        Consumer<Map<String, String>> headers) {
+      T response = super.execute(request, type, errors, headers);
+      if (!(response instanceof LoadTableResponse loaded)) {
+        return response;
+      }
+      String table = request.path().substring(request.path().lastIndexOf('/') + 1);
+      LoadTableResponse.Builder reply =
+          LoadTableResponse.builder()
+              .withTableMetadata(loaded.tableMetadata())
+              .addAllConfig(tableConfigs.getOrDefault(table, Map.of()));
+      if (credentials.containsKey(table)
+          && request.headers().contains("X-Iceberg-Access-Delegation")) {
+        reply.addCredential(
+            ImmutableCredential.builder()
+                .prefix(loaded.tableMetadata().location())
+                .config(credentials.get(table))
+                .build());
+      }
+      return type.cast(reply.build());
+    }
+  }
+
+  @Override
+  public void close() {
+    answer();
+    LifeCycle.stop(server);
+  }
+}
