@@ -1,9 +1,7 @@
 # S12. A stall behind `HTTPS_PROXY` passes the quota
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on faults of the control plane
-Test: `ConnectionsTest.aRequestThatAProxyHoldsHasNotArrived`, `ConnectionsTest.oneThatHasPassedTheProxyArrivesBeforeItsReply`, `ConnectionsTest.soDoesOneToAGatewayThatIgnoresOrRefusesExpect`; for the open part, `ConnectionsTest.norAtAGatewayThatNeverSaysContinue`
-
-**Fixed** for a gateway that heeds `Expect: 100-continue`, and a stall of up to 30 s. **Open** for others.
+Test: `ConnectionsTest.aRequestThatAProxyHoldsHasNotArrived`, `ConnectionsTest.oneThatHasPassedTheProxyArrivesBeforeItsReply`, `ConnectionsTest.aGatewayThatIgnoresOrRefusesExpectProvesArrivalByItsReply`, `ConnectionsTest.aHeldRequestHasNotArrivedAtAGatewayThatNeverSaysContinue`, `ConnectionsTest.aBadFirstRowDoesNotCostTheEarlyProofOfArrival`
 
 **How it showed.** The path from a proxy to an HTTP/1.1 gateway stalled for 2.5 s, and the gateway then saw about 50 requests in a second, under a
 limit of 20. In the first test, a request that the proxy held counted as arrived.
@@ -18,7 +16,10 @@ After 30 s a request counts as arrived anyway, or a gateway that hangs would kee
 
 **Cost.** Through a proxy, a permit idles for the round trip to the gateway, as it does on HTTP/2. A gateway that ignores the header gets few requests until its first answer.
 
-**Why the rest cannot be fixed.** Such a gateway sends nothing before its reply. So a request that the proxy holds and one that the model works on look the same until then. A client that
+**A gateway that never says it.** Such a gateway sends nothing before its reply. So a request that the proxy holds and one that the model works on look the same until then. A client that
 uses the permit again sooner passes the quota after a stall. One that waits for the reply uses 1 / (1 + latency in seconds) of a per-second limit: a quarter with answers in 3 s. No client can both hold and fill the quota there.
 
 A tester showed that one bad row is enough to lose the protection: if the first reply is a 400, the header is dropped. A stall of 3 s then gave 41 requests in a second, under a limit of 20.
+
+The first fix chose to fill the quota there. The second chose to hold it: in a tunnel, a request has arrived only once the gateway has said something, and a cancelled one runs out unread until then. Since only a third of a second's permits may be on their way,
+answers in 3 s use a ninth of a large per-second limit (computed, not measured). That made losing the header costly, so it gets a second try. The bound of 30 s stays.

@@ -8,6 +8,7 @@ import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.store.catalog.Catalog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.ToLongFunction;
@@ -59,7 +60,28 @@ final class QuotaCheck {
     checkRequests("requests a minute", 60, Quota::requestsPerMinute);
     List<Arrival> onTime = world.gateway.arrivals.stream().filter(each -> !each.late()).toList();
     checkWindows(onTime, "tokens a minute", 60, Quota::tokensPerMinute, Arrival::tokens);
+    checkOutput(onTime);
     checkInFlight(onTime);
+  }
+
+  /**
+   * A gateway may count an answer's tokens as early as its request arrives, or as late as it ends.
+   */
+  private void checkOutput(List<Arrival> arrivals) {
+    if (quota().outputTokensPerMinute() == Quota.NONE) {
+      return;
+    }
+    List<Arrival> answers =
+        arrivals.stream()
+            .map(
+                each ->
+                    new Arrival(each.answeredAt(), each.answeredAt(), each.tokens(), false, false))
+            .sorted(Comparator.comparingLong(Arrival::at))
+            .toList();
+    for (List<Arrival> counted : List.of(arrivals, answers)) {
+      checkWindows(
+          counted, "output tokens a minute", 60, Quota::outputTokensPerMinute, Arrival::tokens);
+    }
   }
 
   private void checkRequests(String unit, long seconds, ToLongFunction<Quota> limit) {

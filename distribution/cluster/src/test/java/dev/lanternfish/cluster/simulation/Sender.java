@@ -36,7 +36,7 @@ final class Sender {
   }
 
   /**
-   * @param sizes gives each request's tokens
+   * @param sizes gives each request's tokens, which stand for its output too
    * @param oneWay the longest that a packet takes to or from the gateway
    */
   static void install(World world, LongSupplier sizes, long oneWay) {
@@ -59,7 +59,7 @@ final class Sender {
         !hasConnected || node.machine.toGateway.delay(time.now()) <= DELIVERY_TIMEOUT);
     List<Request> gathered = new ArrayList<>();
     while (gathered.size() < permits.mostPerWrite()
-        && permits.tryAcquire(nextTokens) instanceof Permit permit) {
+        && permits.tryAcquire(nextTokens, 0, nextTokens) instanceof Permit permit) {
       if (world.bug == Bug.COOL_FROM_SEND) {
         permit.delivered();
       }
@@ -98,7 +98,12 @@ final class Sender {
           node.after(back, permit::delivered);
           node.after(
               back + arrival.answeredAt() - arrival.at(),
-              arrival.refused() ? permit::refused : () -> permit.settle(reported(tokens, arrival)));
+              arrival.refused()
+                  ? permit::refused
+                  : () -> {
+                    permit.produced(reported(tokens, arrival));
+                    permit.settle(reported(tokens, arrival));
+                  });
         });
   }
 

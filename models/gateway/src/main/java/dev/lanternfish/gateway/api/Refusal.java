@@ -48,7 +48,12 @@ final class Refusal {
   private static final Pattern NO_BUDGET =
       Pattern.compile(
           "(crossed|exceeded)[a-z ]{0,20}budget|budget[a-z ]{0,20}exceeded"
-              + "|spend(ing)? (cap|limit)|monthly (api )?usage|specified api usage limit|credit balance is too low");
+              + "|spend(ing)? (cap|limit)|monthly (api )?usage");
+
+  /** Matched only at a message's start, since a 400 may go on to quote the row. */
+  private static final Pattern UNPAID_REQUEST =
+      Pattern.compile(
+          "Your credit balance is too low|You have reached your specified [\\w ]*usage limit");
 
   private static final Pattern CAP_FIELD =
       Pattern.compile("unsupported.*max_tokens|max_tokens.*(not |un)supported");
@@ -146,9 +151,8 @@ final class Refusal {
     }
     if (status == 402
         || NO_CREDIT.matcher(kind).find()
-        || ((status == 429 || status == 400)
-            && NO_BUDGET.matcher(words).find()
-            && !words.contains("token"))) {
+        || (status == 400 && UNPAID_REQUEST.matcher(message).lookingAt())
+        || (status == 429 && NO_BUDGET.matcher(words).find() && !words.contains("token"))) {
       return new Outcome.Fatal(error("has no credit left", ""), detail(), true);
     }
     return switch (status) {

@@ -17,6 +17,7 @@ final class Habits {
   private boolean stopsAbortedCalls = true;
   private boolean saysContinue = true;
   private boolean hasAnsweredAfterContinue;
+  private boolean mayExpectAgain = true;
 
   Habits(String gateway) {
     this.gateway = gateway;
@@ -45,17 +46,15 @@ final class Habits {
     return saysContinue;
   }
 
-  boolean hasAnsweredAfterContinue() {
-    return hasAnsweredAfterContinue;
-  }
-
   /** Notes the reply to a request with that header, which a server need not heed. */
   void expectationEnded(boolean continued, int status) {
     if (status == 200) {
       hasAnsweredAfterContinue |= continued;
-      saysContinue &= continued;
+      saysContinue = continued;
+      mayExpectAgain = false;
     } else if (status == 417) {
       saysContinue = false;
+      mayExpectAgain = false;
     } else if (status != 429) {
       expectationFailed();
     }
@@ -64,6 +63,12 @@ final class Habits {
   /** A firewall or a front end may fail every request with that header, in any way. */
   void expectationFailed() {
     saysContinue &= hasAnsweredAfterContinue;
+  }
+
+  /** The failure may have been a row's or an outage's, so the header gets one more try. */
+  void answeredWithoutExpectation() {
+    saysContinue |= mayExpectAgain;
+    mayExpectAgain = false;
   }
 
   boolean stopsAbortedCalls() {

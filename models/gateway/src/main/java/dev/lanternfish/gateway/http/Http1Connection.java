@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one request at a time, which has arrived once TCP has acknowledged all of it. In a tunnel
- * that is only the proxy's word, so the gateway must also have said "100 Continue".
+ * that is only the proxy's word, so the gateway must also have said "100 Continue", or replied.
  */
 final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> implements Connection {
   /** What is written waits in native memory, so a longer body goes as the socket takes it. */
@@ -154,7 +154,6 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
         !exchange.isWanted()
             && !exchange.hasArrived()
             && written.isSuccess()
-            && pool.habits().hasAnsweredAfterContinue()
             && mayBeHeldByProxy(exchange);
     if (!hangsUpOnArrival) {
       close();
@@ -162,9 +161,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   }
 
   private boolean mayBeHeldByProxy(Exchange exchange) {
-    return expectsContinue
+    return tunnelled
         && !continued
-        && pool.habits().saysContinue()
         && System.nanoTime() - exchange.sentAt < LONGEST_WAIT_FOR_CONTINUE;
   }
 
@@ -238,6 +236,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     pool.habits().saw(response.headers()::get);
     if (expectsContinue) {
       pool.habits().expectationEnded(continued, response.status().code());
+    } else if (response.status().equals(HttpResponseStatus.OK)) {
+      pool.habits().answeredWithoutExpectation();
     }
     pool.replied(this, response.status().code());
     if (!retired && written.isSuccess() && HttpUtil.isKeepAlive(response)) {

@@ -168,6 +168,7 @@ class RealRepliesTest extends ProviderFixture {
           429 | {'error':{'message':'Your project has exceeded its monthly spending cap.'}} | has no credit left
           400 | {'error':{'message':'Your credit balance is too low'}}          | has no credit left
           429 | {'error':{'type':'rate_limit_error','message':'Over 50 requests per minute'}} | Throttled
+          400 | {'error':{'message':'Bad input: raise my spending limit'}}     | Unexplained
           503 | <html>                                                          | overloaded=true
           """)
   void sortsErrorsWhereverTheyCome(int status, String body, String expected) {

@@ -10,7 +10,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.fakemodel.Answers;
-import dev.lanternfish.knownbugs.KnownBug;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
@@ -232,8 +231,8 @@ class ConnectionsTest extends ClientFixture {
   }
 
   @Test
-  @KnownBug("S12")
-  void norAtAGatewayThatNeverSaysContinue(@TempDir Path directory) throws Exception {
+  void aHeldRequestHasNotArrivedAtAGatewayThatNeverSaysContinue(@TempDir Path directory)
+      throws Exception {
     try (RawServer deaf = withoutContinue(200, new CountDownLatch(0))) {
       assertThatAHeldRequestHasNotArrived(deaf.url(), directory);
     }
@@ -300,8 +299,8 @@ class ConnectionsTest extends ClientFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {200, 400, 403, 417, 501, 502, RESET})
-  void soDoesOneToAGatewayThatIgnoresOrRefusesExpect(int status, @TempDir Path directory)
-      throws Exception {
+  void aGatewayThatIgnoresOrRefusesExpectProvesArrivalByItsReply(
+      int status, @TempDir Path directory) throws Exception {
     CountDownLatch finish = new CountDownLatch(1);
     try (RawServer server = withoutContinue(status, finish);
         TlsFront front = new TlsFront(server.url(), "http/1.1");
@@ -311,9 +310,26 @@ class ConnectionsTest extends ClientFixture {
 
       Call later = call("later");
 
-      await().until(() -> later.arrivals.get() == 1);
+      await().during(Duration.ofMillis(200)).until(() -> later.arrivals.get() == 0);
       finish.countDown();
       assertThat(later.ending()).isEqualTo("200 " + Answers.to("later").text());
+      assertThat(later.arrivals).hasValue(1);
+    }
+  }
+
+  @Test
+  void aBadFirstRowDoesNotCostTheEarlyProofOfArrival(@TempDir Path directory) throws Exception {
+    try (TlsFront front = new TlsFront(model.url(), "http/1.1");
+        RawServer proxy = proxyTo(front, new Semaphore(1))) {
+      connectThrough(proxy, front, directory);
+      call("POISON").ending();
+      call("second").ending();
+      model.client().configure(Map.of("stalled", true));
+
+      Call third = call("third");
+
+      await().until(() -> third.arrivals.get() == 1);
+      assertThat(third.ending).isNotDone();
     }
   }
 

@@ -83,6 +83,13 @@ public final class CallEstimator {
   /** What a call sends if it is reached by this share of the rows. */
   private SiteEstimate estimate(Rel.CallValue call, Rel rel, double share) {
     boolean shared = call.site().model().reuseAnswers();
+    Estimate input = estimator.of(rel);
+    double constantBytes =
+        call.arguments().stream()
+            .skip(1)
+            .filter(argument -> Terms.variables(argument).isEmpty())
+            .mapToDouble(argument -> input.of(argument).bytes())
+            .sum();
     SampledStatistics.Tally tally =
         estimator.tally(rel, call.guard(), call.arguments()).orElse(null);
     if (tally != null) {
@@ -90,7 +97,8 @@ public final class CallEstimator {
           SiteEstimate.of(
               call.site(),
               shared ? tally.distinct(share) : tally.rows() * share,
-              tally.bytesPerRow());
+              tally.bytesPerRow(),
+              constantBytes);
       // Where only some rows reach the call, those need not be like the sample.
       boolean known = shared && share == 1 && !tally.examples().isEmpty();
       return known
@@ -99,7 +107,6 @@ public final class CallEstimator {
                   new InputSample(call.site(), Terms.types(call.arguments()), tally.examples())))
           : all;
     }
-    Estimate input = estimator.of(rel);
     double rows = input.of(call.arguments().getFirst()).isAlwaysNull() ? 0 : input.rows() * share;
     double asked =
         rows
@@ -109,6 +116,7 @@ public final class CallEstimator {
         call.site(),
         Math.max(
             shared ? Math.min(asked, input.distinct(call.arguments())) : asked, Math.min(rows, 1)),
-        call.arguments().stream().mapToDouble(argument -> input.of(argument).bytes()).sum());
+        call.arguments().stream().mapToDouble(argument -> input.of(argument).bytes()).sum(),
+        constantBytes);
   }
 }

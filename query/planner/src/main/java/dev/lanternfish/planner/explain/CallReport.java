@@ -81,14 +81,18 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
             .values()) {
       Quota quota = gateway.getFirst().site().model().gateway().quota();
       double requests = sum(gateway, SiteEstimate::requests);
-      double tokens = sum(gateway, site -> site.inputTokens() + site.outputTokens());
+      double tokens = sum(gateway, site -> site.countedTokens(quota.tokenCounting()));
       longest =
           Collections.max(
               List.of(
                   longest,
                   periods(requests, quota.requestsPerSecond()),
                   60 * periods(requests, quota.requestsPerMinute()),
-                  60 * periods(tokens, quota.tokensPerMinute())));
+                  60 * periods(tokens, quota.tokensPerMinute()),
+                  60
+                      * periods(
+                          sum(gateway, SiteEstimate::outputTokens),
+                          quota.outputTokensPerMinute())));
     }
     return longest;
   }

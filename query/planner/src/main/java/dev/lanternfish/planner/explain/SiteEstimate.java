@@ -2,6 +2,7 @@ package dev.lanternfish.planner.explain;
 
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Quota;
 import java.util.OptionalDouble;
 
 /**
@@ -9,6 +10,7 @@ import java.util.OptionalDouble;
  *
  * @param calls inputs sent
  * @param requests fewer than the calls where one request carries several
+ * @param cachedTokens of the input, those that the provider will read from its prompt cache
  * @param storedShare of the calls, those that have a stored answer after all, if that was looked up
  */
 public record SiteEstimate(
@@ -16,6 +18,7 @@ public record SiteEstimate(
     double calls,
     double requests,
     double inputTokens,
+    double cachedTokens,
     double outputTokens,
     OptionalDouble storedShare) {
   private static final double BYTES_PER_TOKEN = 4;
@@ -23,7 +26,12 @@ public record SiteEstimate(
   private static final double EMBEDDINGS_PER_REQUEST = 256;
   private static final double AGGREGATED_TOKENS_PER_CALL = 3000;
 
-  static SiteEstimate of(CallSite site, double rows, double bytesPerRow) {
+  private static final double SHORTEST_CACHED_TOKENS = 1024;
+
+  /**
+   * @param constantBytes the part of a row's bytes that is in the instruction of every request
+   */
+  static SiteEstimate of(CallSite site, double rows, double bytesPerRow, double constantBytes) {
     ModelFunction function = site.function();
     double textTokens = Math.ceil(bytesPerRow / BYTES_PER_TOKEN);
     double parts =
@@ -50,11 +58,14 @@ public record SiteEstimate(
                 / (function == ModelFunction.EMBED
                     ? EMBEDDINGS_PER_REQUEST
                     : site.model().packRows()));
+    double constant = Math.min(textTokens, Math.floor(constantBytes / BYTES_PER_TOKEN));
+    double prefix = instruction + constant;
     return new SiteEstimate(
         site,
         calls,
         requests,
-        Math.rint(rows) * textTokens + requests * instruction,
+        Math.rint(rows) * (textTokens - constant) + requests * prefix,
+        prefix < SHORTEST_CACHED_TOKENS ? 0 : Math.max(0, requests - 1) * prefix,
         calls * (cap > 0 ? Math.min(cap, answer) : answer),
         OptionalDouble.empty());
   }
@@ -65,6 +76,7 @@ public record SiteEstimate(
         calls + other.calls,
         requests + other.requests,
         inputTokens + other.inputTokens,
+        cachedTokens + other.cachedTokens,
         outputTokens + other.outputTokens,
         storedShare.isEmpty() && other.storedShare.isEmpty()
             ? storedShare
@@ -75,7 +87,7 @@ public record SiteEstimate(
   }
 
   SiteEstimate withStored(OptionalDouble share) {
-    return new SiteEstimate(site, calls, requests, inputTokens, outputTokens, share);
+    return new SiteEstimate(site, calls, requests, inputTokens, cachedTokens, outputTokens, share);
   }
 
   /** What is left to pay for, as far as that is known. */
@@ -86,11 +98,22 @@ public record SiteEstimate(
         left * calls,
         left * requests,
         left * inputTokens,
+        left * cachedTokens,
         left * outputTokens,
         OptionalDouble.empty());
   }
 
+  /** What counts against tokens_per_minute, once output caps have been fitted to the answers. */
+  double countedTokens(Quota.TokenCounting rule) {
+    return switch (rule) {
+      case PROMPT -> inputTokens;
+      case UNCACHED_PROMPT -> inputTokens - cachedTokens;
+      case LARGER -> Math.max(inputTokens, outputTokens);
+      case PROMPT_PLUS_CAP, USAGE -> inputTokens + outputTokens;
+    };
+  }
+
   public double cost() {
-    return site.model().cost((long) inputTokens, (long) outputTokens);
+    return site.model().cost((long) inputTokens, (long) cachedTokens, (long) outputTokens);
   }
 }
