@@ -9,9 +9,8 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
-import dev.lanternfish.engine.audit.PendingRecord;
 import dev.lanternfish.engine.job.ScriptedCoordinator;
-import dev.lanternfish.knownbugs.KnownBug;
+import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.InMemoryStore;
@@ -24,15 +23,16 @@ import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AuditLogTest {
-  private boolean storeIsDown;
+  private volatile boolean storeIsDown;
   private volatile Runnable beforePut = () -> {};
   private final InMemoryStore store =
       new InMemoryStore() {
@@ -120,41 +120,64 @@ class AuditLogTest {
     }
   }
 
-  private static CompletableFuture<Boolean> keep(AuditLog audit, AuditRecord record) {
-    PendingRecord pending = audit.open(() -> record);
-    audit.add(pending, record);
-    return audit.keepSoon(pending);
-  }
-
   @Test
-  void statementsThatFindTheKeptFileFullShareOneCommit() {
+  void recordsThatWaitForTheStoreShareAWriteAndNeedNoCommit() {
     Duration patience = Duration.ofSeconds(30);
     try (var busy = new ScriptedCoordinator("busy", store);
         var other = new ScriptedCoordinator("other", store)) {
       AuditLog audit = busy.coordinator.audit();
-      // The last of these takes the file past 1 MB.
-      for (int i = 0; i < 52; i++) {
-        assertThat(keep(audit, aged(0).with(Field.SQL, "x".repeat(20_000))))
-            .succeedsWithin(patience)
-            .isEqualTo(true);
-      }
       long before = new Catalog(store).snapshot().version();
-
-      var saving = new CompletableFuture<Boolean>();
+      var writes = new AtomicInteger();
       var resumed = new CompletableFuture<Boolean>();
       beforePut =
           () -> {
-            saving.complete(true);
+            writes.incrementAndGet();
             assertThat(resumed).succeedsWithin(patience);
           };
-      List<CompletableFuture<Boolean>> kept = new ArrayList<>(List.of(keep(audit, aged(0))));
-      assertThat(saving).succeedsWithin(patience);
-      IntStream.range(0, 20).forEach(_ -> kept.add(keep(audit, aged(0))));
+      var kept =
+          IntStream.range(0, 100)
+              .mapToObj(_ -> audit.keepSoon(audit.add(aged(0).with(Field.SQL, "x".repeat(20_000)))))
+              .toList();
+      assertThat(kept).noneMatch(CompletableFuture::isDone);
       resumed.complete(true);
 
-      kept.forEach(each -> assertThat(each).succeedsWithin(patience).isEqualTo(true));
-      assertThat(new Catalog(store).snapshot().version() - before).as("commits").isEqualTo(1);
-      assertThat(rows(other.coordinator.audit())).isEqualTo(52 + 1 + 20);
+      kept.forEach(each -> assertThat(each).succeedsWithin(patience));
+      assertThat(writes).as("those under way, and one for the rest").hasValueBetween(1, 5);
+      assertThat(new Catalog(store).snapshot().version()).isEqualTo(before);
+      assertThat(rows(other.coordinator.audit())).isEqualTo(100);
+    }
+  }
+
+  private static CompletableFuture<LocalSession.Outcome> readTable(
+      ScriptedCoordinator node, LocalSession session) throws InterruptedException {
+    var outcome = session.run("TABLE t", 10);
+    node.endNextPlan();
+    return outcome;
+  }
+
+  @Test
+  void onlyAnAdministratorReadsATableWhileTheStoreTakesNoRecord() throws InterruptedException {
+    try (var node = new ScriptedCoordinator("only", store)) {
+      Stream.of("CREATE TABLE t (n int)", "CREATE USER ana", "GRANT SELECT ON t TO ana")
+          .forEach(node::run);
+      try (LocalSession ana = node.coordinator.openLocal("ana", "test");
+          LocalSession admin = node.coordinator.openLocal("admin", "test")) {
+        storeIsDown = true;
+        assertThat(readTable(node, ana).join().error())
+            .hasMessage("no table can be read until its audit record is stored: down");
+        assertThat(readTable(node, admin).join().results().getFirst().notices())
+            .containsExactly("the store has not yet taken this statement's audit record");
+
+        storeIsDown = false;
+        assertThat(readTable(node, ana).join().error()).isNull();
+
+        var resumed = new CompletableFuture<Boolean>();
+        beforePut = resumed::join;
+        var waiting = readTable(node, ana);
+        ana.cancel();
+        assertThat(waiting.join().error()).hasMessageContaining("user request");
+        resumed.complete(true);
+      }
     }
   }
 
@@ -179,7 +202,6 @@ class AuditLogTest {
   }
 
   @Test
-  @KnownBug(value = "Z406", intermittent = true)
   void aLoginsRecordOutlivesItsCoordinator() {
     try (var lost = new ScriptedCoordinator("lost", store);
         var other = new ScriptedCoordinator("other", store)) {

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,7 +97,11 @@ public final class Logins implements Authenticator {
    */
   private void conclude(String user, String address, Optional<Boolean> verdict) {
     if (verdict.orElse(false)) {
-      audit.add(record(AuditRecord.Event.LOGIN, user, address));
+      // A full store must not shut out those who can mend it, so the login goes on regardless.
+      keep(record(AuditRecord.Event.LOGIN, user, address))
+          .orTimeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS)
+          .exceptionally(_ -> null)
+          .join();
       return;
     }
     throw refused(
@@ -113,11 +119,16 @@ public final class Logins implements Authenticator {
 
   /** Records a refusal, and returns it. */
   private SqlException refused(String user, String address, SqlException refusal) {
-    audit.add(
-        record(AuditRecord.Event.REFUSAL, user, address)
-            .with(Field.ERROR_CODE, refusal.state().code())
-            .with(Field.ERROR, refusal.getMessage()));
+    var _ =
+        keep(
+            record(AuditRecord.Event.REFUSAL, user, address)
+                .with(Field.ERROR_CODE, refusal.state().code())
+                .with(Field.ERROR, refusal.getMessage()));
     return refusal;
+  }
+
+  private CompletableFuture<@Nullable Void> keep(AuditRecord record) {
+    return audit.keepSoon(audit.add(record));
   }
 
   private AuditRecord record(AuditRecord.Event event, String user, String address) {

@@ -30,9 +30,18 @@ public record QueryInfo(
   public enum State {
     QUEUED,
     RUNNING,
+    /** It succeeded and, if it is a write, committed. */
     FINISHED,
     FAILED,
-    CANCELLED
+    CANCELLED,
+    /** A write that succeeded in a transaction which is still open. */
+    UNCOMMITTED,
+    /** A write that succeeded, and was then undone. */
+    ROLLED_BACK,
+    /** A write that succeeded, and of which it is not known whether it committed. */
+    IN_DOUBT,
+    /** Only in records: its coordinator was lost before it could record the end. */
+    LOST
   }
 
   /** What one call site has used. */
@@ -44,6 +53,14 @@ public record QueryInfo(
   }
 
   QueryInfo withoutPlan() {
+    return with(state, null);
+  }
+
+  QueryInfo in(State other) {
+    return with(other, plan);
+  }
+
+  private QueryInfo with(State state, @Nullable String plan) {
     return new QueryInfo(
         id,
         coordinator,
@@ -58,7 +75,7 @@ public record QueryInfo(
         bufferedBytes,
         sites,
         failure,
-        null);
+        plan);
   }
 
   /** As it would be if it succeeded now. */

@@ -5,11 +5,12 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Turns a statement that has ended into its lasting record. */
+/** Turns a statement into its lasting record. */
 final class StatementRecords {
   private StatementRecords() {}
 
@@ -51,6 +52,15 @@ final class StatementRecords {
         .with(Field.FAILED_ROWS, progress.failedRowCount())
         .with(Field.FAILURE_REASONS, progress.failureReasons())
         .with(Field.BUFFERED_BYTES, query.bufferedBytes());
+  }
+
+  /** The stand-in for a statement that has just begun to read. It has no figures. */
+  static AuditRecord ofStart(
+      QueryInfo query, Set<RequiredPrivilege> needs, Origin origin, long userId) {
+    AuditRecord record = of(query.in(QueryInfo.State.LOST), needs, origin, userId);
+    EnumSet.range(Field.ENDED_AT, Field.BUFFERED_BYTES)
+        .forEach(figure -> record.with(figure, null));
+    return record;
   }
 
   private static Stream<String> relations(RequiredPrivilege need) {

@@ -12,7 +12,9 @@ import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.activity.QueryInfo.State;
 import dev.lanternfish.engine.audit.AuditLog;
+import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.PendingRecord;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.net.Method;
@@ -27,10 +29,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +65,17 @@ public final class StatementTracker {
 
   record Cancel(String id, Principal by) {}
 
-  private record Running(long userId, Origin origin, PendingRecord record) {}
+  /**
+   * @param ifSucceeded its last state unless it fails, which a write learns from its transaction
+   */
+  private record Running(
+      long userId, Origin origin, PendingRecord record, CompletableFuture<State> ifSucceeded) {}
 
-  private record Ended(QueryInfo query, long userId) {}
+  private record Ended(QueryInfo atEnd, long userId, CompletableFuture<State> ifSucceeded) {
+    QueryInfo query() {
+      return atEnd.failure() == null ? atEnd.in(ifSucceeded.getNow(State.UNCOMMITTED)) : atEnd;
+    }
+  }
 
   enum Outcome {
     CANCELLED,
@@ -80,6 +92,9 @@ public final class StatementTracker {
 
   private final AuditLog audit;
   private final Map<TrackedStatement, Running> running = new ConcurrentHashMap<>();
+
+  /** The writes that have ended in transactions which have not. */
+  private final Set<Running> uncommitted = ConcurrentHashMap.newKeySet();
 
   private volatile BiPredicate<String, Principal> cancelJob = (_, _) -> false;
 
@@ -110,6 +125,16 @@ public final class StatementTracker {
   /** Starts to follow a statement. One that was not begun can still be ended, with no record. */
   @CanIgnoreReturnValue
   public PendingRecord begin(TrackedStatement tracked, Origin origin) {
+    return begin(tracked, origin, CompletableFuture.completedFuture(State.FINISHED));
+  }
+
+  /**
+   * The same for a write, whose record waits for its transaction.
+   *
+   * @param ifSucceeded must be completed with what became of the write
+   */
+  public PendingRecord begin(
+      TrackedStatement tracked, Origin origin, CompletableFuture<State> ifSucceeded) {
     if (!tracked.isJob()) {
       audit.awaitRoom();
     }
@@ -122,8 +147,36 @@ public final class StatementTracker {
                     tracked.needs(),
                     origin,
                     userId));
-    running.put(tracked, new Running(userId, origin, record));
+    running.put(tracked, new Running(userId, origin, record, ifSucceeded));
+    if (!tracked.isJob()) {
+      tracked.onFirstRead(() -> recordStart(tracked, origin, userId, record));
+    }
     return record;
+  }
+
+  /**
+   * If the store does not take it, only an administrator may read on, since they must mend that.
+   */
+  private CompletableFuture<?> recordStart(
+      TrackedStatement tracked, Origin origin, long userId, PendingRecord record) {
+    QueryInfo started = tracked.info(coordinators.self().name(), false);
+    CompletableFuture<?> write =
+        audit.keepStandIn(
+            record, StatementRecords.ofStart(started, tracked.needs(), origin, userId));
+    tracked.recordIsKeptBy(write);
+    if (Principal.of(new CatalogView(catalog.cached()), tracked.user()).administrator()) {
+      return write
+          .orTimeout(RECORD_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+          .exceptionally(_ -> null);
+    }
+    return write.exceptionally(
+        failure -> {
+          SqlException cause = SqlException.from(failure);
+          throw new SqlException(
+              cause.state(),
+              "no table can be read until its audit record is stored: " + cause.getMessage(),
+              cause);
+        });
   }
 
   /** The edit that makes a running statement's record part of its commit. */
@@ -134,7 +187,8 @@ public final class StatementTracker {
   /** Waits for the running statements to end, and then ends the rest for this reason. */
   public void endAll(Duration patience, SqlException reason) {
     Stopwatch waited = Stopwatch.createStarted();
-    while (!running.isEmpty() && waited.elapsed().compareTo(patience) < 0) {
+    while (!(running.isEmpty() && uncommitted.isEmpty())
+        && waited.elapsed().compareTo(patience) < 0) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
     running.forEach(
@@ -144,6 +198,9 @@ public final class StatementTracker {
             end(tracked, reason);
           }
         });
+    uncommitted.stream()
+        .filter(write -> !write.record().isInCommit())
+        .forEach(write -> write.ifSucceeded().complete(State.ROLLED_BACK));
   }
 
   /** Cancels the statements, cursors and jobs that need something that has been revoked. */
@@ -172,18 +229,42 @@ public final class StatementTracker {
     if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
       LOG.error("Statement {} hit an internal error", tracked.id(), error);
     }
-    if (running.get(tracked) instanceof Running(long userId, Origin origin, PendingRecord record)) {
-      QueryInfo ended = tracked.info(coordinators.self().name(), origin.listed());
-      audit.add(record, StatementRecords.of(ended, tracked.needs(), origin, userId));
-      if (mustOutliveUs(tracked, ended) && (error != null || !record.isInCommit())) {
-        tracked.recordIsKeptBy(audit.keepSoon(record));
-      }
-      if (origin.listed()) {
-        remember(tracked, ended, userId);
+    if (running.get(tracked) instanceof Running run) {
+      QueryInfo ended = tracked.info(coordinators.self().name(), run.origin().listed());
+      recordEnd(tracked, run, ended);
+      if (run.origin().listed()) {
+        remember(tracked, run, ended);
       }
       running.remove(tracked);
     }
     return true;
+  }
+
+  private void recordEnd(TrackedStatement tracked, Running run, QueryInfo ended) {
+    PendingRecord pending = run.record();
+    AuditRecord record = StatementRecords.of(ended, tracked.needs(), run.origin(), run.userId());
+    Function<State, AuditRecord> in = state -> record.copy().with(AuditRecord.Field.STATE, state);
+    State state =
+        ended.failure() == null ? run.ifSucceeded().getNow(State.UNCOMMITTED) : ended.state();
+    if (state == State.UNCOMMITTED) {
+      audit.setIfCommitted(pending, record);
+      if (mustOutliveUs(tracked, ended)) {
+        tracked.recordIsKeptBy(audit.keepStandIn(pending, in.apply(State.LOST)));
+      }
+      uncommitted.add(run);
+      var _ =
+          run.ifSucceeded()
+              .thenAccept(
+                  last -> {
+                    audit.add(pending, in.apply(last));
+                    uncommitted.remove(run);
+                  });
+      return;
+    }
+    audit.add(pending, in.apply(state));
+    if (mustOutliveUs(tracked, ended) && !(state == State.FINISHED && pending.isInCommit())) {
+      tracked.recordIsKeptBy(audit.keepSoon(pending));
+    }
   }
 
   /** A job's run has a record in the catalog all along. */
@@ -194,8 +275,9 @@ public final class StatementTracker {
   }
 
   /**
-   * Waits until the record of a statement that has ended would outlive this coordinator, if it paid
-   * for calls or acted outside its transaction. Returns false if the store did not take it in time.
+   * Waits until the record of a statement that has ended would outlive this coordinator, if it read
+   * a table, paid for calls or acted outside its transaction. Returns false if the store did not
+   * take it in time.
    */
   public boolean awaitRecord(TrackedStatement tracked) {
     CompletableFuture<Boolean> kept = tracked.recordKept();
@@ -211,10 +293,11 @@ public final class StatementTracker {
   }
 
   /** Keeps the figures and lets go of the plan, whose constants may be large. */
-  private void remember(TrackedStatement tracked, QueryInfo ended, long userId) {
+  private void remember(TrackedStatement tracked, Running run, QueryInfo ended) {
     synchronized (this) {
       running.remove(tracked);
-      (ended.sites().isEmpty() ? free : paid).add(new Ended(ended, userId));
+      (ended.sites().isEmpty() ? free : paid)
+          .add(new Ended(ended, run.userId(), run.ifSucceeded()));
     }
     String state = ended.state().name().toLowerCase(Locale.ROOT);
     Metrics.counter("lanternfish.statements", "state", state).increment();

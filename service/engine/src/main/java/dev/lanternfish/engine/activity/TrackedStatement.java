@@ -12,6 +12,7 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
@@ -70,6 +71,8 @@ public final class TrackedStatement {
   private volatile long rows;
   private volatile boolean acted;
   private volatile CompletableFuture<Boolean> recordKept = CompletableFuture.completedFuture(true);
+  private volatile @Nullable Supplier<CompletableFuture<?>> recordStart;
+  private volatile @Nullable CompletableFuture<?> startRecord;
   private volatile @Nullable String waitingFor;
   private Progress shown;
   private long shownNanos = System.nanoTime();
@@ -137,8 +140,36 @@ public final class TrackedStatement {
     return acted;
   }
 
-  void recordIsKeptBy(CompletableFuture<Boolean> commit) {
-    recordKept = commit;
+  void recordIsKeptBy(CompletableFuture<?> write) {
+    recordKept = write.handle((_, error) -> error == null);
+  }
+
+  /** Takes the action that stores a start record, once the statement begins to read a table. */
+  void onFirstRead(Supplier<CompletableFuture<?>> action) {
+    recordStart = action;
+  }
+
+  /** Must return before anything that the statement has read is used. */
+  public void awaitStartRecord() {
+    CompletableFuture<?> write = startRecord;
+    if (write != null) {
+      await(write);
+      startRecord = null;
+    }
+  }
+
+  /** The needs count too, since the planner can answer from a table's statistics alone. */
+  private boolean readsTable(PlannedQuery plan) {
+    return needs.stream().anyMatch(TrackedStatement::readsRows)
+        || plan.plan().fragments().stream()
+            .flatMap(fragment -> fragment.scan().stream())
+            .anyMatch(scan -> !(scan.source() instanceof ScanSource.Coordinator));
+  }
+
+  private static boolean readsRows(RequiredPrivilege need) {
+    return need instanceof RequiredPrivilege.InView inView
+        ? readsRows(inView.need())
+        : need instanceof RequiredPrivilege.OnRelation on && on.readsRows();
   }
 
   CompletableFuture<Boolean> recordKept() {
@@ -217,6 +248,11 @@ public final class TrackedStatement {
     runs.add(new Run(plan, execution::stats, purpose));
     running = execution;
     waitingFor = null;
+    Supplier<CompletableFuture<?>> action = recordStart;
+    if (action != null && readsTable(plan)) {
+      recordStart = null;
+      startRecord = action.get();
+    }
     if (cancelled.isDone()) {
       execution.cancel(cancelled.join());
     }

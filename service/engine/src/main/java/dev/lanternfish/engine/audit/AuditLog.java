@@ -2,12 +2,14 @@ package dev.lanternfish.engine.audit;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ClusterSetting;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
@@ -50,14 +52,15 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The store of records: an Iceberg table with no name in SQL, partitioned by day. A statement only
  * queues its record, and each coordinator appends its queue now and then. A commit carries the
- * records of its statements meanwhile, so that they outlive the coordinator, and one that paid for
- * calls is kept in a file. Thread-safe.
+ * records of its writes meanwhile, so that they outlive the coordinator. Other records that must do
+ * so are in {@link KeptRecords}. See journal/audit-trail.md. Thread-safe.
  */
 public final class AuditLog {
   public static final Duration FLUSH_INTERVAL = Duration.ofSeconds(10);
@@ -68,9 +71,6 @@ public final class AuditLog {
       Arrays.stream(Field.values()).map(Field::column).toList();
   private static final int ROWS_IN_PAGE = 1000;
   private static final Duration ROOM_PAUSE = Duration.ofMillis(10);
-
-  /** More unsaved records than this are saved, and not put in a commit or in the kept file. */
-  private static final long MAX_BYTES_IN_COMMIT = 1 << 20;
 
   /** How long a process that is gone may yet come back with records that others have saved. */
   private static final Duration WRITER_MEMORY = Duration.ofDays(7);
@@ -116,8 +116,11 @@ public final class AuditLog {
   }
 
   /** Does not block. A record is lost only if the store has refused those before it for long. */
-  public void add(AuditRecord record) {
-    add(open(() -> record), record);
+  @CanIgnoreReturnValue
+  public PendingRecord add(AuditRecord record) {
+    PendingRecord pending = open(() -> record);
+    add(pending, record);
+    return pending;
   }
 
   /** The same for the record of a statement that has ended. */
@@ -138,9 +141,6 @@ public final class AuditLog {
   public Edit keep(Collection<PendingRecord> records) {
     Map<PendingRecord, AuditRecord> unsaved = new LinkedHashMap<>();
     records.forEach(each -> each.content().ifPresent(record -> unsaved.put(each, record)));
-    if (unsaved.values().stream().mapToLong(AuditRecord::bytes).sum() > MAX_BYTES_IN_COMMIT) {
-      tryTo(this::flush);
-    }
     Edit keep = book.keep(unsaved);
     return latest -> {
       if (!retention(latest).isZero()) {
@@ -149,28 +149,27 @@ public final class AuditLog {
     };
   }
 
-  /** Puts a queued record where it outlives this process, and says whether that succeeded. */
-  public CompletableFuture<Boolean> keepSoon(PendingRecord record) {
-    return CompletableFuture.runAsync(() -> keepNow(record), Thread::startVirtualThread)
-        .handle((_, failure) -> failure == null);
+  /** Fixes what a commit will carry, for a write that has ended before its transaction. */
+  public void setIfCommitted(PendingRecord pending, AuditRecord record) {
+    pending.setIfCommitted(signed(record));
   }
 
-  private void keepNow(PendingRecord record) {
-    if (isKeptFileFull()) {
-      synchronized (writing) {
-        // One save makes room for all who waited, so only the first of them commits.
-        if (isKeptFileFull()) {
-          flush();
-        }
-      }
-    }
-    if (!record.isSettled() && !retention(new CatalogView(catalog.cached())).isZero()) {
-      kept.add(record);
-    }
+  /** Puts a queued record where it outlives this process. */
+  public CompletableFuture<@Nullable Void> keepSoon(PendingRecord record) {
+    return isOff() ? CompletableFuture.completedFuture(null) : kept.add(record);
   }
 
-  private boolean isKeptFileFull() {
-    return kept.bytes() > MAX_BYTES_IN_COMMIT;
+  /** Stores what to save in place of a record if this process is lost before that is queued. */
+  public CompletableFuture<@Nullable Void> keepStandIn(PendingRecord pending, AuditRecord standIn) {
+    if (isOff() || queue.reserve(pending, lastId.incrementAndGet(), signed(standIn))) {
+      return keepSoon(pending);
+    }
+    return CompletableFuture.failedFuture(
+        new SqlException(SqlState.IO_ERROR, "too many audit records are waiting to be saved"));
+  }
+
+  private boolean isOff() {
+    return retention(new CatalogView(catalog.cached())).isZero();
   }
 
   /** Tells which runs of jobs may still commit, and so must not be recorded as lost. */
@@ -193,14 +192,14 @@ public final class AuditLog {
   /** Commits what is queued, or leaves it queued and throws. */
   public void flush() {
     synchronized (writing) {
-      queue.saveWith(batch -> append(seen -> book.ofQueue(seen, batch)));
+      queue.saveWith(queued -> append(seen -> book.ofQueue(seen, queued)));
     }
-    tryTo(kept::trim);
   }
 
   /** Saves this coordinator's records, and those that lost ones left in their commits. */
   public void save() {
     flush();
+    kept.trim();
     adopt(gone());
   }
 
@@ -289,15 +288,20 @@ public final class AuditLog {
   }
 
   private void adopt(LongPredicate writers) {
-    List<Long> files = kept.writers(writers);
-    List<Kept> left = files.stream().flatMap(writer -> kept.read(writer).stream()).toList();
+    LongPredicate gone = gone();
+    List<KeptRecords.KeptFile> files = kept.filesOf(writers);
+    List<Kept> left =
+        files.stream()
+            .flatMap(file -> kept.read(file).stream())
+            .filter(each -> !each.isStandIn() || gone.test(each.writer()))
+            .toList();
     var newest = new CatalogView(catalog.snapshot());
     if (RecordBook.hasCopies(newest, writers, liveRuns.apply(newest))
         || !RecordBook.unsaved(newest, left).isEmpty()) {
       append(seen -> RecordBook.ofOthers(seen, writers, liveRuns.apply(seen), left));
     }
-    // A member that is only slow may be adding to its file.
-    files.stream().filter(gone()::test).forEach(kept::delete);
+    // A member that is only slow may be adding to its files.
+    files.stream().filter(file -> gone.test(file.writer())).forEach(kept::delete);
   }
 
   private static void tryTo(Runnable save) {

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -99,7 +100,7 @@ public final class AuditRecord {
     stored.forEach((field, value) -> values.put(field, field.fromJson(value)));
   }
 
-  AuditRecord copy() {
+  public AuditRecord copy() {
     var copy = new AuditRecord(Map.of());
     copy.values.putAll(values);
     return copy;
@@ -116,6 +117,20 @@ public final class AuditRecord {
           case null, default -> value;
         });
     return this;
+  }
+
+  /** Without the usage that another record of the statement has, so that sums stay right. */
+  AuditRecord minusUsageOf(AuditRecord other) {
+    AuditRecord rest = copy();
+    for (Field field : EnumSet.range(Field.CALLS, Field.COST)) {
+      if (values.get(field) instanceof Long all && other.values.get(field) instanceof Long part) {
+        rest.with(field, all - part);
+      } else if (values.get(field) instanceof Double all
+          && other.values.get(field) instanceof Double part) {
+        rest.with(field, all - part);
+      }
+    }
+    return rest;
   }
 
   Map<Field, Object> values() {

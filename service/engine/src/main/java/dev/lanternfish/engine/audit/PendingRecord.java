@@ -6,7 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A record from the start of its statement until it is in the table of records. Thread-safe. */
 public final class PendingRecord {
+  /**
+   * What is saved in place of a record if its coordinator is lost before it is queued. It has an id
+   * of its own, so a coordinator that was only taken for lost still saves the real record.
+   *
+   * @param position the next free one of the queue, when it was made
+   */
+  record StandIn(long id, long position, AuditRecord content) {}
+
   private final long id;
+  private volatile @Nullable StandIn standIn;
   private volatile @Nullable Supplier<AuditRecord> content;
   private volatile long position = Long.MAX_VALUE;
   private volatile boolean inCommit;
@@ -18,7 +27,7 @@ public final class PendingRecord {
   }
 
   /** Whether it needs no more care, since it was saved or dropped. */
-  public boolean isSettled() {
+  boolean isSettled() {
     return content == null;
   }
 
@@ -42,6 +51,38 @@ public final class PendingRecord {
     return inCommit;
   }
 
+  boolean isQueued() {
+    return position != Long.MAX_VALUE;
+  }
+
+  Optional<StandIn> standIn() {
+    return Optional.ofNullable(standIn);
+  }
+
+  void setStandIn(StandIn latest) {
+    standIn = latest;
+  }
+
+  /** Itself once it is queued, and until then its stand-in. */
+  Optional<KeptRecords.Kept> asKept(long writer) {
+    return isQueued()
+        ? content().map(record -> new KeptRecords.Kept(writer, id, position, 0, record.values()))
+        : standIn()
+            .map(
+                other ->
+                    new KeptRecords.Kept(
+                        writer, id, other.position(), other.id(), other.content().values()));
+  }
+
+  void setIfCommitted(AuditRecord record) {
+    content = () -> record;
+  }
+
+  /** Roughly the heap that it takes. */
+  public long bytes() {
+    return content().map(AuditRecord::bytes).orElse(0L);
+  }
+
   boolean mayHaveCopy() {
     return inCommit || drafted;
   }
@@ -61,5 +102,6 @@ public final class PendingRecord {
 
   void settle() {
     content = null;
+    standIn = null;
   }
 }

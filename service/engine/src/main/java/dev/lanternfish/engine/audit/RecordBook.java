@@ -1,5 +1,9 @@
 package dev.lanternfish.engine.audit;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
@@ -10,12 +14,14 @@ import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.ConflictException;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +42,39 @@ final class RecordBook {
 
   /**
    * @param saved the last position of its queue that is in the table
-   * @param adopted the ids of later records that another coordinator has appended
+   * @param adopted the ids of later records, and of stand-ins, that another coordinator has
+   *     appended
+   * @param unqueued the ids of the records that had only a stand-in when the queue was last saved
    */
-  private record Writer(long id, long saved, Set<Long> adopted, Instant changed) {
+  private record Writer(
+      long id,
+      long saved,
+      Set<Long> adopted,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Long> unqueued,
+      Instant changed) {
     boolean hasSaved(PendingRecord record) {
       return hasSaved(record.id(), record.position());
     }
 
-    boolean hasSaved(long record, long position) {
+    /** A file can still hold a stand-in after the real record has been saved. */
+    boolean hasSaved(Kept kept) {
+      if (!kept.isStandIn()) {
+        return hasSaved(kept.id(), kept.position());
+      }
+      return adopted.contains(kept.standIn())
+          || hasSaved(kept.id(), unqueued.contains(kept.id()) ? Long.MAX_VALUE : kept.position());
+    }
+
+    /** The record, less the usage that the table has from its stand-in. */
+    AuditRecord unsavedPart(PendingRecord pending, AuditRecord record) {
+      return pending
+          .standIn()
+          .filter(standIn -> adopted.contains(standIn.id()))
+          .map(standIn -> record.minusUsageOf(standIn.content()))
+          .orElse(record);
+    }
+
+    private boolean hasSaved(long record, long position) {
       return position <= saved || adopted.contains(record);
     }
   }
@@ -69,7 +100,8 @@ final class RecordBook {
           (pending, record) -> {
             if (!writer.hasSaved(pending)) {
               pending.joinCommit();
-              var copy = new Copy(self, pending.id(), record.values(), null);
+              var copy =
+                  new Copy(self, pending.id(), writer.unsavedPart(pending, record).values(), null);
               catalog.put(COPIES, copy.key(), copy);
             }
           });
@@ -86,23 +118,34 @@ final class RecordBook {
   }
 
   /** The start of this process's queue, less what an earlier try or another coordinator saved. */
-  Append ofQueue(CatalogView seen, List<PendingRecord> batch) {
+  Append ofQueue(CatalogView seen, RecordQueue.Contents queue) {
+    List<PendingRecord> records = queue.records();
     Writer before = writer(seen, self);
-    Set<Long> ids = batch.stream().map(PendingRecord::id).collect(Collectors.toSet());
+    Set<Long> ids = new HashSet<>();
+    for (PendingRecord each : records) {
+      ids.add(each.id());
+      each.standIn().ifPresent(standIn -> ids.add(standIn.id()));
+    }
     return new Append(
-        batch.stream()
+        records.stream()
             .filter(each -> !before.hasSaved(each))
-            .flatMap(each -> each.content().stream())
+            .flatMap(
+                each -> each.content().map(record -> before.unsavedPart(each, record)).stream())
             .toList(),
         catalog -> {
           requireUnchanged(catalog, before);
           catalog.removeAll(
               COPIES,
-              batch.stream()
+              records.stream()
                   .filter(PendingRecord::mayHaveCopy)
                   .map(each -> key(self, each.id()))
                   .toList());
-          put(catalog, self, batch.getLast().position(), Sets.difference(before.adopted(), ids));
+          put(
+              catalog,
+              self,
+              records.getLast().position(),
+              Sets.difference(before.adopted(), ids),
+              queue.unqueued());
         });
   }
 
@@ -111,37 +154,53 @@ final class RecordBook {
   }
 
   static List<Kept> unsaved(CatalogView catalog, List<Kept> kept) {
-    return kept.stream()
-        .filter(each -> !writer(catalog, each.writer()).hasSaved(each.id(), each.position()))
-        .toList();
+    return kept.stream().filter(each -> !writer(catalog, each.writer()).hasSaved(each)).toList();
   }
 
   /** The copies of other processes. It does no harm if one of those is still alive. */
   static Append ofOthers(
       CatalogView seen, LongPredicate writers, Set<String> liveRuns, List<Kept> kept) {
     List<Copy> inCatalog = copies(seen, writers, liveRuns);
+    List<Kept> unsaved = unsaved(seen, kept);
     // A kept record comes first, since it was made when its statement had ended.
     Map<String, Copy> byKey = new LinkedHashMap<>();
     Stream.concat(
-            unsaved(seen, kept).stream()
+            unsaved.stream()
+                .filter(each -> !each.isStandIn())
                 .map(each -> new Copy(each.writer(), each.id(), each.values(), null)),
             inCatalog.stream())
         .forEach(copy -> byKey.putIfAbsent(copy.key(), copy));
+    List<String> real = List.copyOf(byKey.keySet());
+    unsaved.stream()
+        .filter(Kept::isStandIn)
+        .sorted(Comparator.comparingLong(Kept::standIn).reversed())
+        .forEach(
+            each ->
+                byKey.putIfAbsent(
+                    key(each.writer(), each.id()),
+                    new Copy(each.writer(), each.standIn(), each.values(), null)));
     Collection<Copy> copies = byKey.values();
-    Map<Writer, Set<Long>> ids =
-        copies.stream()
-            .collect(
-                Collectors.groupingBy(
-                    copy -> writer(seen, copy.writer()),
-                    Collectors.mapping(Copy::id, Collectors.toSet())));
+    Map<Writer, Set<Long>> ids = new HashMap<>();
+    copies.forEach(
+        copy ->
+            ids.computeIfAbsent(writer(seen, copy.writer()), _ -> new HashSet<>()).add(copy.id()));
+    // Also the stand-ins that a later one has replaced.
+    unsaved.stream()
+        .filter(Kept::isStandIn)
+        .forEach(each -> requireNonNull(ids.get(writer(seen, each.writer()))).add(each.standIn()));
     return new Append(
         copies.stream().map(copy -> new AuditRecord(copy.values())).toList(),
         catalog -> {
           ids.keySet().forEach(before -> requireUnchanged(catalog, before));
-          catalog.removeAll(COPIES, List.copyOf(byKey.keySet()));
+          catalog.removeAll(COPIES, real);
           ids.forEach(
               (before, more) ->
-                  put(catalog, before.id(), before.saved(), Sets.union(before.adopted(), more)));
+                  put(
+                      catalog,
+                      before.id(),
+                      before.saved(),
+                      Sets.union(before.adopted(), more),
+                      before.unqueued()));
         });
   }
 
@@ -170,11 +229,14 @@ final class RecordBook {
   }
 
   private static Writer writer(CatalogView catalog, long id) {
-    return catalog.get(WRITERS, name(id)).orElse(new Writer(id, 0, Set.of(), Instant.EPOCH));
+    return catalog
+        .get(WRITERS, name(id))
+        .orElse(new Writer(id, 0, Set.of(), Set.of(), Instant.EPOCH));
   }
 
-  private static void put(CatalogView catalog, long writer, long saved, Set<Long> adopted) {
-    catalog.put(WRITERS, name(writer), new Writer(writer, saved, adopted, Instant.now()));
+  private static void put(
+      CatalogView catalog, long writer, long saved, Set<Long> adopted, Set<Long> unqueued) {
+    catalog.put(WRITERS, name(writer), new Writer(writer, saved, adopted, unqueued, Instant.now()));
   }
 
   private static String key(long writer, long id) {

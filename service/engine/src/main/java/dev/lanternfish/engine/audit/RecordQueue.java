@@ -4,7 +4,9 @@ import com.google.common.base.Stopwatch;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,12 @@ final class RecordQueue {
 
   private record Entry(PendingRecord record, long bytes, boolean inCommit) {}
 
+  /**
+   * @param unqueued the ids of the records that have a stand-in, and will be queued after these
+   */
+  record Contents(List<PendingRecord> records, Set<Long> unqueued) {}
+
+  private final Set<Long> unqueued = new HashSet<>();
   private final List<Entry> entries = new ArrayList<>();
   private long lastPosition;
   private long bytes;
@@ -29,7 +37,8 @@ final class RecordQueue {
 
   /** Drops the record if the queue is full and the store does not take it. */
   synchronized void add(PendingRecord pending, AuditRecord record) {
-    if (bytes > (isStuck() ? MAX_BYTES : 2 * MAX_BYTES) && !pending.isInCommit()) {
+    boolean hasStandIn = unqueued.remove(pending.id());
+    if (isFull() && !pending.isInCommit() && !hasStandIn) {
       pending.settle();
       Metrics.counter("lanternfish.audit.dropped").increment();
       return;
@@ -38,6 +47,22 @@ final class RecordQueue {
     var entry = new Entry(pending, record.bytes(), pending.isInCommit());
     entries.add(entry);
     count(entry, 1);
+  }
+
+  /** Gives a record a stand-in and promises it a place, unless the queue is full. */
+  synchronized boolean reserve(PendingRecord pending, long standInId, AuditRecord standIn) {
+    if (isFull()) {
+      return false;
+    }
+    if (!pending.isQueued() && !pending.isSettled()) {
+      pending.setStandIn(new PendingRecord.StandIn(standInId, lastPosition + 1, standIn));
+      unqueued.add(pending.id());
+    }
+    return true;
+  }
+
+  private boolean isFull() {
+    return bytes > (isStuck() ? MAX_BYTES : 2 * MAX_BYTES);
   }
 
   /** Whether it should be saved before its usual time. */
@@ -53,19 +78,19 @@ final class RecordQueue {
   /**
    * Hands over all that is queued, and removes it unless the saver throws. One thread at a time.
    */
-  void saveWith(Consumer<List<PendingRecord>> saver) {
-    List<PendingRecord> batch;
+  void saveWith(Consumer<Contents> saver) {
+    Contents contents;
     synchronized (this) {
       if (entries.isEmpty()) {
         return;
       }
-      batch = entries.stream().map(Entry::record).toList();
+      contents = new Contents(entries.stream().map(Entry::record).toList(), Set.copyOf(unqueued));
       saving = Stopwatch.createStarted();
     }
     int saved = 0;
     try {
-      saver.accept(batch);
-      saved = batch.size();
+      saver.accept(contents);
+      saved = contents.records().size();
     } finally {
       finishSave(saved);
     }

@@ -100,6 +100,7 @@ public record Executions(StatementScope scope) {
       @Override
       public @Nullable Page next() {
         Page page = execution.nextPage();
+        scope.tracked().awaitStartRecord();
         if (page == null) {
           scope.tracked().detach();
           remarkOnSlack(execution.slackWait().toSeconds());

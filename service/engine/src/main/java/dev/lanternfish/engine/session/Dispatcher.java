@@ -134,6 +134,11 @@ final class Dispatcher {
     return new Result.Command("CANCEL QUERY");
   }
 
+  /** Whether it is a write that takes effect only if its transaction commits. */
+  static boolean needsCommit(Statement statement) {
+    return writes(statement) && !(statement instanceof JobStatement);
+  }
+
   private static boolean writes(Statement statement) {
     return switch (statement) {
       case DataStatement.Query _,

@@ -331,12 +331,12 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public SqlTransaction work() {
-    return transaction.work();
+    return transaction.snapshot().work();
   }
 
   @Override
   public CatalogView definitions() {
-    return transaction.definitions();
+    return transaction.snapshot().definitions();
   }
 
   @Override

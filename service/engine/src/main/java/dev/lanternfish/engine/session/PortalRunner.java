@@ -15,7 +15,6 @@ import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.StatementTracker;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.audit.AuditRecord;
-import dev.lanternfish.engine.audit.PendingRecord;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
@@ -157,7 +156,7 @@ final class PortalRunner {
           case Result.Command command -> Optional.of(command.tag());
           case Result.Rows _ -> send(portal, tracked, maxRows, isLast);
         };
-    transaction.chargeHeldRows();
+    transaction.snapshot().chargeHeldRows();
     if (tag.isPresent() && isLast.getAsBoolean()) {
       transaction.commitIfImplicit();
     } else if (tag.isPresent()) {
@@ -334,7 +333,7 @@ final class PortalRunner {
     if ((statement instanceof DataStatement.Query
             || statement instanceof UtilityStatement.CancelQuery)
         && Monitoring.isStoreSilent(scope, statement)) {
-      transaction.skipStoreIf(() -> Monitoring.needsNoStore(scope, statement));
+      transaction.snapshot().skipStoreIf(() -> Monitoring.needsNoStore(scope, statement));
     }
     return scope;
   }
@@ -450,18 +449,18 @@ final class PortalRunner {
 
   private void follow(TrackedStatement tracked, Statement statement, boolean listed) {
     if (listing) {
-      PendingRecord record =
-          tracker.begin(
-              tracked,
-              new Origin(
-                  statement instanceof AccessStatement
-                      ? AuditRecord.Event.GRANT
-                      : AuditRecord.Event.STATEMENT,
-                  client.address(),
-                  session.settings().get(Setting.QUERY_TAG),
-                  listed));
-      if (!(statement instanceof DataStatement.Query)) {
-        transaction.commitWith(record);
+      var origin =
+          new Origin(
+              statement instanceof AccessStatement
+                  ? AuditRecord.Event.GRANT
+                  : AuditRecord.Event.STATEMENT,
+              client.address(),
+              session.settings().get(Setting.QUERY_TAG),
+              listed);
+      if (Dispatcher.needsCommit(statement)) {
+        transaction.writes().begin(tracked, origin);
+      } else {
+        tracker.begin(tracked, origin);
       }
     }
   }

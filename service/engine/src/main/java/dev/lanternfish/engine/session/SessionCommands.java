@@ -125,7 +125,7 @@ final class SessionCommands {
     session.portals().add(declare.name(), portal, portal.bytes(), false);
     session.runner().declare(portal, declare.query());
     if (declare.withHold()) {
-      requireNonNull(portal.tracked()).whenEnded(transaction.work().holdFiles()::close);
+      requireNonNull(portal.tracked()).whenEnded(transaction.snapshot().work().holdFiles()::close);
     }
     return new Result.Command("DECLARE CURSOR");
   }

@@ -2,7 +2,6 @@ package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.SqlTransaction;
@@ -10,7 +9,7 @@ import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.audit.PendingRecord;
+import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.pgwire.Notice;
@@ -18,40 +17,21 @@ import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.pgwire.SessionMemory;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
-import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A session's transaction, explicit or implicit, with its savepoints and settings. */
+/** A session's transaction, explicit or implicit, from its first statement to its end. */
 final class TransactionBlock {
-  private static final int MAX_SAVEPOINTS = 10_000;
-
-  /**
-   * @param bytes what it and the savepoints before it take
-   */
-  private record Savepoint(
-      String name, SqlTransaction.Mark work, SessionSettings settings, long portals, long bytes) {}
-
   /** What the block needs from its session. */
-  interface Host {
+  interface Host extends TransactionSnapshot.CatalogReader {
     /** Throws if the client has gone or cancelled. It runs just before the commit point. */
     void checkNotStopped();
 
-    /** Reads the store, and throws as soon as the statement is cancelled. */
-    CatalogSnapshot newestCatalog();
-
     /** Runs a step on another thread, and throws as soon as the statement is cancelled. */
     <T> T unlessCancelled(Supplier<T> step);
-
-    /** Throws, and ends the session, unless it may go on under this catalog. */
-    void checkSession(CatalogView committed);
 
     /** Takes the transaction's own view of the catalog. */
     void committed(CatalogView staged);
@@ -73,19 +53,14 @@ final class TransactionBlock {
 
   private final Services services;
   private final Rerun rerun;
-  private final SessionMemory.Charge heldRows;
-  private final SessionMemory.Charge settingsAndSavepoints;
   private final Host host;
-  private final List<Savepoint> savepoints = new ArrayList<>();
-
-  /** Those of its statements other than queries, which its commit carries unless they are saved. */
-  private final Deque<PendingRecord> records = new ArrayDeque<>();
-
+  private final TransactionSnapshot snapshot;
+  private final UncommittedWrites writes;
+  private final Savepoints savepoints;
   private Status status = Status.IDLE;
   private volatile SessionSettings settings;
-  private SessionSettings settingsAtStart;
+
   private @Nullable Instant started;
-  private @Nullable SqlTransaction work;
 
   /** Why a SAVEPOINT failed, until the client rolls back to before it. */
   private @Nullable SqlException savepointFailure;
@@ -95,23 +70,16 @@ final class TransactionBlock {
 
   private boolean hasRun;
 
-  /** Whether the running statement has yet to read the store. */
-  private boolean stale;
-
-  /** Whether the snapshot is only the catalog as last read, which a transaction must not keep. */
-  private boolean provisional;
-
-  /** The newest catalog, as the running statement found it, if its snapshot is older. */
-  private @Nullable CatalogSnapshot newest;
-
   TransactionBlock(Services services, Host host, String user, SessionSettings settings) {
     rerun = new Rerun(SessionMemory.OF_THIS_NODE.charge(user));
-    heldRows = SessionMemory.OF_THIS_NODE.charge(user);
-    settingsAndSavepoints = SessionMemory.OF_THIS_NODE.charge(user);
+    snapshot =
+        new TransactionSnapshot(
+            services, host, SessionMemory.OF_THIS_NODE.charge(user), this::settings);
+    writes = new UncommittedWrites(services.tracker(), SessionMemory.OF_THIS_NODE.charge(user));
+    savepoints = new Savepoints(settings, SessionMemory.OF_THIS_NODE.charge(user));
     this.services = services;
     this.host = host;
     this.settings = settings;
-    this.settingsAtStart = settings;
   }
 
   Status status() {
@@ -120,6 +88,14 @@ final class TransactionBlock {
 
   boolean isOpen() {
     return started != null;
+  }
+
+  TransactionSnapshot snapshot() {
+    return snapshot;
+  }
+
+  UncommittedWrites writes() {
+    return writes;
   }
 
   Rerun rerun() {
@@ -159,16 +135,8 @@ final class TransactionBlock {
     }
     String parsed = value == null ? settings.initial().get(setting) : setting.parse(value);
     SessionSettings changed = settings.with(setting, parsed, local);
-    settingsAndSavepoints.require(bytesWith(changed));
+    savepoints.charge(changed);
     settings = changed;
-  }
-
-  /** What these settings take, with all those that a rollback can restore. */
-  private long bytesWith(SessionSettings current) {
-    return savepoints.isEmpty()
-        ? Footprints.of(settingsAtStart) + Footprints.ofChanges(settingsAtStart, current)
-        : savepoints.getLast().bytes()
-            + Footprints.ofChanges(savepoints.getLast().settings(), current);
   }
 
   void beginToRun(Statement statement) {
@@ -181,14 +149,6 @@ final class TransactionBlock {
     return isOpen() && status == Status.IDLE && !hasRun;
   }
 
-  /** Writes out the rows that the transaction holds, unless there is memory to spare for them. */
-  void chargeHeldRows() {
-    if (work != null && !heldRows.trySpare(work.heldBytes())) {
-      work.writeHeldRows();
-      heldRows.shrinkTo(0);
-    }
-  }
-
   void resetSettings() {
     settings = settings.reset();
   }
@@ -199,25 +159,13 @@ final class TransactionBlock {
       started = Instant.now().truncatedTo(ChronoUnit.MICROS);
       settings = settings.begun();
     }
-    dropProvisionalSnapshot();
-    stale = true;
-    newest = null;
-    if (work != null) {
-      work.startStatement();
-    }
-  }
-
-  void commitWith(PendingRecord record) {
-    while (!records.isEmpty() && records.getFirst().isSettled()) {
-      records.removeFirst();
-    }
-    records.add(record);
+    snapshot.startStatement();
   }
 
   Instant started() {
     if (restarted) {
       // The clock is read after the snapshot, so no row that the statement sees is from its future.
-      work();
+      snapshot.work();
       started = Instant.now().truncatedTo(ChronoUnit.MICROS);
       restarted = false;
     }
@@ -226,68 +174,16 @@ final class TransactionBlock {
 
   /** See {@link Caller#releaseSnapshot}. */
   void releaseSnapshot() {
-    if (status == Status.IDLE && !keepsSnapshot() && work != null && !work.hasChanges()) {
-      closeWork();
+    if (status == Status.IDLE) {
+      snapshot.releaseIfUnneeded();
     }
   }
 
   /** Discards what is staged. The next statement takes a new snapshot and a new {@code now()}. */
   void restart() {
-    closeWork();
+    snapshot.close();
+    writes.rollBackEnded();
     restarted = true;
-  }
-
-  /** The store is read only once a statement needs the catalog. */
-  SqlTransaction work() {
-    if (work != null && !stale) {
-      return work;
-    }
-    if (work == null) {
-      work = services.begin(host::newestCatalog);
-    } else if (keepsSnapshot()) {
-      newest = host.newestCatalog();
-    } else {
-      work.refresh(host.newestCatalog());
-    }
-    stale = false;
-    host.checkSession(new CatalogView(services.catalog().cached()));
-    return work;
-  }
-
-  private boolean keepsSnapshot() {
-    return settings().get(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
-  }
-
-  /** Lets the statement do without the store, if it passes a test on the catalog as last read. */
-  void skipStoreIf(BooleanSupplier test) {
-    if (work == null) {
-      work = services.begin(services.catalog()::cached);
-      provisional = keepsSnapshot();
-    } else if (keepsSnapshot()) {
-      newest = services.catalog().cached();
-    }
-    stale = false;
-    boolean passed = false;
-    try {
-      passed = test.getAsBoolean();
-    } finally {
-      stale = !passed;
-      if (!passed) {
-        dropProvisionalSnapshot();
-      }
-    }
-  }
-
-  private void dropProvisionalSnapshot() {
-    if (provisional) {
-      closeWork();
-    }
-  }
-
-  /** See {@link Caller#definitions}. */
-  CatalogView definitions() {
-    SqlTransaction current = work();
-    return newest == null ? current.catalog() : current.definitionsOn(newest);
   }
 
   /**
@@ -301,7 +197,7 @@ final class TransactionBlock {
       step.run();
     } catch (RuntimeException | Error e) {
       if (statement instanceof TransactionStatement.Savepoint failed && status != Status.IDLE) {
-        savepoints.removeIf(earlier -> earlier.name().equals(failed.name()));
+        savepoints.forget(failed.name());
         savepointFailure = SqlException.from(e);
       }
       throw e;
@@ -357,11 +253,13 @@ final class TransactionBlock {
         yield "SAVEPOINT";
       }
       case TransactionStatement.ReleaseSavepoint release -> {
-        savepoints.subList(indexOf(release.name()), savepoints.size()).clear();
+        requireExplicit("a savepoint");
+        savepoints.release(release.name());
         yield "RELEASE";
       }
       case TransactionStatement.RollbackToSavepoint rollback -> {
-        rollBackTo(indexOf(rollback.name()));
+        requireExplicit("a savepoint");
+        rollBackTo(savepoints.releaseAfter(rollback.name()));
         yield "ROLLBACK";
       }
     };
@@ -375,7 +273,7 @@ final class TransactionBlock {
 
   /** See {@link Caller#requireCommitted}. */
   void requireCommitted(String action) {
-    if (work != null && work.differsFromSnapshot()) {
+    if (snapshot.ifTaken().filter(SqlTransaction::differsFromSnapshot).isPresent()) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "commit this transaction's changes before "
@@ -391,18 +289,18 @@ final class TransactionBlock {
       rollBack();
     } else {
       status = Status.FAILED;
-      host.stopPortalsAfter(savepoints.isEmpty() ? 0 : savepoints.getLast().portals());
+      host.stopPortalsAfter(savepoints.portalsAtLast());
     }
   }
 
   void rollBack() {
-    settings = settingsAtStart;
+    settings = savepoints.settingsAtStart();
     end();
   }
 
   /** Ends it with its session. */
   void close() {
-    settingsAndSavepoints.shrinkTo(0);
+    savepoints.close();
     rollBack();
   }
 
@@ -432,24 +330,25 @@ final class TransactionBlock {
   }
 
   private void commit() {
-    commitWork();
+    snapshot.ifTaken().ifPresent(this::commitWork);
+    writes.settleAll(QueryInfo.State.FINISHED);
     host.holdCursors();
     settings = settings.committed();
     end();
   }
 
-  private void commitWork() {
-    if (work != null) {
-      work.writeHeldRows(host::unlessCancelled);
-      Edit keepRecords = services.audit().keep(work.hasChanges() ? records : List.of());
-      List<Notice> warnings = commit(work, keepRecords);
-      if (work.hasChanges()) {
-        host.committed(work.catalog());
-      }
-      closeWork();
-      rerun.clear();
-      warnings.forEach(host::notice);
+  private void commitWork(SqlTransaction work) {
+    work.writeHeldRows(host::unlessCancelled);
+    Edit keepRecords = services.audit().keep(work.hasChanges() ? writes.records() : List.of());
+    List<Notice> warnings = commit(work, keepRecords);
+    // At once, since telling the client can fail.
+    writes.settleAll(QueryInfo.State.FINISHED);
+    if (work.hasChanges()) {
+      host.committed(work.catalog());
     }
+    snapshot.close();
+    rerun.clear();
+    warnings.forEach(host::notice);
   }
 
   private List<Notice> commit(SqlTransaction staged, Edit keepRecords) {
@@ -462,6 +361,7 @@ final class TransactionBlock {
           });
     } catch (SqlException e) {
       if (e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        writes.settleAll(QueryInfo.State.IN_DOUBT);
         LostCommits.announce(services.catalog(), services.coordinators());
       }
       throw e;
@@ -469,28 +369,16 @@ final class TransactionBlock {
   }
 
   private void end() {
+    writes.settleAll(QueryInfo.State.ROLLED_BACK);
     host.closePortalsAfter(0);
-    closeWork();
+    snapshot.close();
     rerun.clear();
-    savepoints.clear();
-    records.clear();
+    savepoints.startAfresh(settings);
     savepointFailure = null;
-    settingsAtStart = settings;
-    settingsAndSavepoints.shrinkTo(Footprints.of(settings));
     hasRun = false;
     started = null;
     restarted = false;
     status = Status.IDLE;
-  }
-
-  private void closeWork() {
-    heldRows.shrinkTo(0);
-    newest = null;
-    provisional = false;
-    if (work != null) {
-      work.close();
-      work = null;
-    }
   }
 
   private void setModes(TransactionStatement.Modes modes) {
@@ -504,7 +392,8 @@ final class TransactionBlock {
 
   private void setIsolation(String value) {
     String level = Setting.DEFAULT_TRANSACTION_ISOLATION.parse(value);
-    if (work != null && !level.equals(settings().get(Setting.TRANSACTION_ISOLATION))) {
+    if (snapshot.ifTaken().isPresent()
+        && !level.equals(settings().get(Setting.TRANSACTION_ISOLATION))) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
@@ -514,7 +403,9 @@ final class TransactionBlock {
 
   private void setReadOnly(String value) {
     String readOnly = Setting.DEFAULT_TRANSACTION_READ_ONLY.parse(value);
-    if (work != null && readOnly.equals("off") && settings().isOn(Setting.TRANSACTION_READ_ONLY)) {
+    if (snapshot.ifTaken().isPresent()
+        && readOnly.equals("off")
+        && settings().isOn(Setting.TRANSACTION_READ_ONLY)) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "transaction read-write mode must be set before any query");
@@ -537,38 +428,22 @@ final class TransactionBlock {
 
   private void addSavepoint(String name) {
     requireExplicit("SAVEPOINT");
-    if (savepoints.size() >= MAX_SAVEPOINTS) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a transaction can have at most " + MAX_SAVEPOINTS + " savepoints");
-    }
-    long bytes = bytesWith(settings) + Footprints.ENTRY_BYTES + Footprints.of(name);
-    settingsAndSavepoints.require(bytes);
+    long bytes = savepoints.reserve(name, settings);
     // A newer snapshot could show a conflict, which is for the next statement to report.
-    SqlTransaction staged = work == null ? work() : work;
+    SqlTransaction staged = snapshot.ifTaken().orElseGet(snapshot::work);
     staged.writeHeldRows(host::unlessCancelled);
-    savepoints.add(new Savepoint(name, staged.mark(), settings, host.portalsMade(), bytes));
+    savepoints.add(
+        new Savepoints.Savepoint(
+            name, staged.mark(), settings, host.portalsMade(), writes.mark(), bytes));
   }
 
-  private void rollBackTo(int index) {
-    Savepoint savepoint = savepoints.get(index);
-    requireNonNull(work).rollbackTo(savepoint.work());
+  private void rollBackTo(Savepoints.Savepoint savepoint) {
+    snapshot.ifTaken().orElseThrow().rollbackTo(savepoint.work());
+    writes.settleAfter(savepoint.writes(), QueryInfo.State.ROLLED_BACK);
     settings = savepoint.settings();
     host.closePortalsAfter(savepoint.portals());
-    savepoints.subList(index + 1, savepoints.size()).clear();
     savepointFailure = null;
     status = Status.IN_TRANSACTION;
-  }
-
-  private int indexOf(String savepoint) {
-    requireExplicit("a savepoint");
-    int index = Lists.transform(savepoints, Savepoint::name).lastIndexOf(savepoint);
-    if (index < 0) {
-      throw new SqlException(
-          SqlState.INVALID_SAVEPOINT_SPECIFICATION,
-          "savepoint \"" + savepoint + "\" does not exist");
-    }
-    return index;
   }
 
   private void warn(SqlState state, String message) {

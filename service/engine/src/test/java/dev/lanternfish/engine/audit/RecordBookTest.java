@@ -22,8 +22,8 @@ class RecordBookTest {
   @Test
   void aBatchWhoseCommitLostItsReplyIsNotSavedAgain() {
     PendingRecord unanswered = queued(first, 1);
-    catalog.commit(book.ofQueue(seen(), List.of(unanswered)).edit()::changeOf);
-    assertThat(book.ofQueue(seen(), List.of(unanswered, queued(second, 2))).records())
+    catalog.commit(book.ofQueue(seen(), queueOf(unanswered)).edit()::changeOf);
+    assertThat(book.ofQueue(seen(), queueOf(unanswered, queued(second, 2))).records())
         .containsExactly(second);
   }
 
@@ -31,7 +31,7 @@ class RecordBookTest {
   void onlyOneOfTwoCoordinatorsSavesTheSameRecord() {
     PendingRecord committed = queued(first, 1);
     catalog.commit(book.keep(Map.of(committed, first))::changeOf);
-    RecordBook.Append own = book.ofQueue(seen(), List.of(committed));
+    RecordBook.Append own = book.ofQueue(seen(), queueOf(committed));
     RecordBook.Append adopted = RecordBook.ofOthers(seen(), _ -> true, Set.of(), List.of());
     assertThat(adopted.records())
         .singleElement()
@@ -41,7 +41,7 @@ class RecordBookTest {
     catalog.commit(adopted.edit()::changeOf);
     assertThatThrownBy(() -> catalog.commit(own.edit()::changeOf))
         .isInstanceOf(ConflictException.class);
-    assertThat(book.ofQueue(seen(), List.of(committed)).records()).isEmpty();
+    assertThat(book.ofQueue(seen(), queueOf(committed)).records()).isEmpty();
   }
 
   @Test
@@ -54,10 +54,44 @@ class RecordBookTest {
     assertThat(RecordBook.ofOthers(seen(), _ -> true, Set.of(), List.of()).records()).hasSize(1);
 
     pending.queue(first, 1);
-    catalog.commit(book.ofQueue(seen(), List.of(pending)).edit()::changeOf);
+    catalog.commit(book.ofQueue(seen(), queueOf(pending)).edit()::changeOf);
     catalog.commit(draft::changeOf);
 
     assertThat(RecordBook.ofOthers(seen(), _ -> true, Set.of(), List.of()).records()).isEmpty();
+  }
+
+  @Test
+  void aStandInIsSavedOnlyWhileTheTableLacksItsRecord() {
+    var reading = new PendingRecord(5, () -> first);
+    reading.setStandIn(new PendingRecord.StandIn(6, 1, first));
+    List<KeptRecords.Kept> file = List.of(reading.asKept(7).orElseThrow());
+
+    var others = new RecordQueue.Contents(List.of(queued(second, 1)), Set.of(5L));
+    catalog.commit(book.ofQueue(seen(), others).edit()::changeOf);
+    assertThat(RecordBook.unsaved(seen(), file)).hasSize(1);
+
+    reading.queue(first, 2);
+    catalog.commit(book.ofQueue(seen(), queueOf(reading)).edit()::changeOf);
+    assertThat(RecordBook.unsaved(seen(), file)).isEmpty();
+  }
+
+  @Test
+  void aCoordinatorThatWasTakenForLostSavesItsRecordAndNoCostTwice() {
+    var write = new PendingRecord(5, () -> first);
+    first.with(AuditRecord.Field.COST, 2.5).with(AuditRecord.Field.CALLS, 3L);
+    write.setStandIn(new PendingRecord.StandIn(6, 1, first));
+    List<KeptRecords.Kept> file = List.of(write.asKept(7).orElseThrow());
+    catalog.commit(RecordBook.ofOthers(seen(), _ -> true, Set.of(), file).edit()::changeOf);
+    assertThat(RecordBook.unsaved(seen(), file)).isEmpty();
+
+    write.queue(first, 1);
+    assertThat(book.ofQueue(seen(), queueOf(write)).records().getFirst().values())
+        .containsEntry(AuditRecord.Field.COST, 0.0)
+        .containsEntry(AuditRecord.Field.CALLS, 0L);
+  }
+
+  private static RecordQueue.Contents queueOf(PendingRecord... records) {
+    return new RecordQueue.Contents(List.of(records), Set.of());
   }
 
   private CatalogView seen() {

@@ -174,6 +174,10 @@ public final class ScriptedCoordinator implements AutoCloseable {
     return started.take();
   }
 
+  public void endNextPlan() throws InterruptedException {
+    nextPlan().end.complete(null);
+  }
+
   /** The jobs that another coordinator claims to run. */
   List<JobEntry> claimsOf(ScriptedCoordinator holder) {
     return List.of(rpc.call(holder.rpc.self(), Jobs.CLAIMS, true).join());

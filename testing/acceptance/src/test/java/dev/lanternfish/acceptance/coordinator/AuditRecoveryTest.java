@@ -72,12 +72,13 @@ class AuditRecoveryTest {
       long pid = (long) victim.number("SELECT pg_backend_pid()");
       doomed.run("SELECT pg_terminate_backend(%d), 'kept signal'".formatted(pid));
     }
-    node.kill();
+
+    kill();
 
     assertThat(
             survivor.rows(
                 """
-                SELECT substring(a.sql FROM '''kept (\\w+)'), a.state, coalesce(h.calls, 0)
+                SELECT substring(a.sql FROM '''kept (\\w+)'), replace(a.state, 'lost', 'rolled_back'), coalesce(h.calls, 0)
                 FROM system.audit a LEFT JOIN system.query_history h USING (query_id)
                 WHERE a.sql LIKE '%''kept %' ORDER BY 1"""))
         .containsExactly(
@@ -85,8 +86,76 @@ class AuditRecoveryTest {
             List.of("export", "finished", "0"),
             List.of("failure", "failed", "1"),
             List.of("query", "finished", "3"),
-            List.of("rollback", "finished", "1"),
+            // It is lost unless the queue happened to be saved before the kill.
+            List.of("rollback", "rolled_back", "1"),
             List.of("signal", "finished", "0"));
+  }
+
+  private void kill() throws Exception {
+    node.kill();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> !survivor.rows("SELECT name FROM system.nodes").contains(List.of(node.name())));
+  }
+
+  @Test
+  void eachReadOfATableHasOneRecordAfterAKill() throws Exception {
+    doomed.run("CREATE TABLE secrets AS SELECT 'secret ' || generate_series(1, 5000) AS word");
+    doomed.run("CREATE VIEW shown AS TABLE secrets");
+    doomed.run("SELECT word AS read_saved FROM secrets LIMIT 1");
+    doomed.run("DECLARE held CURSOR WITH HOLD FOR SELECT word AS read_cursor FROM secrets");
+    doomed.run("FETCH 1 held");
+    survivor.run("SELECT count(*) FROM system.audit");
+    doomed.run("SELECT count(*) AS read_count FROM secrets");
+    doomed.run("SELECT word AS read_view FROM shown LIMIT 1");
+    SqlAssertions.assertFails(doomed, "SELECT word::int AS read_error FROM secrets", "22P02");
+    doomed.run("BEGIN");
+    doomed.run("delete from secrets RETURNING word AS read_returning");
+
+    kill();
+
+    assertThat(
+            survivor.rows(
+                """
+        SELECT substring(sql FROM 'AS read_(\\w+)') FROM system.audit
+        WHERE 'public.secrets' = ANY (relations) AND sql LIKE '%AS read%' ORDER BY 1"""))
+        .extracting(List::getFirst)
+        .containsExactly("count", "cursor", "error", "returning", "saved", "view");
+    assertThat(
+            survivor.rows("SELECT state FROM system.audit WHERE sql LIKE 'delete from secrets%'"))
+        .containsExactly(List.of("lost"));
+  }
+
+  @Test
+  void theStateOfAWriteSaysWhetherItCommitted() throws Exception {
+    String states =
+        "SELECT string_agg(state, ' ' ORDER BY sql) FROM system.%s WHERE sql LIKE 'insert into fates%%'";
+    doomed.run("CREATE TABLE fates (n int)");
+    doomed.run("insert into fates VALUES (1)");
+    SqlAssertions.assertFails(doomed, "insert into fates VALUES (2); SELECT 1 / 0", "22012");
+    doomed.run("BEGIN; insert into fates VALUES (3); SAVEPOINT s; insert into fates VALUES (4)");
+    doomed.run("ROLLBACK TO s");
+    assertThat(survivor.rows(states.formatted("queries")))
+        .containsExactly(List.of("finished rolled_back uncommitted rolled_back"));
+    // Reading saves all other records.
+    survivor.run("SELECT count(*) FROM system.audit");
+    doomed.run("COMMIT");
+    try (Sql leaver = cluster.connect()) {
+      leaver.run("BEGIN; insert into fates VALUES (5 + length(ai_complete('fate')))");
+    }
+
+    for (String table : List.of("queries", "audit")) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(survivor.rows(states.formatted(table)))
+                      .containsExactly(
+                          List.of("finished rolled_back finished rolled_back rolled_back")));
+    }
+    assertThat(survivor.rows(states.formatted("query_history")))
+        .containsExactly(List.of("rolled_back"));
   }
 
   @Test
@@ -102,7 +171,11 @@ class AuditRecoveryTest {
                           "SELECT ai_complete('slow ' || i) FROM generate_series(1, 99999) i")));
       await()
           .atMost(Duration.ofMinutes(1))
-          .until(() -> survivor.number("SELECT count(*) FROM system.queries WHERE calls > 0") > 0);
+          .until(
+              () ->
+                  survivor.number(
+                          "SELECT count(*) FROM system.queries WHERE calls > 0 AND sql LIKE '%slow%'")
+                      > 0);
       ProcessHandle process = node.process().orElseThrow();
       process.destroy();
       process.onExit().join();
@@ -111,7 +184,9 @@ class AuditRecoveryTest {
             survivor.number(
                 "SELECT count(*) FROM system.audit WHERE sql LIKE 'SELECT ''open cursor%'"))
         .isEqualTo(1);
-    assertThat(survivor.number("SELECT count(*) FROM system.query_history WHERE calls > 0"))
+    assertThat(
+            survivor.number(
+                "SELECT count(*) FROM system.query_history WHERE calls > 0 AND sql LIKE '%slow%'"))
         .isEqualTo(1);
   }
 

@@ -1,0 +1,142 @@
+package dev.lanternfish.engine.session;
+
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.catalog.settings.Settings;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.pgwire.SessionMemory;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What a transaction reads and has staged. It is taken late, and renewed as isolation asks. */
+final class TransactionSnapshot {
+  /** How the session reads the catalog. */
+  interface CatalogReader {
+    /** Reads the store, and throws as soon as the statement is cancelled. */
+    CatalogSnapshot newestCatalog();
+
+    /** Throws, and ends the session, unless it may go on under this catalog. */
+    void checkSession(CatalogView committed);
+  }
+
+  private final Services services;
+  private final CatalogReader session;
+  private final SessionMemory.Charge heldRows;
+  private final Supplier<Settings> settings;
+  private @Nullable SqlTransaction work;
+
+  /** Whether the running statement has yet to read the store. */
+  private boolean stale;
+
+  /** Whether the snapshot is only the catalog as last read, which a transaction must not keep. */
+  private boolean provisional;
+
+  /** The newest catalog, as the running statement found it, if its snapshot is older. */
+  private @Nullable CatalogSnapshot newest;
+
+  TransactionSnapshot(
+      Services services,
+      CatalogReader session,
+      SessionMemory.Charge heldRows,
+      Supplier<Settings> settings) {
+    this.services = services;
+    this.session = session;
+    this.heldRows = heldRows;
+    this.settings = settings;
+  }
+
+  void startStatement() {
+    dropProvisionalSnapshot();
+    stale = true;
+    newest = null;
+    if (work != null) {
+      work.startStatement();
+    }
+  }
+
+  /** Unlike {@link #work}, this never reads the store. */
+  Optional<SqlTransaction> ifTaken() {
+    return Optional.ofNullable(work);
+  }
+
+  /** The store is read only once a statement needs the catalog. */
+  SqlTransaction work() {
+    if (work != null && !stale) {
+      return work;
+    }
+    if (work == null) {
+      work = services.begin(session::newestCatalog);
+    } else if (keepsSnapshot()) {
+      newest = session.newestCatalog();
+    } else {
+      work.refresh(session.newestCatalog());
+    }
+    stale = false;
+    session.checkSession(new CatalogView(services.catalog().cached()));
+    return work;
+  }
+
+  private boolean keepsSnapshot() {
+    return settings.get().get(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
+  }
+
+  /** Lets the statement do without the store, if it passes a test on the catalog as last read. */
+  void skipStoreIf(BooleanSupplier test) {
+    if (work == null) {
+      work = services.begin(services.catalog()::cached);
+      provisional = keepsSnapshot();
+    } else if (keepsSnapshot()) {
+      newest = services.catalog().cached();
+    }
+    stale = false;
+    boolean passed = false;
+    try {
+      passed = test.getAsBoolean();
+    } finally {
+      stale = !passed;
+      if (!passed) {
+        dropProvisionalSnapshot();
+      }
+    }
+  }
+
+  private void dropProvisionalSnapshot() {
+    if (provisional) {
+      close();
+    }
+  }
+
+  /** See {@link Caller#definitions}. */
+  CatalogView definitions() {
+    SqlTransaction current = work();
+    return newest == null ? current.catalog() : current.definitionsOn(newest);
+  }
+
+  /** Writes out the rows that the transaction holds, unless there is memory to spare for them. */
+  void chargeHeldRows() {
+    if (work != null && !heldRows.trySpare(work.heldBytes())) {
+      work.writeHeldRows();
+      heldRows.shrinkTo(0);
+    }
+  }
+
+  void releaseIfUnneeded() {
+    if (!keepsSnapshot() && work != null && !work.hasChanges()) {
+      close();
+    }
+  }
+
+  void close() {
+    heldRows.shrinkTo(0);
+    newest = null;
+    provisional = false;
+    if (work != null) {
+      work.close();
+      work = null;
+    }
+  }
+}
