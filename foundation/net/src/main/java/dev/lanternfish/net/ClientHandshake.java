@@ -32,6 +32,15 @@ final class ClientHandshake extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     Channel channel = context.channel();
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              if (trust == null) {
+                connection.lose(
+                    "it closed the connection unanswered, so it may run an older release of Lanternfish");
+              }
+            });
     connection.attach(channel);
     boolean tls = security.needsTls(channel);
     int flags =
@@ -49,8 +58,14 @@ final class ClientHandshake extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws SSLException {
     Channel channel = context.channel();
     if (trust == null) {
-      byte[] nonce = Handshake.read(frame, Challenge.class).nonce();
-      trust = security.trust(channel, Side.CLIENT, nonce, hello);
+      Challenge challenge = Handshake.read(frame, Challenge.class);
+      if (challenge.protocol() != Handshake.PROTOCOL) {
+        connection.lose(
+            "it runs another release of Lanternfish, with protocol %d and not %d; all nodes must run the same one"
+                .formatted(challenge.protocol(), Handshake.PROTOCOL));
+        return;
+      }
+      trust = security.trust(channel, Side.CLIENT, challenge.nonce(), hello);
       var response = new Response(hello, trust.prove());
       channel.writeAndFlush(Handshake.frame(channel, response));
       return;

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * and later, follows its length in four bytes. A negative length marks fresh {@link Trust} proofs.
  */
 final class Handshake {
-  /** "LF" and the protocol's version. The preamble is this and one byte of flags. */
-  static final int MAGIC = 0x4c_46_03;
+  /** "LF" and the version of the handshake itself. The preamble is this and one byte of flags. */
+  static final int MAGIC = 0x4c_46_04;
+
+  /** The version of all later frames. Raise it in every release that changes one. */
+  static final int PROTOCOL = 4;
 
   static final int PREAMBLE_BYTES = 4;
   static final int TLS_FLAG = 1;
@@ -26,7 +30,7 @@ final class Handshake {
   static final int MAX_FRAME_BYTES = 4096;
   private static final int TIMEOUT_SECONDS = 20;
 
-  record Challenge(byte[] nonce) {}
+  record Challenge(int protocol, byte[] nonce) {}
 
   /** Who calls whom, and for what. Sent as bytes inside the response, since proofs cover it. */
   record Hello(Peer from, long toIncarnation, Topic topic, byte[] nonce) {}
@@ -47,7 +51,8 @@ final class Handshake {
   static void limitTime(Channel channel) {
     Runnable check =
         () -> {
-          if (channel.pipeline().get(Connection.Inbound.class) == null) {
+          if (channel.pipeline().get(Connection.Inbound.class) == null && channel.isOpen()) {
+            channel.pipeline().fireExceptionCaught(new TimeoutException("no answer in time"));
             channel.close();
           }
         };

@@ -99,6 +99,13 @@ final class ServerHandshake extends SimpleChannelInboundHandler<ByteBuf> {
         .addListener(ChannelFutureListener.CLOSE);
   }
 
+  private static String objection(int magic) {
+    if (magic >> Byte.SIZE != Handshake.MAGIC >> Byte.SIZE) {
+      return "not a Lanternfish node";
+    }
+    return magic == Handshake.MAGIC ? "not encrypted" : "it runs another release of Lanternfish";
+  }
+
   private final class Preamble extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
@@ -112,8 +119,7 @@ final class ServerHandshake extends SimpleChannelInboundHandler<ByteBuf> {
       boolean tls = (flags & Handshake.TLS_FLAG) != 0;
       if (magic != Handshake.MAGIC || (!tls && security.needsTls(channel))) {
         in.skipBytes(in.readableBytes());
-        throw new ProtocolException(
-            magic == Handshake.MAGIC ? "not encrypted" : "not a Lanternfish node of this version");
+        throw new ProtocolException(objection(magic));
       }
       if (tls) {
         channel.pipeline().addBefore(NAME, null, security.tls(channel, Side.SERVER));
@@ -124,7 +130,9 @@ final class ServerHandshake extends SimpleChannelInboundHandler<ByteBuf> {
       moveTo(
           control ? server.controlThread() : channel.eventLoop(),
           channel,
-          () -> channel.writeAndFlush(Handshake.frame(channel, new Challenge(nonce))));
+          () ->
+              channel.writeAndFlush(
+                  Handshake.frame(channel, new Challenge(Handshake.PROTOCOL, nonce))));
     }
   }
 }

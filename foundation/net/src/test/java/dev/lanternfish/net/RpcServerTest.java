@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -104,6 +107,28 @@ class RpcServerTest {
     assertThat(dropped.closed()).succeedsWithin(Duration.ofSeconds(30));
     assertThat(failure(leaver.call(server.self(), GREET, "x")))
         .hasMessageContaining("different cluster secret");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, runs another release", "false, may run an older release"})
+  void aNodeOfAnotherReleaseIsNamedAsSuch(boolean answers, String message) throws IOException {
+    try (var other = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var call =
+          node("asker", "secret", false)
+              .call(new Peer("other", 1, "127.0.0.1", other.getLocalPort()), GREET, "x");
+      try (Socket socket = other.accept()) {
+        assertThat(socket.getInputStream().readNBytes(Handshake.PREAMBLE_BYTES))
+            .startsWith('L', 'F', 4);
+        if (answers) {
+          byte[] challenge =
+              Json.write(new Handshake.Challenge(Handshake.PROTOCOL + 1, new byte[16]));
+          socket
+              .getOutputStream()
+              .write(Bytes.concat(Ints.toByteArray(challenge.length), challenge));
+        }
+      }
+      assertThat(failure(call)).hasMessageContaining(message);
+    }
   }
 
   @Test

@@ -24,6 +24,10 @@ final class Endpoints implements Function<Request, Response> {
     obstacle = reason;
   }
 
+  void notReadySince(String reason) {
+    readyUnless(() -> Optional.of(reason));
+  }
+
   void serveConsole(Function<Request, Response> handler) {
     console = handler;
   }

@@ -7,6 +7,7 @@ import dev.lanternfish.catalog.Upgrade;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.node.ControlPlane;
+import dev.lanternfish.cluster.node.OlderCluster;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.exec.memory.MemoryPool;
@@ -37,7 +38,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -109,7 +109,10 @@ public final class Node implements AutoCloseable {
     Catalog catalog =
         sql == null
             ? Catalogs.open(store, Upgrade.of(store))
-            : Catalogs.openAndUpgrade(store, Upgrade.of(store));
+            : Catalogs.openAndUpgrade(
+                store,
+                Upgrade.of(store),
+                old -> OlderCluster.awaitStop(rpc, store, old, endpoints::notReadySince));
     RangeCache dataCache =
         Location.isRemote(store)
             ? own(new DiskCache(directory.data(), config.dataDiskBytes()))
@@ -185,7 +188,7 @@ public final class Node implements AutoCloseable {
   /** A worker first finishes the work that it has. A coordinator leaves its jobs to the others. */
   @Override
   public void close() {
-    endpoints.readyUnless(() -> Optional.of("it is stopping"));
+    endpoints.notReadySince("it is stopping");
     if (self().role() == Member.Role.WORKER) {
       LOG.info("Draining");
       CompletableFuture.allOf(cluster.drain(), tasks.drain())

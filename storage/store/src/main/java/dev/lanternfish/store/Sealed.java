@@ -5,14 +5,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A stored record: JSON of the form {@code {"format":3,"crc32c":"...","content":...}}. */
 public final class Sealed {
@@ -44,18 +47,22 @@ public final class Sealed {
    * Checks and parses a file. One of format 1 has no checksum, and is the record itself with a
    * {@code format} among its fields.
    *
-   * @throws SqlException XX001, naming the file, if it is damaged
+   * @throws SqlException XX001, naming the file, if it is damaged, or 0A000 if a newer release
+   *     wrote it
    */
   public static <T> T read(byte[] file, Class<T> type, String uri) {
     try {
       int length = file.length - HEADER_BYTES - 1;
       if (length > 0 && isIntact(file, length)) {
-        return READER.readValue(file, HEADER_BYTES, length, type);
+        return readIntact(file, length, type, uri);
       }
       JsonNode json = READER.readTree(file);
       int format = json.path("format").asInt();
       if (format > FORMAT) {
-        throw SqlException.unsupported("format " + format + " of \"" + uri + "\"");
+        throw newerRelease(
+            uri,
+            "it has format %d, and this release reads up to %d".formatted(format, FORMAT),
+            null);
       }
       if (format != 1) {
         throw StoreException.damaged(uri, null);
@@ -66,8 +73,31 @@ public final class Sealed {
     }
   }
 
+  private static <T> T readIntact(byte[] file, int length, Class<T> type, String uri)
+      throws IOException {
+    try {
+      return READER.readValue(file, HEADER_BYTES, length, type);
+    } catch (MismatchedInputException e) {
+      if (formatOf(file) < FORMAT) {
+        throw e;
+      }
+      throw newerRelease(uri, "its checksum is right, but its content is unknown here", e);
+    }
+  }
+
+  private static SqlException newerRelease(String uri, String evidence, @Nullable Throwable cause) {
+    return StoreException.refused(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "file \"%s\" was written by a newer release of Lanternfish: %s".formatted(uri, evidence),
+        cause);
+  }
+
+  private static int formatOf(byte[] file) {
+    return Character.digit(file[START.length()], 10);
+  }
+
   private static boolean isIntact(byte[] file, int length) {
-    int format = Character.digit(file[START.length()], 10);
+    int format = formatOf(file);
     return format >= FIRST_WITH_CHECKSUM
         && format <= FORMAT
         && file[file.length - 1] == '}'

@@ -10,6 +10,7 @@ import dev.lanternfish.store.Sleeper;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +54,16 @@ public final class Catalogs {
 
   /** For a coordinator, which upgrades an older store. */
   public static Catalog openAndUpgrade(ObjectStore store, Migration migration) {
+    return openAndUpgrade(store, migration, _ -> {});
+  }
+
+  /** The same, with a step that gets an older store's catalog before anything is written. */
+  public static Catalog openAndUpgrade(
+      ObjectStore store, Migration migration, Consumer<CatalogSnapshot> beforeUpgrade) {
     Catalog catalog = openExisting(store, migration);
+    if (StoreFormat.isOld(catalog.cached())) {
+      beforeUpgrade.accept(catalog.cached());
+    }
     RacingCheck.verify(store);
     if (StoreFormat.isOld(catalog.cached())) {
       int format = StoreFormat.of(catalog.cached());
