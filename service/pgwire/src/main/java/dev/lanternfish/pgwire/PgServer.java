@@ -55,30 +55,18 @@ public final class PgServer implements AutoCloseable {
     this.listener = listener;
     this.tls = tls;
     silent = new SilentPeers(port());
-    boundProbeInterval();
     Metrics.gaugeCollectionSize("lanternfish.sql.connections", List.of(), sockets);
   }
 
   private static ServerSocket listen(InetSocketAddress address) {
     try {
-      return new ServerSocket(address.getPort(), SPARE_SOCKETS, address.getAddress());
+      return new PacedSocket.Listener(address, SPARE_SOCKETS, NativeSocket::boundProbeInterval);
     } catch (IOException e) {
       throw new SqlException(
           SqlState.SYSTEM_ERROR,
           "cannot serve SQL on %s:%d: %s"
               .formatted(address.getHostString(), address.getPort(), e.getMessage()),
           e);
-    }
-  }
-
-  private void boundProbeInterval() {
-    try {
-      if (!silent.boundProbeInterval()) {
-        LOG.info(
-            "Before Linux 6.15, a client that stops reading and then vanishes is noticed late");
-      }
-    } catch (IOException e) {
-      LOG.warn("Cannot look for vanished SQL clients: {}", e.toString());
     }
   }
 

@@ -2,8 +2,11 @@ package dev.lanternfish.pgwire;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -14,7 +17,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -50,13 +55,20 @@ final class SilentPeers {
     this.localPort = localPort;
   }
 
-  /** See {@link ProbeInterval}. */
-  boolean boundProbeInterval() throws IOException {
-    return ProbeInterval.bound(
+  static Optional<NativeSocket> listener(int port) throws IOException {
+    return find(port, row -> hex(row.get(STATE)) == LISTENING);
+  }
+
+  static Optional<NativeSocket> connection(Socket socket) throws IOException {
+    return find(socket.getLocalPort(), row -> peer(row).equals(socket.getRemoteSocketAddress()));
+  }
+
+  private static Optional<NativeSocket> find(int port, Predicate<List<String>> test)
+      throws IOException {
+    return NativeSocket.find(
         rows().stream()
             .map(FIELDS::splitToList)
-            .filter(
-                row -> hex(row.get(STATE)) == LISTENING && hex(row.get(LOCAL_PORT)) == localPort)
+            .filter(row -> hex(row.get(LOCAL_PORT)) == port && test.test(row))
             .map(row -> Path.of("socket:[" + row.get(INODE) + "]"))
             .collect(Collectors.toSet()));
   }
@@ -86,8 +98,7 @@ final class SilentPeers {
       if (unanswered == 0 || hex(fields.get(LOCAL_PORT)) != localPort) {
         continue;
       }
-      var peer =
-          new InetSocketAddress(address(fields.get(REMOTE_ADDRESS)), hex(fields.get(REMOTE_PORT)));
+      InetSocketAddress peer = peer(fields);
       Silence known = silences.get(peer);
       Silence silence =
           known == null || unanswered < known.unanswered
@@ -103,10 +114,16 @@ final class SilentPeers {
   }
 
   /** The kernel prints an address as 32-bit words, each in the machine's byte order. */
-  private static InetAddress address(String words) throws IOException {
+  private static InetSocketAddress peer(List<String> row) {
+    String words = row.get(REMOTE_ADDRESS);
     ByteBuffer bytes = ByteBuffer.allocate(words.length() / 2).order(ByteOrder.nativeOrder());
     Splitter.fixedLength(8).split(words).forEach(word -> bytes.putInt(hex(word)));
-    return InetAddress.getByAddress(bytes.array());
+    try {
+      return new InetSocketAddress(
+          InetAddress.getByAddress(bytes.array()), hex(row.get(REMOTE_PORT)));
+    } catch (UnknownHostException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static int hex(String digits) {

@@ -11,8 +11,6 @@ import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Traffic;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.net.SocketTimeoutException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -22,8 +20,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.DisabledIf;
-import org.junit.jupiter.api.condition.EnabledIf;
 
 /** Orders of messages that drivers use, and that plain statements do not show. */
 @Timeout(120)
@@ -121,29 +117,11 @@ class MessageOrderTest {
     assertThat(wire.ask(Wire.message('c'))).containsExactly("COPY 70000");
   }
 
-  @Test
-  @EnabledIf("kernelCanProbeOften")
-  void aClientThatStoppedReadingAndThenVanishesIsNoticed() throws Exception {
-    assertVanishedClientIsNoticed();
-  }
-
-  /** A window that fills late moves the probes, which can hide the bug. */
-  @Test
-  @DisabledIf("kernelCanProbeOften")
-  @KnownBug(value = "K20", intermittent = true)
-  void aClientThatStoppedReadingAndThenVanishesIsNoticedOnAnOlderKernel() throws Exception {
-    assertVanishedClientIsNoticed();
-  }
-
-  /** This setting came with Linux 6.15, as did the socket option that the server uses. */
-  static boolean kernelCanProbeOften() {
-    return Files.exists(Path.of("/proc/sys/net/ipv4/tcp_rto_max_ms"));
-  }
-
   /**
    * The kernel probes a full window after 13, 26 and 52 s, so the client goes just after a probe.
    */
-  private void assertVanishedClientIsNoticed() throws Exception {
+  @Test
+  void aClientThatStoppedReadingAndThenVanishesIsNoticed() throws Exception {
     String running =
         "SELECT count(*) FROM system.queries WHERE sql LIKE 'SELECT repeat%' AND ended_at IS NULL";
     ProcessBuilder command =
