@@ -1,6 +1,6 @@
 // Calls to the coordinator, and the sign-in that they carry.
 
-const MAX_REQUEST_BYTES = 2 ** 20;
+export const MAX_REQUEST_BYTES = 2 ** 20;
 const NOT_ANSWERING = "The coordinator is not answering.";
 const PATIENCE_MILLIS = { "sign-in": 30_000, overview: 6000, history: 60_000, other: 15_000 };
 

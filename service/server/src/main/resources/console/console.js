@@ -26,20 +26,31 @@ async function act(action) {
   await refresh();
 }
 
+/** Leaves a part as it is while text in it is selected. */
+function redraw(selector, ...nodes) {
+  const selection = getSelection();
+  const part = find(selector);
+  if (!part.classList.toggle("held", !selection.isCollapsed && selection.containsNode(part, true))) part.replaceChildren(...nodes);
+}
+
+const absence = ({ name, state, sinceEpochMillis, backEpochMillis }) =>
+  backEpochMillis
+    ? element("p", { className: "quiet" }, `${name}: went missing at ${time(sinceEpochMillis)}, back at ${time(backEpochMillis)}`)
+    : element("p", { className: state }, `${name}: ${state} at ${time(sinceEpochMillis)}`);
+
 function draw(view) {
   const focused = document.activeElement.dataset.key;
   show("#user", view.user);
   showStatus(view.status);
-  show("#gateways", ...gatewaySections(view.gateways));
-  for (const kind of Object.keys(listed)) show(`#${kind}`, ...workTable(kind, view[kind], act, () => (listed[kind] += MORE)));
-  show("#schedules", scheduleTable(view.schedules, act));
+  redraw("#gateways", ...gatewaySections(view.gateways));
+  for (const kind of Object.keys(listed)) redraw(`#${kind}`, ...workTable(kind, view[kind], act, () => (listed[kind] += MORE)));
+  redraw("#schedules", scheduleTable(view.schedules, act));
   find("#schedules").parentNode.hidden = view.schedules.rows.length === 0;
   const spend = records(view.spend);
-  show("#spend", table(spend, [["User", (row) => row.user_name], ["Model", (row) => row.model], ...proxyColumn(spend), ...usageColumns], "Nothing spent."));
+  redraw("#spend", table(spend, [["User", (row) => row.user_name], ["Model", (row) => row.model], ...proxyColumn(spend), ...usageColumns], "Nothing spent."));
   const state = (row) => element("span", { className: row.state }, row.state);
   const load = [number("Calls in flight", "calls_in_flight"), number("Buffered", "buffered_bytes", megabytes), number("Heap", "heap_used_bytes", megabytes)];
-  const missing = view.missingNodes.map((node) => element("p", { className: node.state }, `${node.name}: ${node.state} at ${time(node.sinceEpochMillis)}`));
-  show("#nodes", ...missing, table(records(view.nodes), [["Name", (row) => row.name], ["State", state], ...load], "No nodes."));
+  redraw("#nodes", ...view.missingNodes.map(absence), table(records(view.nodes), [["Name", (row) => row.name], ["State", state], ...load], "No nodes."));
   if (focused) [...document.querySelectorAll("[data-key]")].find((node) => node.dataset.key === focused)?.focus({ preventScroll: true });
 }
 

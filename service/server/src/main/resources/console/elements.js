@@ -11,11 +11,13 @@ export const show = (selector, ...nodes) => find(selector)?.replaceChildren(...n
 export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 export const note = (text) => element("p", { className: "quiet" }, text);
 export const count = (value) => Math.round(value).toLocaleString("en-US");
-export const money = (value) => Number(value).toFixed(value > 0 && value < 1 ? 4 : 2);
+export const money = (value) =>
+  value > 0 && value < 0.001 ? Number(value).toLocaleString("en-US", { maximumSignificantDigits: 2 }) : Number(value).toFixed(value > 0 && value < 1 ? 4 : 2);
 export const megabytes = (bytes) => `${count(bytes / 2 ** 20)} MB`;
 
 export const records = ({ columns, rows }) => rows.map((row) => Object.fromEntries(columns.map((name, i) => [name, row[i]])));
 export const number = (title, name, format = count) => [title, (row) => format(row[name] ?? 0), "number"];
+export const label = (title, name) => [title, (row) => element("div", { className: "label" }, row[name] ?? "")];
 export const usageColumns = [number("Calls", "calls"), number("Tokens in", "input_tokens"), number("Tokens out", "output_tokens"), number("Cost", "cost", money)];
 
 /** A column for the rows that a proxy answered, if it answered any. */

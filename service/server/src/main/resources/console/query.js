@@ -1,6 +1,6 @@
 // The query box. Its runs share one session, as the lines typed into psql do.
 
-import { UNKNOWN_OUTCOME, Unanswered, call, pending } from "./api.js";
+import { MAX_REQUEST_BYTES, UNKNOWN_OUTCOME, Unanswered, call, pending } from "./api.js";
 import { element, find, note, show, sleep, table } from "./elements.js";
 
 const STATUS = { IDLE: "", IN_TRANSACTION: "In a transaction: COMMIT or ROLLBACK", FAILED: "In a failed transaction: ROLLBACK" };
@@ -19,9 +19,9 @@ function result({ columns, rows, messages }) {
 }
 
 /** The coordinator knows a run by its id, so asking again is always safe. A stop is repeated too. */
-async function outcome(run, sql) {
-  const { id } = run;
-  for (let known = false; ; ) {
+async function outcome(run, sent) {
+  const { id, sql } = run;
+  for (let known = sent; ; ) {
     try {
       if (run.stopped) {
         await call("stop", { id });
@@ -38,36 +38,54 @@ async function outcome(run, sql) {
   }
 }
 
+/** Keeps the run for the page that follows a reload, unless its user has signed out. */
+function remember(run) {
+  if (sessionStorage.token && run.sql.length <= MAX_REQUEST_BYTES) sessionStorage.run = JSON.stringify(run);
+}
+
+const failure = (message) => element("pre", { className: "failed" }, message);
+
+function showOutcome({ results, omitted, rolledBack, error, status }) {
+  const earlier = omitted ? [note(`${omitted} earlier ${omitted === 1 ? "result is" : "results are"} not shown.`)] : [];
+  const undone = rolledBack ? [note(`${rolledBack} ${rolledBack === 1 ? "write was" : "writes were"} rolled back.`)] : [];
+  show("#result", ...earlier, ...results.flatMap(result), ...(error ? [failure(error)] : []), ...undone);
+  showStatus(status);
+}
+
 export function startQueryBox(report) {
   const form = find("#query");
   const { sql, run, stop } = form.elements;
   const stopRun = () => {
     if (!pending.run) return;
     pending.run.stopped = true;
+    remember(pending.run);
     call("stop", { id: pending.run.id }, { keepalive: true }).catch((error) => error instanceof Unanswered || report(error));
   };
-  stop.onclick = stopRun;
-  addEventListener("pagehide", stopRun);
-  sql.onkeydown = (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) form.requestSubmit();
-  };
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    if (pending.run) return;
-    pending.run = { id: crypto.randomUUID(), stopped: false };
+  const follow = async (started, { sent }) => {
+    pending.run = started;
+    remember(started);
     [run.disabled, stop.disabled] = [true, false];
     show("#result", note("Running."));
-    const failure = (message) => element("pre", { className: "failed" }, message);
     try {
-      const { results, omitted, error, status } = await outcome(pending.run, sql.value);
-      const undone = error && results.length && status === "IDLE" ? [note("What this run had not yet committed is rolled back.")] : [];
-      const earlier = omitted ? [note(`${omitted} earlier ${omitted === 1 ? "result is" : "results are"} not shown.`)] : [];
-      show("#result", ...earlier, ...results.flatMap(result), ...(error ? [failure(error)] : []), ...undone);
-      showStatus(status);
+      showOutcome(await outcome(started, sent));
     } catch (error) {
       show("#result", failure(error.message));
     }
     pending.run = null;
     [run.disabled, stop.disabled] = [false, true];
   };
+  stop.onclick = stopRun;
+  addEventListener("pagehide", stopRun);
+  sql.onkeydown = (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) form.requestSubmit();
+  };
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    if (!pending.run) follow({ id: crypto.randomUUID(), sql: sql.value, stopped: false }, { sent: false });
+  };
+  if (sessionStorage.run) {
+    const last = JSON.parse(sessionStorage.run);
+    sql.value = last.sql;
+    follow(last, { sent: true });
+  }
 }

@@ -1,17 +1,18 @@
 // The tables of jobs, schedules and statements, with their details and the way to cancel them.
 
 import { call } from "./api.js";
-import { count, duration, element, find, money, note, number, proxyColumn, records, show, table, usageColumns } from "./elements.js";
+import { count, duration, element, find, label, money, note, number, proxyColumn, records, show, table, usageColumns } from "./elements.js";
 
 const isLive = (row) => row.ended === null;
 const moment = (seconds) => (seconds ? new Date(1000 * seconds).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }) : "");
 const state = (row) =>
-  row.waiting_for ? element("div", { className: "waiting" }, `waiting: ${row.waiting_for}`) : element("span", { className: row.state }, row.state);
+  row.waiting_for ? element("div", { className: "waiting" }, `waiting: ${row.waiting_for}`) : element("span", { className: row.state }, row.state.replace("_", " "));
+const progress = (row) => element("div", { className: "quiet" }, element("progress", { value: row.progress ?? 0 }), ` ${Math.floor(100 * row.progress)}%`);
 
 /** The key lets a redrawn button keep the focus. */
-function button(label, key, action) {
-  const node = element("button", { onclick: action }, label);
-  node.dataset.key = `${label} ${key}`;
+function button(text, key, action) {
+  const node = element("button", { onclick: action }, text);
+  node.dataset.key = `${text} ${key}`;
   return node;
 }
 
@@ -64,36 +65,36 @@ const details = (row, place, act, ended = "") =>
 export function scheduleTable(result, act) {
   const lastRun = (row) => (row.last_state ? element("span", { className: row.last_state }, `${row.last_state}, ${moment(row.last)}`) : "");
   return table(records(result), [
-    ["Name", (row) => row.name],
-    ["User", (row) => row.user_name],
+    label("Name", "name"),
+    label("User", "user_name"),
     ["State", state],
     ["SQL", (row) => row.sql, "sql"],
     ["When", (row) => `${row.schedule} (${row.time_zone})`],
     ["Next run", (row) => moment(row.next)],
     ["Last run", lastRun],
     ["Its cost", (row) => row.cost && money(row.cost), "number"],
-    ["", (row) => details(row, "schedules", act)],
+    ["", (row) => details(row, "schedules", act), "actions"],
   ]);
 }
 
 export function historyTables({ totals, statements }, act) {
   if (statements.rows.length === 0) return [note("No statement with model calls was found.")];
-  const tag = ["Tag", (row) => row.query_tag];
+  const tag = label("Tag", "query_tag");
   return [
     element("h3", {}, "By query_tag"),
     table(records(totals), [tag, number("Statements", "statements"), ...usageColumns]),
     element("h3", {}, `The latest ${statements.rows.length}`),
     table(records(statements), [
       ["Ended", (row) => moment(row.ended)],
-      ["User", (row) => row.user_name],
+      label("User", "user_name"),
       tag,
-      ["Job", (row) => row.job],
+      label("Job", "job"),
       ["State", state],
       ["SQL", (row) => row.sql, "sql"],
       number("Rows", "rows"),
       number("Calls", "calls"),
       number("Cost", "cost", money),
-      ["", (row) => details(row, "history", act, row.job ? row.ended : "")],
+      ["", (row) => details(row, "history", act, row.job ? row.ended : ""), "actions"],
     ]),
   ];
 }
@@ -113,12 +114,12 @@ export function workTable(kind, result, act, showMore) {
       isLive(row) ? button("Cancel", row.query_id, () => act(() => cancel(row))) : "",
     );
   const columns = [
-    ...ofJobs(["Name", (row) => row.name]),
-    ["User", (row) => row.user_name],
-    ["State", state],
+    ...ofJobs(label("Name", "name")),
+    label("User", "user_name"),
+    ["State", (row) => element("div", {}, state(row), isLive(row) ? progress(row) : "")],
     ["SQL", (row) => row.sql, "sql"],
     ["Started", (row) => moment(row.started)],
-    ["Ended", (row) => (isLive(row) ? element("progress", { value: row.progress ?? 0 }) : moment(row.ended))],
+    ["Ended", (row) => moment(row.ended)],
     number("Time", "seconds", (seconds) => duration(Number(seconds))),
     ...ofJobs(["Left", (row) => (row.seconds_left ? duration(Number(row.seconds_left)) : ""), "number"]),
     number("Rows", "rows"),
@@ -126,7 +127,7 @@ export function workTable(kind, result, act, showMore) {
     number("Calls", "calls"),
     ...proxyColumn(rows),
     number("Cost", "cost", money),
-    ["", actions],
+    ["", actions, "actions"],
   ];
   const hidden = (rows[0]?.total ?? 0) - rows.length;
   const more = element("p", { className: "quiet" }, `${count(hidden)} older ${kind} are not shown. `, button("Show more", kind, () => act(showMore)));

@@ -484,6 +484,10 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     return portals;
   }
 
+  UncommittedWrites writes() {
+    return transaction.writes();
+  }
+
   PortalRunner runner() {
     return runner;
   }

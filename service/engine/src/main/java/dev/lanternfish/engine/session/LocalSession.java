@@ -1,18 +1,23 @@
 package dev.lanternfish.engine.session;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.pgwire.Session;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,9 +32,13 @@ public final class LocalSession implements AutoCloseable {
   /**
    * @param results of the statements that succeeded, or of the last hundred
    * @param omitted how many succeeded before those
+   * @param rolledBack how many writes that had succeeded were undone
    * @param error why the next one failed, if one did
    */
-  public record Outcome(List<QueryResult> results, int omitted, @Nullable SqlException error) {}
+  public record Outcome(
+      List<QueryResult> results, int omitted, int rolledBack, @Nullable SqlException error) {}
+
+  private record Done(String id, QueryResult result) {}
 
   private final EngineSession session;
   private final CollectingClient client;
@@ -62,7 +71,10 @@ public final class LocalSession implements AutoCloseable {
                 withoutZero(sql),
                 maxRows + 1L,
                 done ->
-                    results.accept(client.takeResult(done.progress().calls()).limitedTo(maxRows))));
+                    results.accept(
+                        new Done(
+                            done.id(),
+                            client.takeResult(done.progress().calls()).limitedTo(maxRows)))));
   }
 
   /** PostgreSQL's protocol cannot carry one, so nothing behind it expects one. */
@@ -76,7 +88,8 @@ public final class LocalSession implements AutoCloseable {
 
   /** Runs one statement to its end, with the values of $1, $2 and so on as text. */
   public QueryResult query(String sql, String... parameters) {
-    Outcome outcome = request(results -> results.accept(execute(sql, List.of(parameters)))).join();
+    Outcome outcome =
+        request(results -> results.accept(new Done("", execute(sql, List.of(parameters))))).join();
     if (outcome.error() != null) {
       throw outcome.error();
     }
@@ -85,7 +98,11 @@ public final class LocalSession implements AutoCloseable {
 
   /** Does nothing if nothing runs. The script's outcome says whether it came in time. */
   public void cancel() {
-    session.runner().cancel(TrackedStatement.cancelledByUser());
+    cancel(TrackedStatement.cancelledByUser());
+  }
+
+  public void cancel(SqlException reason) {
+    session.runner().cancel(reason);
   }
 
   public Session.Status status() {
@@ -107,18 +124,19 @@ public final class LocalSession implements AutoCloseable {
     }
   }
 
-  private synchronized CompletableFuture<Outcome> request(
-      Consumer<Consumer<QueryResult>> statements) {
+  private synchronized CompletableFuture<Outcome> request(Consumer<Consumer<Done>> statements) {
     if (thread.isShutdown()) {
       throw new SqlException(SqlState.CONNECTION_FAILURE, "the session has ended");
     }
     return CompletableFuture.supplyAsync(() -> answer(statements), thread);
   }
 
-  private Outcome answer(Consumer<Consumer<QueryResult>> statements) {
-    Queue<QueryResult> results = EvictingQueue.create(MAX_RESULTS);
+  private Outcome answer(Consumer<Consumer<Done>> statements) {
+    Queue<Done> results = EvictingQueue.create(MAX_RESULTS);
     var count = new AtomicInteger();
     SqlException error = null;
+    Map<String, QueryInfo.State> writes = new HashMap<>();
+    session.writes().onSettled(writes::put);
     client.startRequest();
     try {
       statements.accept(
@@ -132,7 +150,18 @@ public final class LocalSession implements AutoCloseable {
     }
     session.requestAnswered();
     status = session.status();
-    return new Outcome(List.copyOf(results), count.get() - results.size(), error);
+    Set<String> undone = Maps.filterValues(writes, QueryInfo.State.ROLLED_BACK::equals).keySet();
+    return new Outcome(
+        results.stream()
+            .map(
+                done ->
+                    undone.contains(done.id())
+                        ? done.result().withNotice("Rolled back")
+                        : done.result())
+            .toList(),
+        count.get() - results.size(),
+        undone.size(),
+        error);
   }
 
   private QueryResult execute(String sql, List<String> parameters) {

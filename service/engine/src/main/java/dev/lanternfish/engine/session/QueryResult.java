@@ -3,6 +3,7 @@ package dev.lanternfish.engine.session;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.Column;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,5 +23,15 @@ public record QueryResult(
     return rows.size() <= maxRows
         ? this
         : new QueryResult(columns, rows.subList(0, maxRows), true, tag, notices, used);
+  }
+
+  QueryResult withNotice(String notice) {
+    return new QueryResult(
+        columns,
+        rows,
+        truncated,
+        tag,
+        Stream.concat(notices.stream(), Stream.of(notice)).toList(),
+        used);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 
 /**
  * The writes of an open transaction. Their records wait here for its commit, which carries them, or
@@ -22,6 +23,7 @@ final class UncommittedWrites {
   private static final long MAX_BYTES = 1 << 20;
 
   private record Write(
+      String id,
       long number,
       PendingRecord record,
       CompletableFuture<QueryInfo.State> outcome,
@@ -34,6 +36,7 @@ final class UncommittedWrites {
   /** Oldest first. */
   private final Deque<Write> writes = new ArrayDeque<>();
 
+  private BiConsumer<String, QueryInfo.State> listener = (_, _) -> {};
   private long begun;
   private long bytes;
 
@@ -46,7 +49,8 @@ final class UncommittedWrites {
   void begin(TrackedStatement tracked, Origin origin) {
     var outcome = new CompletableFuture<QueryInfo.State>();
     PendingRecord record = tracker.begin(tracked, origin, outcome);
-    var write = new Write(++begun, record, outcome, new AtomicBoolean(), record.bytes());
+    var write =
+        new Write(tracked.id(), ++begun, record, outcome, new AtomicBoolean(), record.bytes());
     tracked.whenEnded(() -> write.ended().set(true));
     while (!writes.isEmpty()
         && (bytes + write.bytes() > MAX_BYTES || !charge.trySpare(bytes + write.bytes()))) {
@@ -54,6 +58,11 @@ final class UncommittedWrites {
     }
     writes.add(write);
     bytes += write.bytes();
+  }
+
+  /** Takes each write's id and outcome. One that runs again has an outcome for each run. */
+  void onSettled(BiConsumer<String, QueryInfo.State> action) {
+    listener = action;
   }
 
   List<PendingRecord> records() {
@@ -92,5 +101,6 @@ final class UncommittedWrites {
     bytes -= write.bytes();
     charge.shrinkTo(bytes);
     write.outcome().complete(outcome);
+    listener.accept(write.id(), outcome);
   }
 }

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.Json;
@@ -37,6 +39,7 @@ final class ConsoleApi {
   private static final Method<Call, Reply> CALL =
       new Method<>("console.call", Call.class, Reply.class);
   private static final int UNAUTHORIZED = 401;
+  private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
 
   record Call(String action, String token, JsonNode body) {}
 
@@ -196,10 +199,39 @@ final class ConsoleApi {
         box.stop(id);
         yield Reply.ok(Map.of());
       }
-      case "cancel-statement" -> runApart(signIn, "CANCEL QUERY " + quoted(id, "'"));
+      case "cancel-statement" -> cancelStatement(signIn, id);
       case "cancel-job" -> cancelJob(signIn, id, body.path("queryId").asText());
       default -> Reply.error(404, "No such action.");
     };
+  }
+
+  /** A cancel can lose to a commit that is under way, so this reports how the statement ended. */
+  private Reply cancelStatement(SignIn signIn, String id) {
+    Reply asked = runApart(signIn, "CANCEL QUERY " + quoted(id, "'"));
+    return switch (awaitEnd(signIn.user(), id).orElse("running")) {
+      case "cancelled" -> asked;
+      case "running" ->
+          Reply.error(409, "That statement has not stopped yet, and may still commit.");
+      case "finished" ->
+          Reply.error(409, "Too late: that statement had finished, and any change is committed.");
+      case String other ->
+          Reply.error(409, "Too late: that statement had ended (" + other.replace('_', ' ') + ").");
+    };
+  }
+
+  private Optional<String> awaitEnd(String user, String id) {
+    String sql = "SELECT state FROM system.queries WHERE query_id = $1 AND ended_at IS NOT NULL";
+    try (LocalSession session = coordinator.openUnlisted(user)) {
+      Stopwatch waited = Stopwatch.createStarted();
+      while (waited.elapsed().compareTo(CANCEL_PATIENCE) < 0) {
+        var rows = session.query(sql, id).rows();
+        if (!rows.isEmpty()) {
+          return Optional.ofNullable(rows.getFirst().getFirst());
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+      }
+      return Optional.empty();
+    }
   }
 
   /** The name may be another job's by the time that the user has confirmed. */

@@ -54,7 +54,7 @@ SELECT query_tag, count(*) AS statements, sum(calls) AS calls, sum(input_tokens)
   private static final String HISTORY =
 """
 SELECT query_id, user_name, query_tag, job, left(sql, 300) AS sql, extract(epoch FROM ended_at) AS ended, rows, calls, cost,
-  CASE WHEN job IS NOT NULL AND error_code = '57P01' THEN 'interrupted' ELSE state END AS state
+  CASE WHEN job IS NOT NULL AND error_code IN ('57P01', '08006') THEN 'interrupted' ELSE state END AS state
 """
           + FOUND
           + "ORDER BY ended_at DESC LIMIT 50";

@@ -39,6 +39,7 @@ final class QueryBox implements AutoCloseable {
       boolean running,
       List<Rows> results,
       int omitted,
+      int rolledBack,
       @Nullable String error,
       Session.Status status) {}
 
@@ -73,10 +74,11 @@ final class QueryBox implements AutoCloseable {
           false,
           outcome.results().stream().map(Rows::of).toList(),
           outcome.omitted(),
+          outcome.rolledBack(),
           outcome.error() == null ? null : ConsoleApi.describe(outcome.error()),
           session.status());
     } catch (TimeoutException _) {
-      return new Reply(true, List.of(), 0, null, session.status());
+      return new Reply(true, List.of(), 0, 0, null, session.status());
     } catch (ExecutionException e) {
       throw SqlException.from(e);
     }
@@ -98,7 +100,7 @@ final class QueryBox implements AutoCloseable {
   /** Ends a run with this error, unless it has started. */
   synchronized void refuse(String id, SqlException reason) {
     if (!knows(id)) {
-      remember(keyOf(id), completedFuture(new LocalSession.Outcome(List.of(), 0, reason)));
+      remember(keyOf(id), completedFuture(new LocalSession.Outcome(List.of(), 0, 0, reason)));
     }
   }
 
@@ -139,6 +141,7 @@ final class QueryBox implements AutoCloseable {
                     new QueryResult(List.of(), List.of(), false, last.tag(), notices, last.used()))
             .toList(),
         0,
+        outcome.rolledBack(),
         outcome.error());
   }
 
@@ -163,7 +166,11 @@ final class QueryBox implements AutoCloseable {
 
   private synchronized void cancelIfLast(long poll) {
     if (poll == polls) {
-      session.cancel();
+      session.cancel(
+          new SqlException(
+              SqlState.QUERY_CANCELED,
+              "canceling statement because its page was not heard from for %d s"
+                  .formatted(ABANDONED.toSeconds())));
     }
   }
 }

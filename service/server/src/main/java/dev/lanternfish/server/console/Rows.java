@@ -3,6 +3,8 @@ package dev.lanternfish.server.console;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.engine.session.QueryResult;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,14 +25,21 @@ record Rows(List<String> columns, List<List<@Nullable String>> rows, List<String
       messages.add(
           String.format(
               Locale.ROOT,
-              "%,d model calls, %,d stored answers, cost %.4f",
+              "%,d model calls, %,d stored answers, cost %s",
               used.calls(),
               used.cacheHits(),
-              used.cost()));
+              money(used.cost())));
     }
     if (used.proxyAnswers() > 0) {
       messages.add(String.format(Locale.ROOT, "%,d rows answered by a proxy", used.proxyAnswers()));
     }
     return new Rows(result.columns().stream().map(Column::name).toList(), result.rows(), messages);
+  }
+
+  /** However small a cost is, it does not read as nothing. */
+  private static String money(double cost) {
+    return cost > 0 && cost < 0.001
+        ? BigDecimal.valueOf(cost).round(new MathContext(2)).toPlainString()
+        : String.format(Locale.ROOT, "%.4f", cost);
   }
 }

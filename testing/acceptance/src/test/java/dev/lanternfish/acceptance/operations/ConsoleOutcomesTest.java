@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
 
 /** The page tells the truth about a write: it committed, it never will, or that is not known. */
 @Timeout(120)
@@ -34,6 +35,7 @@ class ConsoleOutcomesTest extends InBrowser {
   void open() throws Exception {
     cluster.gateway().configure(Map.of("stalled", false));
     sql.run("TRUNCATE notes");
+    resize(1400, 1200);
     signIn("ana", "her-password");
     eventually(() -> assertThat(text("#user")).isEqualTo("ana"));
   }
@@ -107,6 +109,94 @@ class ConsoleOutcomesTest extends InBrowser {
 
     lastWords();
     assertThat(sql.rows("TABLE notes")).isEmpty();
+  }
+
+  @Test
+  void aReloadedPageLearnsThatItsRunWasRolledBack() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", true));
+    String script =
+        "INSERT INTO notes VALUES ('quick'); INSERT INTO notes SELECT ai_complete('[tag:reloaded]')";
+    run(script);
+    eventually(() -> assertThat(cluster.gateway().stats().tag("reloaded").inFlight).isPositive());
+    browser.navigate().refresh();
+
+    eventually(
+        () ->
+            assertThat(text("#result"))
+                .contains("Rolled back · INSERT 0 1", "1 write was rolled back"));
+    assertThat(find("[name=sql]").getDomProperty("value")).isEqualTo(script);
+    eventually(
+        () -> assertThat(text("#statements")).containsPattern("rolled back\\s+INSERT.*'quick'"));
+    assertThat(sql.rows("TABLE notes")).isEmpty();
+  }
+
+  @Test
+  void aReloadedPageLearnsThatItsRunCommitted() throws Exception {
+    browser.executeScript(
+        "const direct = fetch; window.fetch = (...call) => direct(...call).then(() => new Promise(() => {}))");
+    run("INSERT INTO notes VALUES ('unheard')");
+    eventually(() -> assertThat(sql.rows("TABLE notes")).hasSize(1));
+    browser.navigate().refresh();
+
+    eventually(() -> assertThat(text("#result")).isEqualTo("INSERT 0 1"));
+    assertThat(sql.rows("TABLE notes")).hasSize(1);
+  }
+
+  @Test
+  void aCancelThatComesAfterTheCommitSaysSo() throws Exception {
+    startAWriteThatWaits("late");
+    click("#statements", "Cancel");
+    cluster.gateway().configure(Map.of("stalled", false));
+    eventually(() -> assertThat(sql.rows("TABLE notes")).hasSize(1));
+    click("#confirm", "Cancel it");
+
+    eventually(() -> assertThat(text("#problem")).contains("Too late", "committed"));
+    resize(390, 800);
+    assertInView(find("#problem"));
+    assertThat(lastWords()).containsPattern("cost 0\\.0*[1-9]");
+  }
+
+  @Test
+  void aJobThatAFailedRunSubmittedGoesOnAndFitsThePage() throws Exception {
+    String name = "last_months_open_refund_tickets_for_the_emea";
+    resize(1280, 1200);
+    runFor(
+        "SUBMIT JOB %s AS INSERT INTO notes SELECT ai_complete('job ' || generate_series(1, 100000)); SELECT 1 / 0"
+            .formatted(name),
+        "22012");
+    try {
+      assertThat(text("#result")).doesNotContainIgnoringCase("rolled back");
+      eventually(() -> assertThat(text("#jobs")).containsPattern("running\\s+\\d+%"));
+      assertThat(
+              browser.executeScript(
+                  "const box = arguments[0].parentNode; return box.scrollWidth - box.clientWidth",
+                  find("#jobs")))
+          .isEqualTo(0L);
+
+      browser.executeScript(
+          "getSelection().selectAllChildren(document.querySelector('#jobs .label'))");
+      eventually(() -> find("#jobs.held"));
+      assertThat(browser.executeScript("return String(getSelection())")).isEqualTo(name);
+    } finally {
+      sql.run("CANCEL JOB " + name);
+    }
+  }
+
+  private void resize(int width, int height) {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  private void assertInView(WebElement element) {
+    assertThat(
+            browser.executeScript(
+                """
+        const { top, right, bottom, left } = arguments[0].getBoundingClientRect();
+        return top >= 0 && left >= 0 && bottom <= innerHeight && right <= innerWidth;
+        """,
+                element))
+        .isEqualTo(true);
   }
 
   /** A duplicated tab has the same sign-in. */

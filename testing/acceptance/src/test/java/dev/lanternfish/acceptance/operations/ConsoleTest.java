@@ -160,7 +160,11 @@ class ConsoleTest extends InBrowser {
 
     cluster.nodes().up();
 
-    eventually(() -> assertThat(text("#nodes")).contains("worker-1").doesNotContain("lost"));
+    eventually(
+        () ->
+            assertThat(text("#nodes"))
+                .contains("worker-1: went missing at", "back at")
+                .doesNotContain("lost"));
   }
 
   @Test
