@@ -20,3 +20,5 @@ arithmetic twenty would leave none. The first would stop a limit of 1. That brea
 To all other nodes, that machine and one that has lost power look the same, for ever. If they ever fill a window again, the write can arrive in that window. So a system either gives up quota for good with each lost machine, or can be over. Only the bounds can be chosen.
 
 A kernel timer that kills a frozen process would cover a long `SIGSTOP`, though not a suspension, at the price of that worker. It was not built.
+
+**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.

@@ -15,3 +15,5 @@ which by arithmetic would hold them to about a tenth. That ends once the share r
 **Cost.** Such a gateway is sent the whole quota, though it refuses most. The evidence comes slowly at a crawl: on real processes, with 65% refused, the rate was back after 90 s.
 
 **Why the rest stays open.** A share within a fifth of the noise counts as noise. Beyond 80% that would cover a gateway that refuses everything, which must be left alone. A narrower test was not tried.
+
+**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
