@@ -17,7 +17,7 @@ export const megabytes = (bytes) => `${count(bytes / 2 ** 20)} MB`;
 
 export const records = ({ columns, rows }) => rows.map((row) => Object.fromEntries(columns.map((name, i) => [name, row[i]])));
 export const number = (title, name, format = count) => [title, (row) => format(row[name] ?? 0), "number"];
-export const label = (title, name) => [title, (row) => element("div", { className: "label" }, row[name] ?? "")];
+export const label = (title, name) => [title, (row) => element("span", { className: "label" }, row[name] ?? "")];
 export const usageColumns = [number("Calls", "calls"), number("Tokens in", "input_tokens"), number("Tokens out", "output_tokens"), number("Cost", "cost", money)];
 
 /** A column for the rows that a proxy answered, if it answered any. */

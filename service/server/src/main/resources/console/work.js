@@ -116,7 +116,7 @@ export function workTable(kind, result, act, showMore) {
   const columns = [
     ...ofJobs(label("Name", "name")),
     label("User", "user_name"),
-    ["State", (row) => element("div", {}, state(row), isLive(row) ? progress(row) : "")],
+    ["State", (row) => element("span", {}, state(row), isLive(row) ? progress(row) : "")],
     ["SQL", (row) => row.sql, "sql"],
     ["Started", (row) => moment(row.started)],
     ["Ended", (row) => moment(row.ended)],

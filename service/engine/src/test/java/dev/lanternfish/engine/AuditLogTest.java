@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 class AuditLogTest {
   private volatile boolean storeIsDown;
   private volatile Runnable beforePut = () -> {};
+  private volatile Runnable duringCommit = () -> {};
   private final InMemoryStore store =
       new InMemoryStore() {
         @Override
@@ -43,6 +45,12 @@ class AuditLogTest {
           }
           beforePut.run();
           super.put(key, content);
+        }
+
+        @Override
+        public boolean putIfAbsent(String key, byte[] content) {
+          duringCommit.run();
+          return super.putIfAbsent(key, content);
         }
       };
 
@@ -178,6 +186,19 @@ class AuditLogTest {
         assertThat(waiting.join().error()).hasMessageContaining("user request");
         resumed.complete(true);
       }
+    }
+  }
+
+  @Test
+  void aWriteWhoseClientLeavesDuringItsCommitIsFinished() {
+    try (var node = new ScriptedCoordinator("only", store);
+        LocalSession session = node.coordinator.openLocal("admin", "test")) {
+      node.run("CREATE TABLE t (n int)");
+      duringCommit = session::close;
+      session.run("INSERT INTO t VALUES (1)", 1).join();
+      assertThat(node.queries())
+          .extracting(QueryInfo::state)
+          .containsExactly(QueryInfo.State.FINISHED);
     }
   }
 

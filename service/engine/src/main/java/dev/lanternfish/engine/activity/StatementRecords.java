@@ -5,6 +5,8 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.planner.PlannedQuery;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +63,20 @@ final class StatementRecords {
     EnumSet.range(Field.ENDED_AT, Field.BUFFERED_BYTES)
         .forEach(figure -> record.with(figure, null));
     return record;
+  }
+
+  /** The needs count too, since the planner can answer from a table's statistics alone. */
+  static boolean readsTable(PlannedQuery plan, Set<RequiredPrivilege> needs) {
+    return needs.stream().anyMatch(StatementRecords::readsRows)
+        || plan.plan().fragments().stream()
+            .flatMap(fragment -> fragment.scan().stream())
+            .anyMatch(scan -> !(scan.source() instanceof ScanSource.Coordinator));
+  }
+
+  private static boolean readsRows(RequiredPrivilege need) {
+    return need instanceof RequiredPrivilege.InView inView
+        ? readsRows(inView.need())
+        : need instanceof RequiredPrivilege.OnRelation on && on.readsRows();
   }
 
   private static Stream<String> relations(RequiredPrivilege need) {

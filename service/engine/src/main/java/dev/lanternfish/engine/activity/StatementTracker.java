@@ -6,15 +6,13 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Principal;
-import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.activity.QueryInfo.State;
+import dev.lanternfish.engine.activity.StatementRecorder.Running;
 import dev.lanternfish.engine.audit.AuditLog;
-import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.PendingRecord;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.net.Method;
@@ -29,12 +27,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class StatementTracker {
   /** Statements that called a model are kept apart, so that polling does not push them out. */
   private static final int HISTORY = 500;
-
-  private static final Duration RECORD_PATIENCE = Duration.ofSeconds(5);
-  private static final Duration CANCEL_PATIENCE = Duration.ofMillis(500);
-
-  /** A store that has answered no read for so long is not waited for. */
-  private static final Duration SILENCE = Duration.ofSeconds(2);
 
   private static final Logger LOG = LoggerFactory.getLogger(StatementTracker.class);
   private static final Method<Listing, QueryInfo[]> LIST =
@@ -64,12 +53,6 @@ public final class StatementTracker {
   record Listing(Principal viewer, boolean withPlans) {}
 
   record Cancel(String id, Principal by) {}
-
-  /**
-   * @param ifSucceeded its last state unless it fails, which a write learns from its transaction
-   */
-  private record Running(
-      long userId, Origin origin, PendingRecord record, CompletableFuture<State> ifSucceeded) {}
 
   private record Ended(QueryInfo atEnd, long userId, CompletableFuture<State> ifSucceeded) {
     QueryInfo query() {
@@ -88,13 +71,10 @@ public final class StatementTracker {
 
   private final Coordinators coordinators;
   private final DailyLimits limits;
-  private final Catalog catalog;
 
   private final AuditLog audit;
+  private final StatementRecorder recorder;
   private final Map<TrackedStatement, Running> running = new ConcurrentHashMap<>();
-
-  /** The writes that have ended in transactions which have not. */
-  private final Set<Running> uncommitted = ConcurrentHashMap.newKeySet();
 
   private volatile BiPredicate<String, Principal> cancelJob = (_, _) -> false;
 
@@ -104,7 +84,8 @@ public final class StatementTracker {
   public StatementTracker(
       Coordinators coordinators, DailyLimits limits, Catalog catalog, AuditLog audit) {
     this.audit = audit;
-    this.catalog = catalog;
+    recorder = new StatementRecorder(audit, catalog, coordinators.self().name());
+
     this.coordinators = coordinators;
     this.limits = limits;
     coordinators.answer(LIST, this::listLocal);
@@ -125,58 +106,22 @@ public final class StatementTracker {
   /** Starts to follow a statement. One that was not begun can still be ended, with no record. */
   @CanIgnoreReturnValue
   public PendingRecord begin(TrackedStatement tracked, Origin origin) {
-    return begin(tracked, origin, CompletableFuture.completedFuture(State.FINISHED));
+    return follow(tracked, recorder.open(tracked, origin, null));
   }
 
   /**
    * The same for a write, whose record waits for its transaction.
    *
-   * @param ifSucceeded must be completed with what became of the write
+   * @param outcome must be completed with what became of the write
    */
-  public PendingRecord begin(
-      TrackedStatement tracked, Origin origin, CompletableFuture<State> ifSucceeded) {
-    if (!tracked.isJob()) {
-      audit.awaitRoom();
-    }
-    long userId = RoleEntry.idOf(new CatalogView(catalog.cached()), tracked.user());
-    PendingRecord record =
-        audit.open(
-            () ->
-                StatementRecords.of(
-                    tracked.info(coordinators.self().name(), false).finished(),
-                    tracked.needs(),
-                    origin,
-                    userId));
-    running.put(tracked, new Running(userId, origin, record, ifSucceeded));
-    if (!tracked.isJob()) {
-      tracked.onFirstRead(() -> recordStart(tracked, origin, userId, record));
-    }
-    return record;
+  public PendingRecord beginWrite(
+      TrackedStatement tracked, Origin origin, CompletableFuture<State> outcome) {
+    return follow(tracked, recorder.open(tracked, origin, outcome));
   }
 
-  /**
-   * If the store does not take it, only an administrator may read on, since they must mend that.
-   */
-  private CompletableFuture<?> recordStart(
-      TrackedStatement tracked, Origin origin, long userId, PendingRecord record) {
-    QueryInfo started = tracked.info(coordinators.self().name(), false);
-    CompletableFuture<?> write =
-        audit.keepStandIn(
-            record, StatementRecords.ofStart(started, tracked.needs(), origin, userId));
-    tracked.recordIsKeptBy(write);
-    if (Principal.of(new CatalogView(catalog.cached()), tracked.user()).administrator()) {
-      return write
-          .orTimeout(RECORD_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-          .exceptionally(_ -> null);
-    }
-    return write.exceptionally(
-        failure -> {
-          SqlException cause = SqlException.from(failure);
-          throw new SqlException(
-              cause.state(),
-              "no table can be read until its audit record is stored: " + cause.getMessage(),
-              cause);
-        });
+  private PendingRecord follow(TrackedStatement tracked, Running run) {
+    running.put(tracked, run);
+    return run.record();
   }
 
   /** The edit that makes a running statement's record part of its commit. */
@@ -187,7 +132,7 @@ public final class StatementTracker {
   /** Waits for the running statements to end, and then ends the rest for this reason. */
   public void endAll(Duration patience, SqlException reason) {
     Stopwatch waited = Stopwatch.createStarted();
-    while (!(running.isEmpty() && uncommitted.isEmpty())
+    while ((!running.isEmpty() || recorder.hasUncommittedWrites())
         && waited.elapsed().compareTo(patience) < 0) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
@@ -198,9 +143,7 @@ public final class StatementTracker {
             end(tracked, reason);
           }
         });
-    uncommitted.stream()
-        .filter(write -> !write.record().isInCommit())
-        .forEach(write -> write.ifSucceeded().complete(State.ROLLED_BACK));
+    recorder.rollBackUncommittedWrites();
   }
 
   /** Cancels the statements, cursors and jobs that need something that has been revoked. */
@@ -222,7 +165,9 @@ public final class StatementTracker {
 
   /** Stops whatever the statement still runs. Returns false if it had already ended. */
   public boolean end(TrackedStatement tracked, @Nullable SqlException error) {
-    if (!tracked.end(error)) {
+    // A write that has committed is finished, even if its client has gone or cannot be told.
+    boolean committed = running.get(tracked) instanceof Running write && write.hasCommitted();
+    if (!tracked.end(committed ? null : error)) {
       return false;
     }
     limits.settle(tracked);
@@ -231,7 +176,7 @@ public final class StatementTracker {
     }
     if (running.get(tracked) instanceof Running run) {
       QueryInfo ended = tracked.info(coordinators.self().name(), run.origin().listed());
-      recordEnd(tracked, run, ended);
+      recorder.recordEnd(tracked, run, ended);
       if (run.origin().listed()) {
         remember(tracked, run, ended);
       }
@@ -240,56 +185,9 @@ public final class StatementTracker {
     return true;
   }
 
-  private void recordEnd(TrackedStatement tracked, Running run, QueryInfo ended) {
-    PendingRecord pending = run.record();
-    AuditRecord record = StatementRecords.of(ended, tracked.needs(), run.origin(), run.userId());
-    Function<State, AuditRecord> in = state -> record.copy().with(AuditRecord.Field.STATE, state);
-    State state =
-        ended.failure() == null ? run.ifSucceeded().getNow(State.UNCOMMITTED) : ended.state();
-    if (state == State.UNCOMMITTED) {
-      audit.setIfCommitted(pending, record);
-      if (mustOutliveUs(tracked, ended)) {
-        tracked.recordIsKeptBy(audit.keepStandIn(pending, in.apply(State.LOST)));
-      }
-      uncommitted.add(run);
-      var _ =
-          run.ifSucceeded()
-              .thenAccept(
-                  last -> {
-                    audit.add(pending, in.apply(last));
-                    uncommitted.remove(run);
-                  });
-      return;
-    }
-    audit.add(pending, in.apply(state));
-    if (mustOutliveUs(tracked, ended) && !(state == State.FINISHED && pending.isInCommit())) {
-      tracked.recordIsKeptBy(audit.keepSoon(pending));
-    }
-  }
-
-  /** A job's run has a record in the catalog all along. */
-  private static boolean mustOutliveUs(TrackedStatement tracked, QueryInfo ended) {
-    return !tracked.isJob()
-        && (tracked.hasActed()
-            || ended.sites().stream().anyMatch(site -> site.stats().calls() > 0));
-  }
-
-  /**
-   * Waits until the record of a statement that has ended would outlive this coordinator, if it read
-   * a table, paid for calls or acted outside its transaction. Returns false if the store did not
-   * take it in time.
-   */
+  /** See {@link StatementRecorder#awaitRecord}. */
   public boolean awaitRecord(TrackedStatement tracked) {
-    CompletableFuture<Boolean> kept = tracked.recordKept();
-    Stopwatch waited = Stopwatch.createStarted();
-    while (!kept.isDone()
-        && waited.elapsed().compareTo(tracked.isCancelled() ? CANCEL_PATIENCE : RECORD_PATIENCE) < 0
-        && catalog.silence().compareTo(SILENCE) < 0) {
-      kept.copy()
-          .completeOnTimeout(false, CANCEL_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
-    }
-    return kept.getNow(false);
+    return recorder.awaitRecord(tracked);
   }
 
   /** Keeps the figures and lets go of the plan, whose constants may be large. */

@@ -12,7 +12,6 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.pgwire.Notice;
-import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
@@ -158,20 +157,6 @@ public final class TrackedStatement {
     }
   }
 
-  /** The needs count too, since the planner can answer from a table's statistics alone. */
-  private boolean readsTable(PlannedQuery plan) {
-    return needs.stream().anyMatch(TrackedStatement::readsRows)
-        || plan.plan().fragments().stream()
-            .flatMap(fragment -> fragment.scan().stream())
-            .anyMatch(scan -> !(scan.source() instanceof ScanSource.Coordinator));
-  }
-
-  private static boolean readsRows(RequiredPrivilege need) {
-    return need instanceof RequiredPrivilege.InView inView
-        ? readsRows(inView.need())
-        : need instanceof RequiredPrivilege.OnRelation on && on.readsRows();
-  }
-
   CompletableFuture<Boolean> recordKept() {
     return recordKept;
   }
@@ -249,7 +234,7 @@ public final class TrackedStatement {
     running = execution;
     waitingFor = null;
     Supplier<CompletableFuture<?>> action = recordStart;
-    if (action != null && readsTable(plan)) {
+    if (action != null && StatementRecords.readsTable(plan, needs)) {
       recordStart = null;
       startRecord = action.get();
     }

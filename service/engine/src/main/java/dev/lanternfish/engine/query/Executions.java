@@ -99,8 +99,13 @@ public record Executions(StatementScope scope) {
 
       @Override
       public @Nullable Page next() {
-        Page page = execution.nextPage();
-        scope.tracked().awaitStartRecord();
+        Page page;
+        try {
+          page = execution.nextPage();
+        } finally {
+          // An error, too, can quote a row.
+          scope.tracked().awaitStartRecord();
+        }
         if (page == null) {
           scope.tracked().detach();
           remarkOnSlack(execution.slackWait().toSeconds());

@@ -1,7 +1,6 @@
 package dev.lanternfish.engine.session;
 
 import com.google.common.collect.EvictingQueue;
-import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -21,8 +20,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A session for a caller in this process, such as the console. Thread-safe. */
@@ -133,7 +132,7 @@ public final class LocalSession implements AutoCloseable {
 
   private Outcome answer(Consumer<Consumer<Done>> statements) {
     Queue<Done> results = EvictingQueue.create(MAX_RESULTS);
-    var count = new AtomicInteger();
+    List<String> succeeded = new ArrayList<>();
     SqlException error = null;
     Map<String, QueryInfo.State> writes = new HashMap<>();
     session.writes().onSettled(writes::put);
@@ -142,7 +141,7 @@ public final class LocalSession implements AutoCloseable {
       statements.accept(
           result -> {
             results.add(result);
-            count.incrementAndGet();
+            succeeded.add(result.id());
           });
     } catch (RuntimeException | StackOverflowError | AssertionError e) {
       error = SqlException.from(e);
@@ -150,7 +149,10 @@ public final class LocalSession implements AutoCloseable {
     }
     session.requestAnswered();
     status = session.status();
-    Set<String> undone = Maps.filterValues(writes, QueryInfo.State.ROLLED_BACK::equals).keySet();
+    Set<String> undone =
+        succeeded.stream()
+            .filter(id -> writes.get(id) == QueryInfo.State.ROLLED_BACK)
+            .collect(Collectors.toSet());
     return new Outcome(
         results.stream()
             .map(
@@ -159,7 +161,7 @@ public final class LocalSession implements AutoCloseable {
                         ? done.result().withNotice("Rolled back")
                         : done.result())
             .toList(),
-        count.get() - results.size(),
+        succeeded.size() - results.size(),
         undone.size(),
         error);
   }

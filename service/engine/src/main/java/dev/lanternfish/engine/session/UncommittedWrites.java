@@ -48,7 +48,7 @@ final class UncommittedWrites {
   /** Starts to follow a statement that a rollback would undo. */
   void begin(TrackedStatement tracked, Origin origin) {
     var outcome = new CompletableFuture<QueryInfo.State>();
-    PendingRecord record = tracker.begin(tracked, origin, outcome);
+    PendingRecord record = tracker.beginWrite(tracked, origin, outcome);
     var write =
         new Write(tracked.id(), ++begun, record, outcome, new AtomicBoolean(), record.bytes());
     tracked.whenEnded(() -> write.ended().set(true));

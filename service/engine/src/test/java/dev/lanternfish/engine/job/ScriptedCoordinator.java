@@ -189,7 +189,7 @@ public final class ScriptedCoordinator implements AutoCloseable {
   }
 
   /** What system.queries would show of this coordinator. */
-  List<QueryInfo> queries() {
+  public List<QueryInfo> queries() {
     var list = new Method<>("queries.list", Object.class, QueryInfo[].class, Coordinators.TIMEOUT);
     Principal viewer = Principal.of(new CatalogView(catalog.cached()), Bootstrap.ADMINISTRATOR);
     return List.of(rpc.call(rpc.self(), list, Map.of("viewer", viewer, "withPlans", false)).join());
