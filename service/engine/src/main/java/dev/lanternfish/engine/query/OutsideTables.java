@@ -55,6 +55,10 @@ public final class OutsideTables {
     view.list(Keyspace.RELATIONS).stream()
         .filter(entry -> entry.isOutside() && user.may(Privilege.SELECT, entry.access()))
         .forEach(entry -> byKey.put(entry.key(), entry));
+    // Each run of a job must see the same, so it goes by its snapshot alone.
+    if (scope.tracked().isJob()) {
+      return List.copyOf(byKey.values());
+    }
     List<CatalogEntry> used =
         view.list(CatalogEntry.KEYSPACE).stream()
             .filter(
@@ -69,6 +73,14 @@ public final class OutsideTables {
         .join();
     if (user.administrator()) {
       for (CatalogEntry catalog : used) {
+        String partial =
+            "the listing may lack tables of catalog \""
+                + catalog.name()
+                + "\", which is large, slow or down";
+        if (!catalogs.isListedWhole(catalog.config())
+            && !scope.tracked().remarks().contains(partial)) {
+          scope.remark(partial);
+        }
         catalogs.listed(catalog.config()).keySet().stream()
             .map(name -> catalog.table(catalog.nameOf(name)))
             .forEach(entry -> byKey.putIfAbsent(entry.key(), entry));
@@ -81,6 +93,7 @@ public final class OutsideTables {
   List<Column> listedColumns(RelationEntry table, RelationEntry.Outside outside) {
     return table
         .catalog(scope.catalog())
+        .filter(_ -> !scope.tracked().isJob())
         .map(catalog -> catalogs.listed(catalog.config()).get(outside.name()))
         .filter(columns -> !columns.isEmpty())
         .orElse(outside.columns());

@@ -22,6 +22,7 @@ public final class BuiltInCatalog implements SystemCatalog {
       Set.of(
           "audit",
           "cluster_settings",
+          "catalogs",
           "column_models",
           "default_privileges",
           "functions",

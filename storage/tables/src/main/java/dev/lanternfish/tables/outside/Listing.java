@@ -36,6 +36,7 @@ final class Listing {
   private final Supplier<OutsideCatalog> catalog;
   private volatile Map<OutsideName, List<Column>> tables = Map.of();
   private CompletableFuture<Boolean> awaited = CompletableFuture.completedFuture(true);
+  private volatile boolean whole;
   private boolean fetching;
   private boolean prompt = true;
   private long dueNanos = System.nanoTime();
@@ -47,6 +48,11 @@ final class Listing {
   /** As they were last fetched. */
   Map<OutsideName, List<Column>> tables() {
     return tables;
+  }
+
+  /** Whether the last fetch succeeded, and left no table out. */
+  boolean isWhole() {
+    return whole;
   }
 
   /** Starts a fetch if one is due. Completes once it has ended, or is not worth waiting for. */
@@ -74,8 +80,10 @@ final class Listing {
                   Gatherers.mapConcurrent(
                       LOADS_AT_ONCE, name -> Map.entry(name, columns(client, name))))
               .collect(toImmutableMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first));
+      whole = tables.size() < MAX_TABLES;
       rest = Comparators.min(watch.elapsed().multipliedBy(REST_FACTOR), LONGEST_REST);
     } catch (SqlException e) {
+      whole = false;
       LOG.warn("Cannot list a catalog's tables: {}", e.getMessage());
     } finally {
       end(watch.elapsed(), rest);

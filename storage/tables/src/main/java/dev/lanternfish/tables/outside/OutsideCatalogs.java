@@ -89,6 +89,11 @@ public final class OutsideCatalogs implements AutoCloseable {
     return listings.get(catalog).tables();
   }
 
+  /** Whether {@link #listed} has all of them. */
+  public boolean isListedWhole(CatalogConfig catalog) {
+    return listings.get(catalog).isWhole();
+  }
+
   public CatalogScanner scanner() {
     return scanner;
   }

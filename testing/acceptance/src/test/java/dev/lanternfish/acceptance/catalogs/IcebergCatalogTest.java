@@ -304,7 +304,12 @@ class IcebergCatalogTest {
 
       other.run("SET statement_timeout = '10s'");
       other.run("CREATE TABLE meanwhile AS SELECT 1 AS n");
-      assertThat(rows(other, listing)).isEqualTo("t");
+      createCatalog("unlisted", "token_env = 'LAKE_TOKEN'");
+      try (var lists = other.connection().createStatement()) {
+        lists.execute(listing);
+        assertThat(Joiner.on(' ').join(lists.getWarnings()))
+            .containsOnlyOnce("may lack tables of catalog \"unlisted\"");
+      }
       assertThat(read.isDone()).isFalse();
 
       statement.cancel();
