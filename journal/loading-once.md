@@ -22,6 +22,9 @@ The commit checks, on the newest catalog, that the record still says of each fil
 A loser outside `BEGIN` runs again. A job moves to a later snapshot, as after any lost race, and chooses its files again. A raced job that would leave contested changes out fails
 instead, since their files would count as loaded.
 
+On a busy machine with two workers, 99,990 local files of one row loaded in 74 s, and their segment took 13.7 MB. A run with nothing new then took 1.6 s, and one with 20 new files
+took 1.5 s and wrote a segment of 3.6 kB. Each is one run.
+
 A file is unchanged if its tag is. On a disk `chmod` moves the tag, so there a digest decides, or size and time for a load too large to have digests. A large local file that is
 rewritten with the same size and a forged time is missed.
 
@@ -36,7 +39,7 @@ still does not bind, and has no row to read, it writes nothing.
 ## Two shapes of JSON
 
 **A late key.** Columns must be known before the scan, so the coordinator skims on after the sample, parsing only keys: 256 MB for a query and 4 GB for a load, with a charge for each file opened.
-Skimming everything would make `LIMIT 10` read a whole export. A key beyond that still fails a scan of all columns, and no longer fails others.
+With the skim, `LIMIT 1` on 550 MB of local files took 0.5 to 0.7 s. Skimming everything would make `LIMIT 10` read a whole export. A key beyond that still fails a scan of all columns, and no longer fails others.
 
 **An object around an array.** Such an object has always been one row, which queries take apart with `jsonb_array_elements`. So it is unwrapped unasked only where it is too large
 to be a row and used to fail. If it has a second array of objects, `records` must choose.

@@ -39,6 +39,12 @@ answers silently. So a quoted number without padding is compared as a number too
 Iceberg tables still replace zeros and cut nanoseconds: an external table has no place for `lossy`, so a refusal would leave no way to read the column.
 COPY into a declared timestamp rounds, as PostgreSQL does.
 
+## The same file, saved in 258 ways
+
+One table was saved as CSV, JSON, JSON lines and a workbook, each in dozens of ways. That found Z822, a refused typographer's minus, and errors about grouped thousands that did not name `decimal`.
+Three differences remain on purpose. Serial numbers cannot be told from numbers. Numbers that JSON quotes stay text. And a table that starts in a workbook's column B has a first column of NULLs,
+since dropping it would break the views that have it.
+
 ## Shared abbreviations (PR7)
 
 Of the abbreviations that we know, six have a second meaning in the tz database or in Java's names. Refusing them always would refuse a file that is read where it was written.

@@ -35,6 +35,31 @@ class UnchangedValuesTest extends FileReading {
     assertThat(read("json", file, "null", "n/a")).containsExactly("at", "NULL", "2026-03-03");
   }
 
+  @Test
+  void aMarkForMissingAmongJsonNumbersNeedsAnOption() {
+    Path file = file("{\"n\": \"n/a\"} {\"n\": 5}");
+    assertFails(() -> read("json", file), SqlState.INVALID_TEXT_REPRESENTATION, "option null");
+    assertThat(read("json", file, "null", "n/a")).containsExactly("n", "NULL", "5");
+  }
+
+  @Test
+  void aColumnThatIsEmptyInTheSampleTakesTheTypeOfItsLaterValues() {
+    Map.of("csv", "id,n\n1,\n2,10", "json", "{\"n\": null} {\"n\": 10}")
+        .forEach(
+            (format, content) ->
+                assertThat(open(format, file(content), "sample_rows", "1").columns())
+                    .endsWith(new Column("n", SqlType.BIGINT)));
+  }
+
+  @Test
+  void numbersAsSpreadsheetsShowThemLoadOrNameTheirOption() {
+    assertThat(csv("n\n\u22121.5")).endsWith("-1.5");
+    for (String grouped : List.of("1,250.5", "1 250,5")) {
+      assertFails(
+          () -> csv("id;n\n1;" + grouped), SqlState.INVALID_TEXT_REPRESENTATION, "option decimal");
+    }
+  }
+
   private Instant moment(String written, String zone) {
     ScanSource source =
         warehouse.storage.files(

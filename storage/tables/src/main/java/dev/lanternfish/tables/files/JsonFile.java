@@ -230,7 +230,8 @@ final class JsonFile implements TextFile {
           SqlState.INVALID_TEXT_REPRESENTATION,
           "the first rows made this column "
               + type
-              + ", and this value is of another kind; raise sample_rows");
+              + ", and this value is of another kind; raise sample_rows"
+              + (textual ? TypeGuess.adviceOnNull(parser.getText()) : ""));
     }
     return loss.text(parser.currentToken().isScalarValue() ? parser.getText() : nestedAsText());
   }

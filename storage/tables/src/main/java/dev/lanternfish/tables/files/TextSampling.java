@@ -119,6 +119,6 @@ final class TextSampling {
    * The columns that the skim passes over. A load also looks for an empty column's first values.
    */
   private Set<String> settled() {
-    return Set.copyOf(Maps.filterValues(guesses, guess -> !isLoad || guess.hasValues()).keySet());
+    return Set.copyOf(Maps.filterValues(guesses, TypeGuess::hasValues).keySet());
   }
 }

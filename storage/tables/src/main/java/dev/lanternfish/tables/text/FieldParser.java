@@ -127,12 +127,16 @@ public final class FieldParser {
     try {
       return value(field);
     } catch (SqlException e) {
-      throw field.isEmpty() || !TypeGuess.isMissing(field)
-          ? e
-          : new SqlException(
-              e.state(),
-              e.getMessage() + "; if this text stands for NULL, give it as the option null",
-              e);
+      boolean grouped =
+          Category.of(type) == Category.NUMBER
+              && decimalGiven.isEmpty()
+              && GROUPED.matcher(field).lookingAt()
+              && !String.valueOf(e.getMessage()).contains("option decimal");
+      String advice =
+          grouped
+              ? "; if it groups thousands, give the option decimal as '.' or ','"
+              : TypeGuess.adviceOnNull(field);
+      throw advice.isEmpty() ? e : new SqlException(e.state(), e.getMessage() + advice, e);
     }
   }
 
@@ -191,7 +195,12 @@ public final class FieldParser {
     return field.charAt(0) > '0' && PLAIN_TIME.matchesAllOf(field);
   }
 
-  private String number(String field) {
+  private String number(String written) {
+    // A typographer's minus, as spreadsheets write it in some countries.
+    String field =
+        written.startsWith("\u2212") && Category.of(type) == Category.NUMBER
+            ? "-" + written.substring(1)
+            : written;
     if (!decimalGiven.isEmpty()) {
       int mark = field.indexOf(decimalGiven);
       String whole = mark < 0 ? field : field.substring(0, mark);

@@ -105,8 +105,8 @@ public final class TypeGuess {
   /** A string counts as a field does, but is never a number. Values of mixed kinds are jsonb. */
   public void addJson(JsonNode value) {
     if (value.isTextual()) {
-      hasStrings |= !value.textValue().isEmpty();
       if (!isMissing(value.textValue())) {
+        hasStrings = true;
         vote(ofString(value.textValue()));
       }
     } else if (!value.isNull()) {
@@ -119,7 +119,14 @@ public final class TypeGuess {
     }
   }
 
-  static boolean isMissing(String field) {
+  /** What to add to the error about a field that its column cannot take. */
+  public static String adviceOnNull(String field) {
+    return MISSING.matcher(field).matches()
+        ? "; if this text stands for NULL, give it as the option null"
+        : "";
+  }
+
+  private static boolean isMissing(String field) {
     return field.isEmpty() || MISSING.matcher(field).matches();
   }
 

@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.Minio;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.tables.io.Location;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -16,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -136,6 +143,24 @@ class OnlyNewTest {
   void aPlaceThatMayLeaveRowsUnloadedIsRefused(String statement) throws Exception {
     arrive(1);
     assertFails(sql, load(statement), "0A000").hasMessageContaining("only_new");
+  }
+
+  @Test
+  void anObjectOnS3HasChangedOnlyIfItsContentHas() throws IOException {
+    try (Minio minio = new Minio(drop);
+        ObjectStore bucket =
+            ObjectStores.open("s3://" + Minio.BUCKET + "/drop", minio.settings())) {
+      Function<String, ScanSource.File> upload =
+          content -> {
+            bucket.put("a.csv", content.getBytes(StandardCharsets.UTF_8));
+            return new Location(bucket, "*.csv").expandOnly((_, _) -> true).getFirst();
+          };
+      ScanSource.File loaded = upload.apply("id\n1");
+      Location file = new Location(bucket, "a.csv");
+      assertThat(file.hasSameContent(loaded, upload.apply("id\n1"))).isTrue();
+      assertThat(file.hasSameContent(loaded, file.file())).isTrue();
+      assertThat(file.hasSameContent(loaded, upload.apply("id\n2"))).isFalse();
+    }
   }
 
   @Test
