@@ -173,7 +173,12 @@ public final class Storage implements Scanner, AutoCloseable {
       String format, String path, Map<String, String> options, ZoneId zone, LoadRecord record) {
     TextOptions given = new TextOptions(options, zone);
     return Load.choose(
-        locations.resolve(path), given, record, loadedFiles, reader(format, path, given));
+        format,
+        locations.resolve(path),
+        given,
+        record,
+        loadedFiles,
+        settled -> reader(format, path, settled));
   }
 
   private Function<List<ScanSource.File>, ScanSource.Files> reader(

@@ -115,9 +115,7 @@ final class TextSampling {
     return file;
   }
 
-  /**
-   * The columns that the skim passes over. A load also looks for an empty column's first values.
-   */
+  /** The skim passes over these, and still looks for the first values of an empty column. */
   private Set<String> settled() {
     return Set.copyOf(Maps.filterValues(guesses, TypeGuess::hasValues).keySet());
   }

@@ -29,6 +29,7 @@ public record Load(ScanSource.Files source) {
 
   public static final String ON_CHANGE = "on_change";
 
+  private static final String RECORDS = "records";
   private static final String FEED = "feed of the load";
   private static final String REPLACES = "reloads ";
 
@@ -53,27 +54,36 @@ public record Load(ScanSource.Files source) {
    * @param describe finds the columns of those files, and leaves out all if they have none
    */
   public static Load choose(
+      String format,
       Location location,
       TextOptions options,
       LoadRecord record,
       LoadedFiles segments,
-      Function<List<ScanSource.File>, ScanSource.Files> describe) {
+      Function<TextOptions, Function<List<ScanSource.File>, ScanSource.Files>> describe) {
     OnChange onChange = onChange(options);
     Function<String, Optional<ScanSource.File>> loaded = segments.in(record);
+    LoadRecord.Feed feed =
+        record.feed(format + " " + DATE_PART.matcher(location.uri()).replaceAll("#"));
+    TextOptions settled =
+        feed.records() == null || options.has(RECORDS)
+            ? options
+            : options.with(RECORDS, feed.records());
     ScanSource.Files found =
-        describe.apply(
-            location.expandOnly(
-                (at, now) ->
-                    loaded
-                        .apply(now.uri())
-                        .map(then -> isReloaded(at, then, now, onChange))
-                        .orElse(true)));
+        describe
+            .apply(settled)
+            .apply(
+                location.expandOnly(
+                    (at, now) ->
+                        loaded
+                            .apply(now.uri())
+                            .map(then -> isReloaded(at, then, now, onChange))
+                            .orElse(true)));
     Map<String, String> notes = new HashMap<>(found.options());
     for (ScanSource.File file : found.files()) {
       loaded.apply(file.uri()).ifPresent(then -> notes.put(REPLACES + file.uri(), json(then)));
     }
-    String feed = found.format() + " " + DATE_PART.matcher(location.uri()).replaceAll("#");
-    Map<String, SqlType> types = continued(record.columnsOf(feed), found);
+
+    Map<String, SqlType> types = continued(feed.columns(), found);
     List<Column> typed =
         found.columns().stream()
             .map(
@@ -88,7 +98,7 @@ public record Load(ScanSource.Files source) {
     }
     List<Column> columns =
         types.entrySet().stream().map(each -> new Column(each.getKey(), each.getValue())).toList();
-    notes.put(FEED, json(new LoadRecord.Feed(feed, columns)));
+    notes.put(FEED, json(new LoadRecord.Feed(feed.name(), columns, notes.get(RECORDS))));
     return new Load(
         new ScanSource.Files(found.name(), typed, found.format(), found.files(), notes));
   }
@@ -114,6 +124,13 @@ public record Load(ScanSource.Files source) {
   private static Map<String, SqlType> continued(List<Column> earlier, ScanSource.Files found) {
     Map<String, SqlType> types = new LinkedHashMap<>();
     earlier.forEach(column -> types.put(column.name(), column.type()));
+    // Files of another kind must not pass for rows of NULLs.
+    if (!found.files().isEmpty()
+        && found.columns().stream()
+            .noneMatch(
+                column -> types.containsKey(column.name()) && !found.has(Note.IN_PATH, column))) {
+      types.clear();
+    }
     for (Column column : found.columns()) {
       if (found.has(Note.NO_VALUES, column)) {
         types.putIfAbsent(column.name(), SqlType.UNKNOWN);

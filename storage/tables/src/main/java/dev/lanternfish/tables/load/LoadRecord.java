@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog's entry for what a table has loaded with {@code only_new}. The files are listed in
@@ -30,8 +31,12 @@ public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
   /** A list of so many files, under a key of the store. */
   public record Segment(String key, int files, long bytes) {}
 
-  /** The columns that the files of one pattern have had so far. */
-  public record Feed(String name, List<Column> columns) {}
+  /**
+   * What the files of one pattern have had so far.
+   *
+   * @param records where their JSON has its rows, which only a large file shows by itself
+   */
+  public record Feed(String name, List<Column> columns, @Nullable String records) {}
 
   public static LoadRecord of(CatalogSnapshot catalog, String folder) {
     return catalog.get(PREFIX + folder, LoadRecord.class).orElse(EMPTY);
@@ -48,12 +53,11 @@ public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
     return catalog.contains(PREFIX + folder) ? Change.NONE.delete(PREFIX + folder) : Change.NONE;
   }
 
-  List<Column> columnsOf(String feed) {
+  Feed feed(String name) {
     return feeds.stream()
-        .filter(each -> each.name.equals(feed))
-        .map(Feed::columns)
+        .filter(each -> each.name.equals(name))
         .findFirst()
-        .orElse(List.of());
+        .orElse(new Feed(name, List.of(), null));
   }
 
   /**

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -161,6 +162,24 @@ class OnlyNewTest {
       assertThat(file.hasSameContent(loaded, file.file())).isTrue();
       assertThat(file.hasSameContent(loaded, upload.apply("id\n2"))).isFalse();
     }
+  }
+
+  @Test
+  void aSmallExportIsUnwrappedAsTheLargeOneBeforeItWas() throws Exception {
+    String row = "{\"id\": 1, \"body\": \"" + "x".repeat(1 << 20) + "\"}";
+    arrive(1, "{\"tickets\": [" + String.join(",", Collections.nCopies(20, row)) + "]}");
+    sql.run(load("INSERT INTO t SELECT DISTINCT id FROM @"));
+    arrive(2, "{\"id\": 0, \"tickets\": [{\"id\": 2}]}");
+    sql.run(load("INSERT INTO t SELECT DISTINCT id FROM @"));
+    assertThat(ids("t")).isEqualTo("1 2");
+  }
+
+  @Test
+  void aFileWithNoneOfTheEarlierColumnsIsNotLoadedAsNulls() throws Exception {
+    arrive(1);
+    sql.run(load("INSERT INTO t SELECT id FROM @"));
+    arrive(2, "{\"error\": \"rate limit\"}");
+    assertFails(sql, load("INSERT INTO t SELECT id FROM @"), "42703");
   }
 
   @Test
