@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param queued whether it is waiting for memory
  * @param waitingFor why it is not advancing, if that is known
- * @param progress from 0 to 1, by the rows scanned less those that still wait for answers
+ * @param progress from 0 to 1, by the answers that it needs or, if it needs none, the rows scanned
  * @param rowsDone rows written, or else rows that have reached the coordinator
  * @param bufferedBytes the memory that its tasks hold, on all nodes
  * @param rowsByNode rows put out, by fragment and then by position in its root's descendants

@@ -3,6 +3,7 @@ package dev.lanternfish.plan;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -57,6 +58,14 @@ public sealed interface PlanNode
           inputs().getFirst().isPaced();
       default -> false;
     };
+  }
+
+  /** The first calls that its rows have passed, leaving out the build sides of joins. */
+  default Optional<ModelCall> firstCall() {
+    return inputs().stream()
+        .findFirst()
+        .flatMap(PlanNode::firstCall)
+        .or(() -> this instanceof ModelCall call ? Optional.of(call) : Optional.empty());
   }
 
   /** This node and all below it in the same fragment, parents first. */

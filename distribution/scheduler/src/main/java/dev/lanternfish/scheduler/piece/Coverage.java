@@ -36,6 +36,8 @@ public final class Coverage {
 
   private final long rows;
   private long coveredRows;
+  private long carriedRows;
+  private long answers;
   private long waitingRows;
 
   /**
@@ -100,9 +102,11 @@ public final class Coverage {
       Unit unit = requireNonNull(byId.get(id));
       covered.set(unit.position());
       coveredRows += unit.rows();
+      carriedRows += piece.wasCarriedOver() ? unit.rows() : 0;
       first = Math.min(first, unit.position());
     }
     finished.put(first, piece);
+    answers += piece.wasCarriedOver() ? 0 : piece.answers();
   }
 
   public boolean isComplete() {
@@ -135,6 +139,16 @@ public final class Coverage {
 
   public long coveredRows() {
     return coveredRows;
+  }
+
+  /** The covered rows whose pieces an earlier statement made. */
+  public long carriedRows() {
+    return carriedRows;
+  }
+
+  /** Those of the finished pieces that this statement made. */
+  public long answers() {
+    return answers;
   }
 
   public long waitingRows() {

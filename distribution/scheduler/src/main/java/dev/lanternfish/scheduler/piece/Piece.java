@@ -78,6 +78,10 @@ public record Piece(
     return files.stream().mapToLong(Split::rows).sum();
   }
 
+  boolean wasCarriedOver() {
+    return rowsByNode.isEmpty();
+  }
+
   /** As a later statement keeps it, whose plan has not touched its rows. */
   public Piece carriedOver() {
     return new Piece(

@@ -26,7 +26,6 @@ public record Report(
       new Report(false, null, 0, Duration.ZERO, false, List.of());
 
   /**
-   * @param processedRows rows scanned, less the share that still waits for answers
    * @param waitingRows those that a piece has read ahead and has no answers for yet
    * @param droppedRows those that model predicates have rejected
    * @param exhausted whether a piece has passed on to its calls all that it read ahead
@@ -37,7 +36,7 @@ public record Report(
   public record Task(
       int fragment,
       List<Long> rowsByNode,
-      long processedRows,
+      Funnel funnel,
       long waitingRows,
       long droppedRows,
       long writtenRows,

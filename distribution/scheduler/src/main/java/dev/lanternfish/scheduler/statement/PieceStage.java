@@ -12,6 +12,7 @@ import dev.lanternfish.plan.Project;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.Unit;
+import dev.lanternfish.scheduler.protocol.Funnel;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
@@ -54,6 +55,7 @@ final class PieceStage {
   private final Reserve reserve;
   private final Breadth breadth;
   private final boolean calls;
+  private final CallProgress callProgress;
   private final boolean readsAhead;
   private final @Nullable String folder;
   private final long wantedRows;
@@ -75,6 +77,7 @@ final class PieceStage {
     this.folder = folder;
     breadth = new Breadth(input.fragment);
     calls = input.fragment.has(ModelCall.class);
+    callProgress = CallProgress.of(input.fragment);
     readsAhead = calls && input.shape.dealsSplits();
     wantedRows = folder == null ? Limit.ALL : limitOf(input.fragment.root());
     limited =
@@ -250,15 +253,25 @@ final class PieceStage {
         || age.compareTo(LONGEST_READING) > 0;
   }
 
-  /** From 0 to 1, by the rows that have been read and no longer wait for an answer. */
-  double progress() {
+  /**
+   * From 0 to {@code 1 + callWeight}: the share of its rows that it has read, and that of its
+   * answers that it has, which weighs this much more.
+   */
+  double progress(double callWeight) {
     if (isComplete()) {
-      return 1;
+      return 1 + callWeight;
     }
-    long rows = coverage.coveredRows();
-    for (OpenPiece piece : open) {
-      rows += Math.min(piece.rows(), piece.report().map(Report.Task::processedRows).orElse(0L));
-    }
-    return Math.max((double) rows / coverage.rows(), limited == null ? 0 : limited.progress(open));
+    Funnel tasks =
+        open.stream()
+            .flatMap(piece -> piece.report().stream())
+            .map(Report.Task::funnel)
+            .reduce(Funnel.NONE, Funnel::plus);
+    long rows = coverage.rows() - coverage.carriedRows();
+    long finishedRows = coverage.coveredRows() - coverage.carriedRows();
+    double read = Math.min(1, (double) (finishedRows + tasks.scanned().rows()) / rows);
+    double answered = callProgress.measure(rows, finishedRows, coverage.answers(), tasks);
+    return Math.max(
+        read + callWeight * answered,
+        limited == null ? 0 : (1 + callWeight) * limited.progress(open));
   }
 }

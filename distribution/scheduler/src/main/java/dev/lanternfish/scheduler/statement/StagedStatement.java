@@ -69,8 +69,10 @@ final class StagedStatement implements Execution {
   private static final int LEAST_BUCKETS = 16;
   private static final int MOST_BUCKETS = 256;
 
-  /** In the progress, all the calls together count for this many stages. */
-  private static final int CALLING_WEIGHT = 50;
+  /**
+   * In the progress, calls outweigh reading so far that it only shows that a job has not stalled.
+   */
+  private static final int CALLING_WEIGHT = 1_000_000;
 
   private final ScheduledStatement statement;
   private final Submitter submitter;
@@ -480,10 +482,10 @@ final class StagedStatement implements Execution {
     double progress = 0;
     double weights = 0;
     for (Fragment fragment : fragments) {
-      double weight = 1 + CALLING_WEIGHT * statement.plan.shareOfCalls(fragment);
-      weights += weight;
+      double callWeight = CALLING_WEIGHT * statement.plan.shareOfCalls(fragment);
+      weights += 1 + callWeight;
       if (stages.get(fragment.id()) instanceof PieceStage stage) {
-        progress += weight * stage.progress();
+        progress += stage.progress(callWeight);
       }
     }
     boolean queued = refused && openPieces().allMatch(piece -> piece.report().isEmpty());
@@ -501,7 +503,8 @@ final class StagedStatement implements Execution {
   private Optional<String> storeTrouble() {
     if (openPieces()
         .filter(piece -> piece.startNanos - storeFailedNanos > 0)
-        .anyMatch(piece -> piece.report().filter(task -> task.processedRows() > 0).isPresent())) {
+        .anyMatch(
+            piece -> piece.report().filter(task -> task.funnel().hasAdvanced()).isPresent())) {
       storeFailure = null;
     }
     boolean silent =

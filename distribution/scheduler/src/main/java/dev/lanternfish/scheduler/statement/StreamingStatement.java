@@ -7,12 +7,14 @@ import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.exec.call.ClientDemand;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
+import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.Page;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -260,12 +262,27 @@ final class StreamingStatement implements Execution {
     return tally;
   }
 
-  /** Calls above an exchange may have hardly begun when the scans end, so they are counted too. */
   private double progress(TaskTally tally) {
-    double scanned = tally.processedRows() / Math.max(1.0, statement.splitRows());
-    if (statement.plan.fragments().stream()
-        .noneMatch(fragment -> fragment.has(ModelCall.class) && fragment.scan().isEmpty())) {
+    List<Fragment> fragments = statement.plan.fragments();
+    double scanned =
+        fragments.stream().mapToLong(each -> tally.funnel(each.id()).scanned().rows()).sum()
+            / Math.max(1.0, statement.splitRows());
+    // Until a row is scanned the splits may be unknown, and finding them blocks.
+    if (scanned == 0 || statement.plan.callSites().isEmpty()) {
       return scanned;
+    }
+    return fragments.stream()
+        .filter(fragment -> fragment.has(ModelCall.class))
+        .mapToDouble(
+            each -> statement.plan.shareOfCalls(each) * progressOfCalls(each, tally, scanned))
+        .sum();
+  }
+
+  /** Above an exchange the number of rows is unknown, so the planner's estimate stands in. */
+  private double progressOfCalls(Fragment fragment, TaskTally tally, double scanned) {
+    if (fragment.scan().isPresent()) {
+      long rows = statement.splits(fragment).stream().mapToLong(Split::rows).sum();
+      return CallProgress.of(fragment).measure(rows, 0, 0, tally.funnel(fragment.id()));
     }
     long asked =
         statement.callsBySite().values().stream()

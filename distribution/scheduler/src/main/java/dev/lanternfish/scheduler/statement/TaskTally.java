@@ -4,6 +4,7 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.protocol.Funnel;
 import dev.lanternfish.scheduler.protocol.Report;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -19,7 +20,7 @@ final class TaskTally {
   private final List<long[]> rowsByNode;
   private final Map<Answer.Reason, Long> failedRows = new EnumMap<>(Answer.Reason.class);
   private long bufferedBytes;
-  private long processedRows;
+  private final Map<Integer, Funnel> funnels = new HashMap<>();
   private long writtenRows;
   private long answers;
   private final Set<Integer> answeredSites = new HashSet<>();
@@ -38,7 +39,7 @@ final class TaskTally {
   void add(Report report) {
     bufferedBytes += report.bufferedBytes();
     for (Report.Task task : report.tasks()) {
-      processedRows += task.processedRows();
+      funnels.merge(task.fragment(), task.funnel(), Funnel::plus);
       answers += task.answers();
       add(task.sites());
       add(task.fragment(), task.rowsByNode(), task.writtenRows(), task.failedRows());
@@ -73,8 +74,8 @@ final class TaskTally {
     return bufferedBytes;
   }
 
-  long processedRows() {
-    return processedRows;
+  Funnel funnel(int fragment) {
+    return funnels.getOrDefault(fragment, Funnel.NONE);
   }
 
   SiteOutcomes sites() {

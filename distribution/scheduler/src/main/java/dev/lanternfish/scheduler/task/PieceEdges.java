@@ -79,10 +79,8 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
     for (int i = 0; i < sources.size(); i++) {
       inputs.put(sources.get(i), piece.inputs().get(i));
     }
-    for (PlanNode node = spec.fragment().root();
-        piece.readsAhead() && !node.inputs().isEmpty();
-        node = node.inputs().getFirst()) {
-      beforeCalls = node instanceof ModelCall call ? call.input() : beforeCalls;
+    if (piece.readsAhead()) {
+      beforeCalls = spec.fragment().root().firstCall().map(ModelCall::input).orElse(null);
     }
     readsAhead = beforeCalls != null;
     edges.requests =
@@ -146,7 +144,7 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
         transform,
         node,
         // What every piece reads is no part of the progress.
-        input.isShared() ? new LongAdder() : edges.scannedRows);
+        input.isShared() ? new ScanCounts(false) : edges.scanned);
   }
 
   private Function<Split, PageSource> within(

@@ -17,7 +17,6 @@ import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.Page;
 import io.trino.spi.connector.SourcePage;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,7 @@ final class ScanOperator implements SourceOperator {
   private final RowFilters filters;
   private final PageProcessor processor;
   private final @Nullable RowKeys rowKeys;
-  private final LongAdder scannedRows;
+  private final ScanCounts.Meter meter;
   private final Runnable onClose;
   private final TaskMemory taskMemory;
   private long readerBytes;
@@ -60,6 +59,7 @@ final class ScanOperator implements SourceOperator {
   private CompletableFuture<?> timer = NOT_BLOCKED;
   private boolean pulledSinceTimer;
   private int readRows;
+  private long splitRows;
   private int shortages;
   private long waitedMillis;
   private boolean refused;
@@ -72,7 +72,7 @@ final class ScanOperator implements SourceOperator {
       RowFilters filters,
       PageProcessor processor,
       @Nullable RowKeys rowKeys,
-      LongAdder scannedRows,
+      ScanCounts.Meter meter,
       Runnable onClose) {
     this.onClose = onClose;
     this.rowKeys = rowKeys;
@@ -80,7 +80,7 @@ final class ScanOperator implements SourceOperator {
     this.open = open;
     this.filters = filters;
     this.processor = processor;
-    this.scannedRows = scannedRows;
+    this.meter = meter;
     taskMemory = context.task().memory();
     memory = taskMemory.defersMinimums() ? null : context.memory();
     readerBytes = context.memory().minimumBytes();
@@ -110,7 +110,10 @@ final class ScanOperator implements SourceOperator {
       park();
       return null;
     }
-    scannedRows.add(readRows);
+    meter.pageRead(readRows, page != null && page.getPositionCount() > 0);
+    if (reader == null) {
+      meter.splitEnded(splitRows);
+    }
     return page == null || rowKeys == null ? page : rowKeys.append(page);
   }
 
@@ -180,6 +183,7 @@ final class ScanOperator implements SourceOperator {
       if (split != null) {
         reader = new SplitReader(() -> open.apply(split));
         reader.reportMemory(this::hold);
+        splitRows = split.rows();
         if (rowKeys != null) {
           rowKeys.startPart(split.file().uri(), split.start());
         }

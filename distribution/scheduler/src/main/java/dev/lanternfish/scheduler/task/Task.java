@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.task;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.exec.Futures;
@@ -34,6 +35,7 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.scheduler.exchange.RemoteInlet;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Assignment;
+import dev.lanternfish.scheduler.protocol.Funnel;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
@@ -244,7 +246,7 @@ final class Task {
     // A scan, a filter and a projection run as one operator, which counts as the topmost.
     for (int i = 0; i < rows.size(); i++) {
       if (nodes.get(i) instanceof Scan) {
-        rows.set(i, Math.max(rows.get(i), edges.scannedRows.sum()));
+        rows.set(i, Math.max(rows.get(i), edges.scanned.read.sum()));
       } else if (i > 0 && nodes.get(i) instanceof Filter && nodes.get(i - 1) instanceof Project) {
         rows.set(i, Math.max(rows.get(i), rows.get(i - 1)));
       }
@@ -257,7 +259,7 @@ final class Task {
     return new Report.Task(
         spec.fragment().id(),
         rows,
-        (long) (edges.scannedRows.sum() * decided),
+        funnel(nodes, rows),
         (long) Math.ceil(read * (1 - decided)),
         counters.droppedRows(),
         edges.writtenRows.sum(),
@@ -268,6 +270,17 @@ final class Task {
         counters.waitsForQuota(),
         whole ? requireNonNull(piece).pages() : List.of(),
         whole ? requireNonNull(piece).files() : List.of());
+  }
+
+  private Funnel funnel(List<PlanNode> nodes, List<Long> rowsByNode) {
+    PlanNode beforeCalls = spec.fragment().root().firstCall().map(ModelCall::input).orElse(null);
+    int place = Iterables.indexOf(nodes, node -> node == beforeCalls);
+    return new Funnel(
+        edges.scanned.covered.seen(),
+        place < 0 || rowsByNode.isEmpty() ? 0 : rowsByNode.get(place),
+        counters.startedRows().seen(),
+        counters.asked(),
+        counters.answers());
   }
 
   void raise(TaskMethods.Allowance allowance) {

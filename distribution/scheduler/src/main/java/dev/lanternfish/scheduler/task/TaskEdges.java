@@ -53,7 +53,7 @@ final class TaskEdges implements OperatorPlanner {
   final List<RemoteOutlet> outlets = new ArrayList<>();
   final List<RemoteInlet> inlets = new ArrayList<>();
 
-  final LongAdder scannedRows = new LongAdder();
+  final ScanCounts scanned;
   final LongAdder writtenRows = new LongAdder();
 
   /** A piece says in each how much it has read. */
@@ -71,6 +71,7 @@ final class TaskEdges implements OperatorPlanner {
   TaskEdges(TaskSpec spec, TaskSite site) {
     this.spec = spec;
     this.site = site;
+    scanned = new ScanCounts(spec.fragment().scan().isPresent());
     requests =
         () -> new TaskMethods.SplitRequest(site.assignment().id(), spec.fragment().id(), 0, 0);
   }
@@ -114,7 +115,7 @@ final class TaskEdges implements OperatorPlanner {
         filters,
         transform,
         node,
-        scannedRows);
+        scanned);
   }
 
   private CompletableFuture<?> announce(Expr filter) {
@@ -143,7 +144,7 @@ final class TaskEdges implements OperatorPlanner {
       List<ScanFilter> filters,
       Transform transform,
       PlanNode node,
-      LongAdder readRows) {
+      ScanCounts counts) {
     boolean keyed = RowKeys.areWanted(spec.fragment(), node);
     return new Pipeline(drivers)
         .then(
@@ -158,7 +159,7 @@ final class TaskEdges implements OperatorPlanner {
                     keyed
                         ? new RowKeys(spec.fragment().id(), site.node().storage()::lastingName)
                         : null,
-                    readRows,
+                    counts.newMeter(),
                     countScan()));
   }
 

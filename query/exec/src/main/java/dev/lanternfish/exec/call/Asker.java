@@ -39,6 +39,7 @@ final class Asker {
   private final DiskBuffer disk;
   private final boolean keepOpenings;
   private boolean keepCalls = true;
+  private long asked;
 
   Asker(
       ModelCaller caller,
@@ -55,6 +56,11 @@ final class Asker {
     this.backlogs = backlogs;
     this.route = route;
     this.inbox = inbox;
+  }
+
+  /** How many answers its rows have needed so far. */
+  long asked() {
+    return asked;
   }
 
   /** Sends rows to a stop, and returns by how many bytes they grew. */
@@ -91,6 +97,7 @@ final class Asker {
       int calls = 0;
       for (int i = 0; i < questions.size(); i++) {
         if (arguments.get(i).get(position) instanceof List<Object> values) {
+          asked++;
           row.answers[i] = questions.get(i).guess(values);
           calls += row.answers[i] == null ? 1 : 0;
           guessed[i] = row.answers[i] != null;

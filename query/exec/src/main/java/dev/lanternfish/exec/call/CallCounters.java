@@ -28,6 +28,8 @@ public final class CallCounters {
   private final AtomicLong decidedRows = new AtomicLong();
 
   private final AtomicLong droppedRows = new AtomicLong();
+  private final AtomicLong asked = new AtomicLong();
+  private final RowCount startedRows = new RowCount();
   private final LongAdder slackWaitNanos;
 
   /**
@@ -53,6 +55,20 @@ public final class CallCounters {
 
   void answered(int count) {
     answers.addAndGet(count);
+  }
+
+  /** How many answers its rows have asked for. */
+  public long asked() {
+    return asked.get();
+  }
+
+  void askedFor(long count) {
+    asked.addAndGet(count);
+  }
+
+  /** The rows that the task's first call operator has taken up. */
+  public RowCount startedRows() {
+    return startedRows;
   }
 
   /** Whether more tasks would only lengthen the queue for permits. */

@@ -65,6 +65,7 @@ final class CallOperator implements Operator {
   private final ModelSettings settings;
   private final ModelCaller caller;
   private final CallCounters counters;
+  private final RowCount.Meter started;
   private final ClientDemand demand;
   private final GateFailures.@Nullable Listener gate;
   private final Reservation memory;
@@ -109,6 +110,8 @@ final class CallOperator implements Operator {
     this.demand = demand;
     settings = context.statement().models();
     counters = environment.counters();
+    started =
+        (node.input().firstCall().isEmpty() ? counters.startedRows() : new RowCount()).newMeter();
     boolean filters = node.steps().stream().anyMatch(step -> step.keep() != null);
     boolean ahead = node.pace() == Pace.AHEAD;
     limitWindow =
@@ -235,7 +238,9 @@ final class CallOperator implements Operator {
     startedRows += count;
     waitingRows += count;
     long before = startedBytes();
+    long askedBefore = asker.asked();
     moveOn(NO_STEPS, route.widen(taken), rows);
+    started.add(count, asker.asked() > askedBefore);
     bytesPerRow = (startedBytes() - before) / count;
     inputPosition += count;
     if (inputPosition == page.getPositionCount()) {
@@ -372,7 +377,9 @@ final class CallOperator implements Operator {
       decide(rows, WaitingRow.Fate.KEPT);
       exit.keep(wide, rows);
     } else {
+      long askedBefore = asker.asked();
       waitingBytes += asker.ask(stop, wide, rows, waitingBytes > SPOOL_BEYOND_BYTES);
+      counters.askedFor(asker.asked() - askedBefore);
     }
   }
 
