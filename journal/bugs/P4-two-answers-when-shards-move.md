@@ -1,7 +1,7 @@
 # P4. One text gets two answers in one statement
 Status: fixed
 Found by: an independent tester (a model), checking a record against every promise
-Test: `OutcomesTest.aNewOwnerFindsTheAnswersThatAreNotInTheStoreYet`, `OutcomesTest.aNewOwnerWaitsForTheRequestsThatTheLastOneHasOpen`, `OutcomesTest.anOwnerThatIsLostBeforeItsUploadChangesNoAnswer`, `OutcomesTest.norDoesOneWhoseShardsGoToAWorkerThatNeverKnewIt`, `AnswerStoreTest.workersThatAreCutFromEachOtherAskThroughTheLeader`, `GatewaysTest.anAnswerDatesFromItsRequestSoALateOneReplacesNoOther`
+Test: `OutcomesTest.aNewOwnerFindsTheAnswersThatAreNotInTheStoreYet`, `OutcomesTest.aNewOwnerWaitsForTheRequestsThatTheLastOneHasOpen`, `OutcomesTest.anOwnerThatIsLostBeforeItsUploadChangesNoAnswer`, `OutcomesTest.aLostOwnersAnswersAreFoundByAWorkerThatNeverKnewIt`, `AnswerStoreTest.workersThatAreCutFromEachOtherAskThroughTheLeader`, `GatewaysTest.anAnswerDatesFromItsRequestSoALateOneReplacesNoOther`
 
 ## While the last owner is alive
 

@@ -1,7 +1,7 @@
 # Z450. When a shard moves, a call that fails at the old owner is bought again
 Status: fixed
 Found by: an independent tester (a model), on the fixes of stored answers
-Test: `OutcomesTest.aNewOwnerTakesTheFailuresThatItWaitedFor`, `OutcomesTest.andThoseThatCameAfterItsFirstLookUpInTheirShard`
+Test: `OutcomesTest.aNewOwnerTakesTheFailuresThatItWaitedFor`, `OutcomesTest.aNewOwnerTakesTheFailuresThatCameAfterItsFirstLookUpInTheirShard`
 
 **How it showed.** A quota was raised during a job, which added owners. Then 2 to 8 of 3,000 texts had NULL in some rows and an answer in others. The tests' gateway got 73 requests where 60 were due, and 2,071 where 2,060 were.
 

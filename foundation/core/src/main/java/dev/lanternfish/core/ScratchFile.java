@@ -11,6 +11,8 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -46,6 +48,20 @@ public final class ScratchFile implements AutoCloseable {
   /** For code that is not given a node's directory. */
   public static ScratchFile temporary() {
     return new ScratchFile(Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** Memory that the system may page out to the disk. Closing the arena frees both. */
+  public static MemorySegment mapZeros(Path directory, long bytes, Arena arena) {
+    try (var file = new ScratchFile(directory)) {
+      // Written out, so that a full disk fails here and not at some later access to the memory.
+      Slice zeros = Slices.allocate((int) Math.min(bytes, TRANSFER_BYTES));
+      for (long offset = 0; offset < bytes; offset += zeros.length()) {
+        file.write(offset, zeros);
+      }
+      return file.channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes, arena);
+    } catch (IOException e) {
+      throw ScratchException.of(e);
+    }
   }
 
   /**

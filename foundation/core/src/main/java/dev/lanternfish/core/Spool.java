@@ -26,6 +26,10 @@ public final class Spool implements AutoCloseable {
     this.directory = directory;
   }
 
+  public Path directory() {
+    return directory;
+  }
+
   private static final class Segment {
     final ScratchFile file;
     int entries;

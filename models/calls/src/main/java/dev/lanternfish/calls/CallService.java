@@ -6,6 +6,11 @@ import dev.lanternfish.calls.answers.DiskAnswers;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.calls.flight.VectorSpaces;
+import dev.lanternfish.calls.outcomes.HomeDirectories;
+import dev.lanternfish.calls.outcomes.HomeDirectory;
+import dev.lanternfish.calls.outcomes.Homes;
+import dev.lanternfish.calls.outcomes.OutcomeStorage;
+import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.calls.send.HttpTransmitter;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.DailySpending;
@@ -38,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class CallService implements ModelCalls, AutoCloseable {
   private static final Method<CacheNamespace, Void> ERASE =
       new Method<>("calls.erase", CacheNamespace.class, Void.class, Duration.ofSeconds(10));
-  private static final Method<String, Void> AWAIT_UPLOAD =
-      new Method<>("calls.await-upload", String.class, Void.class, Duration.ofSeconds(60));
 
   /**
    * @param directory for a worker's answers
@@ -68,9 +71,12 @@ public final class CallService implements ModelCalls, AutoCloseable {
   private final Loop loop = Loop.on(thread);
   private final Spool spool;
   private final CallPath path;
+  private final HomeDirectories directories;
 
   /** Only a worker has these. */
   private final @Nullable AnswerStore answers;
+
+  private final @Nullable Homes homes;
 
   /** Registers its handlers, so it must be made before the node joins the cluster. */
   public CallService(Rpc rpc, Cluster cluster, ObjectStore store, Config config) {
@@ -80,6 +86,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
     Flusher flusher = new Flusher(loop);
     spool =
         new Spool(config.directory().resolveSibling(config.directory().getFileName() + "-texts"));
+    var outcomeStorage = new OutcomeStorage(store, Thread::startVirtualThread, rpc, loop);
+    directories = new HomeDirectories(rpc, cluster.membership(), loop, outcomeStorage);
     Owner.Resources worker = null;
     if (cluster.membership().self().role() == Member.Role.WORKER) {
       long uploadBytes = config.queueBytes() / 4;
@@ -92,10 +100,12 @@ public final class CallService implements ModelCalls, AutoCloseable {
           new AnswerStore(
               node, new DiskAnswers(config.directory(), limits, store, node), limits, spool);
       answers = kept;
+      homes = new Homes(node, kept, outcomeStorage, spool);
       worker =
           new Owner.Resources(
               kept,
               new VectorSpaces(store, Thread::startVirtualThread),
+              homes,
               (gateway, onReady) ->
                   new HttpTransmitter(transport, gateway, config.environment(), onReady),
               spool,
@@ -105,9 +115,10 @@ public final class CallService implements ModelCalls, AutoCloseable {
           (_, namespace) ->
               CompletableFuture.supplyAsync(() -> kept.erase(namespace), thread)
                   .thenCompose(Function.identity()));
-      rpc.handle(AWAIT_UPLOAD, (_, _) -> kept.uploaded());
+
     } else {
       answers = null;
+      homes = null;
       Detours.forwardOn(rpc);
     }
     path = new CallPath(rpc, cluster, loop, flusher, spool, worker);
@@ -116,14 +127,20 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   @Override
-  public ModelCaller caller(StatementContext statement) {
-    return path.router.caller(statement);
+  public ModelCaller caller(StatementContext statement, long epoch) {
+    return path.router.caller(statement, epoch);
   }
 
   @Override
   public StatementCalls open(StatementContext statement, long maxHedgesPerSite) {
     Ledgers.Open ledger = path.ledgers.open(statement, maxHedgesPerSite);
+    HomeDirectory directory = directories.open(statement);
     return new StatementCalls() {
+      @Override
+      public StatementOutcomes outcomes() {
+        return directory;
+      }
+
       @Override
       public void isSmallUpTo(long calls) {
         ledger.isSmallUpTo(calls);
@@ -151,7 +168,9 @@ public final class CallService implements ModelCalls, AutoCloseable {
 
       @Override
       public void close() {
-        ledger.settle().join();
+        try (directory) {
+          ledger.settle().join();
+        }
       }
     };
   }
@@ -166,15 +185,16 @@ public final class CallService implements ModelCalls, AutoCloseable {
     path.ledgers.reportTo(daily);
   }
 
-  @Override
-  public CompletableFuture<Void> answersUploaded(Peer worker) {
-    return rpc.call(worker, AWAIT_UPLOAD, "");
+  /** Completes once no statement's table of outcomes depends on this node, which is draining. */
+  public CompletableFuture<Void> handedOver() {
+    return homes == null ? CompletableFuture.completedFuture(null) : homes.handedOver();
   }
 
   @Override
   public void erase(CacheNamespace namespace) {
     AnswerStore.retire(store, namespace, () -> eraseOnWorkers(namespace));
     VectorSpace.erase(store, namespace);
+    OutcomeStorage.erase(store, namespace);
   }
 
   /** A worker that misses this learns of it from the store. */

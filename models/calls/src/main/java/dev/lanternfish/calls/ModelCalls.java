@@ -5,13 +5,15 @@ import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.statement.StatementContext;
-import dev.lanternfish.net.Peer;
-import java.util.concurrent.CompletableFuture;
 
 /** What the rest of a node sees of the model calls. */
 public interface ModelCalls {
-  /** A way to the models for one task of a statement that its coordinator has opened. */
-  ModelCaller caller(StatementContext statement);
+  /**
+   * A way to the models for one task of a statement that its coordinator has opened.
+   *
+   * @param epoch from {@link StatementCalls#outcomes}, when the task was started
+   */
+  ModelCaller caller(StatementContext statement, long epoch);
 
   /**
    * Starts a statement's books, on its coordinator, once for all its attempts. A statement that
@@ -28,9 +30,6 @@ public interface ModelCalls {
 
   /** Has the statements that are opened from now on report there, and keep within its limits. */
   void reportTo(DailySpending daily);
-
-  /** Completes once the store has every answer that the worker has given out so far. */
-  CompletableFuture<Void> answersUploaded(Peer worker);
 
   /** Deletes the answers of a model's past generation from the store and the nodes. Blocks. */
   void erase(CacheNamespace retired);

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls;
 
+import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.net.Peer;
 import java.util.Map;
@@ -12,6 +13,8 @@ public interface StatementCalls extends AutoCloseable {
 
   /** Lets it pass large statements in the queues, until it has made so many calls. */
   void isSmallUpTo(long calls);
+
+  StatementOutcomes outcomes();
 
   /** By call site id. */
   Map<Integer, CallStats> bySite();

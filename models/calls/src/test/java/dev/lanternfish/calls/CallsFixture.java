@@ -214,7 +214,7 @@ abstract class CallsFixture {
     final StatementContext context;
     final StatementCalls calls;
     private final StatementLeases.Grant grant;
-    private final ModelCaller caller;
+    private ModelCaller caller;
     private long row;
     private boolean finished;
 
@@ -224,7 +224,7 @@ abstract class CallsFixture {
               id, "coordinator", "ana", job, Instant.now(), ZoneOffset.UTC, settings);
       grant = control.leases.grant(id);
       calls = coordinator.calls.open(context, maxHedges);
-      caller = coordinator.calls.caller(context);
+      caller = coordinator.calls.caller(context, calls.outcomes().epoch().id());
       statements.add(this);
     }
 
@@ -236,6 +236,13 @@ abstract class CallsFixture {
 
     List<CompletableFuture<Answer>> askAll(CallSite site, List<String> texts) {
       return texts.stream().map(text -> ask(site, text)).toList();
+    }
+
+    /** Begins another attempt, as the scheduler does after a loss. */
+    Statement replay() {
+      caller.close();
+      caller = coordinator.calls.caller(context, calls.outcomes().epoch().id());
+      return this;
     }
 
     CallStats finish() {

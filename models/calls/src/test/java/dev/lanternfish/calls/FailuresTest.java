@@ -139,11 +139,15 @@ class FailuresTest extends CallsFixture {
   @Test
   void callsOfALostOwnerAreAskedElsewhere() {
     gateway.configure(Map.of("stalled", true));
-    var answers = statement().askAll(summarize(), TEXTS);
+    Statement statement = statement();
+    statement.askAll(summarize(), TEXTS);
+    var epoch = statement.calls.outcomes().epoch();
     await().until(() -> gateway.stats().inFlight == 300);
     long lost = workers.getFirst().calls.callsInFlight();
 
     workers.getFirst().stop();
+    get(epoch.ended());
+    var answers = statement.replay().askAll(summarize(), TEXTS);
     gateway.configure(Map.of("stalled", false));
 
     assertAnswered(TEXTS, answers);

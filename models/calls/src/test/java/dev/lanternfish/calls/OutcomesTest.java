@@ -210,7 +210,7 @@ class OutcomesTest extends CallsFixture {
   }
 
   @Test
-  void andThoseThatCameAfterItsFirstLookUpInTheirShard() {
+  void aNewOwnerTakesTheFailuresThatCameAfterItsFirstLookUpInTheirShard() {
     List<String> stored = rows("stored", 2000);
     run(NO_HEDGING, summarize(), stored);
     gateway.configure(Map.of("stalled", true));
@@ -236,11 +236,11 @@ class OutcomesTest extends CallsFixture {
     workers.getFirst().stop();
     store.refusesWrites = false;
 
-    assertThat(ask(open)).isEqualTo(first);
+    assertThat(ask(open.replay())).isEqualTo(first);
   }
 
   @Test
-  void norDoesOneWhoseShardsGoToAWorkerThatNeverKnewIt() {
+  void aLostOwnersAnswersAreFoundByAWorkerThatNeverKnewIt() {
     store.refusesWrites = true;
     Statement open = statement(Cache.ON);
     List<Answer> first = ask(open);
@@ -248,7 +248,7 @@ class OutcomesTest extends CallsFixture {
     workers.getLast().stop();
     rows("new", 3).forEach(this::startWorker);
 
-    assertThat(ask(open)).isEqualTo(first);
+    assertThat(ask(open.replay())).isEqualTo(first);
     assertThat(gateway.stats().arrivals).isEqualTo(TEXTS.size());
     store.refusesWrites = false;
   }

@@ -16,7 +16,6 @@ import dev.lanternfish.cluster.node.ControlPlane;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.engine.session.CollectingClient;
-import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.pgwire.Client;
@@ -30,7 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -173,7 +171,7 @@ class EarlyCancelTest {
 
   private static final class NoCalls implements ModelCalls {
     @Override
-    public ModelCaller caller(StatementContext statement) {
+    public ModelCaller caller(StatementContext statement, long epoch) {
       throw new UnsupportedOperationException();
     }
 
@@ -184,11 +182,6 @@ class EarlyCancelTest {
 
     @Override
     public void reportTo(DailySpending daily) {}
-
-    @Override
-    public CompletableFuture<Void> answersUploaded(Peer worker) {
-      throw new UnsupportedOperationException();
-    }
 
     @Override
     public void erase(CacheNamespace retired) {}

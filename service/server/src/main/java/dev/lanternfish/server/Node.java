@@ -55,11 +55,14 @@ public final class Node implements AutoCloseable {
   /** Within the 30 s that process managers commonly allow. What is left then is replayed. */
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(25);
 
+  private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
+
   private final Closer services = Closer.create();
   private final NodeMetrics metrics = new NodeMetrics();
   private final Endpoints endpoints = new Endpoints(metrics);
   private final ControlPlane cluster;
   private final TaskHost tasks;
+  private final CallService calls;
 
   /**
    * Returns once the node has joined its cluster and serves. A failure leaves threads behind, so
@@ -133,7 +136,7 @@ public final class Node implements AutoCloseable {
             sql == null ? 0 : sql.port(),
             http.port());
     cluster = own(new ControlPlane(rpc, store, catalog, self, load));
-    CallService calls =
+    calls =
         own(
             new CallService(
                 rpc,
@@ -192,6 +195,11 @@ public final class Node implements AutoCloseable {
     if (self().role() == Member.Role.WORKER) {
       LOG.info("Draining");
       CompletableFuture.allOf(cluster.drain(), tasks.drain())
+          .thenCompose(
+              _ ->
+                  calls
+                      .handedOver()
+                      .completeOnTimeout(null, HAND_OVER_LIMIT.toSeconds(), TimeUnit.SECONDS))
           .completeOnTimeout(null, DRAIN_LIMIT.toSeconds(), TimeUnit.SECONDS)
           .join();
     }

@@ -1,5 +1,8 @@
 package dev.lanternfish.scheduler.piece;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.lanternfish.calls.outcomes.OutcomeSeries;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -7,6 +10,7 @@ import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -28,8 +32,15 @@ public final class PieceLog {
 
   /**
    * @param dealt by stage, how many of its units had been given to pieces
+   * @param outcomes where the job's table of outcomes is saved, with every entry that these pieces
+   *     used
    */
-  record Segment(List<Piece> pieces, Map<String, Integer> dealt) {}
+  record Segment(List<Piece> pieces, Map<String, Integer> dealt, List<OutcomeSeries> outcomes) {
+    /** Format 2 has no outcomes. */
+    Segment {
+      outcomes = requireNonNullElse(outcomes, List.of());
+    }
+  }
 
   private final ObjectStore store;
   private final String folder;
@@ -38,6 +49,7 @@ public final class PieceLog {
   private final Object writing = new Object();
   private final List<Piece> pieces = new ArrayList<>();
   private final Map<String, Integer> dealt = new HashMap<>();
+  private final Map<String, OutcomeSeries> outcomes = new LinkedHashMap<>();
   private List<String> segments;
 
   /**
@@ -82,10 +94,15 @@ public final class PieceLog {
     return dealt.getOrDefault(stage, 0);
   }
 
+  public synchronized List<OutcomeSeries> outcomes() {
+    return List.copyOf(outcomes.values());
+  }
+
   /** If it throws, the pieces may or may not count, and may be recorded again. */
-  public void record(List<Piece> finished, Map<String, Integer> nowDealt) {
+  public void record(
+      List<Piece> finished, Map<String, Integer> nowDealt, List<OutcomeSeries> saved) {
     synchronized (writing) {
-      append(new Segment(finished, nowDealt));
+      append(new Segment(finished, nowDealt, saved));
     }
   }
 
@@ -108,12 +125,16 @@ public final class PieceLog {
   private synchronized Segment allAnd(Segment added) {
     Map<String, Integer> allDealt = new HashMap<>(dealt);
     allDealt.putAll(added.dealt());
-    return new Segment(Stream.concat(pieces.stream(), added.pieces().stream()).toList(), allDealt);
+    return new Segment(
+        Stream.concat(pieces.stream(), added.pieces().stream()).toList(),
+        allDealt,
+        Stream.concat(outcomes.values().stream(), added.outcomes().stream()).toList());
   }
 
   private synchronized void add(Segment segment) {
     pieces.addAll(segment.pieces());
     dealt.putAll(segment.dealt());
+    segment.outcomes().forEach(series -> series.mergeInto(outcomes));
   }
 
   /** The pieces of a segment that is lost, as all are in a restored store, are done again. */
@@ -126,7 +147,7 @@ public final class PieceLog {
         throw e;
       }
       LOG.warn("Some finished pieces will be done again: {}", e.getMessage());
-      return new Segment(List.of(), Map.of());
+      return new Segment(List.of(), Map.of(), List.of());
     }
   }
 }

@@ -13,6 +13,7 @@ import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.tables.spi.Split;
@@ -30,6 +31,12 @@ import java.util.function.Function;
 public final class StageKey {
   /** Raise it when staged files, or the pages in them, change their form. */
   private static final int FORMAT = 3;
+
+  /**
+   * Copies of a call must agree, so their pieces count only if they were recorded with their
+   * outcomes.
+   */
+  private static final int FORMAT_WITH_COPIED_CALLS = FORMAT + 1;
 
   /** Leaves out what may change between runs without changing a row. */
   private static final ObjectMapper ESSENTIALS =
@@ -56,7 +63,7 @@ public final class StageKey {
     try {
       byte[] plan = ESSENTIALS.writeValueAsBytes(fragment);
       return Hashing.sha256()
-          .hashBytes(Bytes.concat(plan, Json.write(List.of(FORMAT, buckets, shared))))
+          .hashBytes(Bytes.concat(plan, Json.write(List.of(formatOf(fragment), buckets, shared))))
           .toString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -69,6 +76,18 @@ public final class StageKey {
     return TimeReads.mayOccurIn(fragment)
         ? Hashing.sha256().hashString(key + now, UTF_8).toString()
         : key;
+  }
+
+  private static int formatOf(Fragment fragment) {
+    boolean copies =
+        fragment
+            .root()
+            .descendants()
+            .anyMatch(
+                node ->
+                    node instanceof ModelCall call
+                        && call.asks().stream().anyMatch(ask -> ask.site().original() != null));
+    return copies ? FORMAT_WITH_COPIED_CALLS : FORMAT;
   }
 
   public static long unitId(Split split) {

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param id unique in the cluster, so nothing of one attempt can be taken for another's
  * @param calling whether the statement calls models
+ * @param epoch that of the statement's table of outcomes
  * @param fewRows whether its result is too small for its client to hold it up
  * @param slack how many rows more than are wanted a model predicate may have undecided
  * @param turns the order in which the scans start if there is no room for them all at once
@@ -17,6 +18,7 @@ public record Assignment(
     long id,
     StatementContext statement,
     boolean calling,
+    long epoch,
     Reserve reserve,
     boolean fewRows,
     long slack,

@@ -9,10 +9,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A piece that has been dealt and does not count yet. Its statement's lock guards it. */
 final class OpenPiece {
+  record Unsaved(Report lastReport, CompletableFuture<Long> savedIn) {}
+
   final Placement placement;
   final Coverage.Line line;
   final List<Unit> units = new ArrayList<>();
@@ -30,11 +33,8 @@ final class OpenPiece {
   /** Its part of a LIMIT. */
   Allowance allowance = Allowance.NONE;
 
-  /** Null if it counts as soon as its task has finished. */
-  @Nullable UploadWait uploads;
-
-  /** Its task's last report, while it waits for those. */
-  @Nullable Report finished;
+  /** Set once its task has ended, while it waits for its outcomes to be saved. */
+  @Nullable Unsaved unsaved;
 
   OpenPiece(Placement placement, Coverage.Line line, boolean fed) {
     this.placement = placement;

@@ -54,7 +54,7 @@ final class PieceStage {
   private final ScheduledStatement statement;
   private final Reserve reserve;
   private final Breadth breadth;
-  private final boolean calls;
+  final boolean calls;
   private final CallProgress callProgress;
   private final boolean readsAhead;
   private final @Nullable String folder;
@@ -101,6 +101,16 @@ final class PieceStage {
     return coverage.isComplete()
         || (wantedRows != Limit.ALL
             && coverage.finished().stream().mapToLong(Piece::stagedRows).sum() >= wantedRows);
+  }
+
+  /** Whether it cannot go on, or end, until the pieces that have ended count. */
+  boolean waitsForSave() {
+    return open.stream().anyMatch(piece -> piece.unsaved != null)
+        && (limited != null || wantedRows != Limit.ALL || haveAllEnded());
+  }
+
+  boolean haveAllEnded() {
+    return open.stream().allMatch(piece -> piece.unsaved != null);
   }
 
   /** Opens the pieces that have both a unit and a lane. The caller starts them. */
@@ -150,7 +160,7 @@ final class PieceStage {
   }
 
   private boolean isInLane(OpenPiece piece) {
-    return !readsAhead || !piece.isExhausted();
+    return piece.unsaved == null && (!readsAhead || !piece.isExhausted());
   }
 
   private OpenPiece openPiece(

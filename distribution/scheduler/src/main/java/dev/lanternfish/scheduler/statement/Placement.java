@@ -29,6 +29,10 @@ final class Placement {
 
   final long id;
   final Peer node;
+
+  /** That of the statement's table of outcomes. */
+  final long epoch;
+
   final List<TaskSpec> tasks;
 
   private final ScheduledStatement statement;
@@ -45,6 +49,7 @@ final class Placement {
       List<TaskSpec> tasks) {
     this.id = statement.scheduler.nextId();
     this.statement = statement;
+    this.epoch = statement.epoch().id();
     this.reserve = reserve;
     this.splits = splits;
     this.node = node;
@@ -62,6 +67,7 @@ final class Placement {
             id,
             statement.context,
             statement.callsModels(),
+            epoch,
             reserve,
             statement.returnsFewRows(),
             statement.predicateSlack,

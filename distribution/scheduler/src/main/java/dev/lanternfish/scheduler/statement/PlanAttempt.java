@@ -76,6 +76,7 @@ final class PlanAttempt implements Placement.Splits {
     if (!buffers.tryAdmit()) {
       return false;
     }
+    statement.renewEpoch();
     Map<Placement, CompletableFuture<Boolean>> first = new LinkedHashMap<>();
     for (Placement placement : firstPlacements()) {
       first.put(placement, prepare(placement, failure::complete));
@@ -102,7 +103,15 @@ final class PlanAttempt implements Placement.Splits {
     }
     first.keySet().forEach(this::start);
     scheduleTick();
+    statement.epoch().ended().thenAcceptAsync(this::lostOutcomes, Thread::startVirtualThread);
     return true;
+  }
+
+  /** Rows that are still to come might get other outcomes than the earlier ones did. */
+  private void lostOutcomes(Peer home) {
+    fail(
+        AssignmentFailure.of(
+            new PeerLostException(home, "it had outcomes of the statement's model calls"), home));
   }
 
   /** The coordinator's comes first, since it is the cheapest to be refused by. */

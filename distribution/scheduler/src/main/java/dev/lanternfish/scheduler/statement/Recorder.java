@@ -1,6 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.calls.outcomes.OutcomeSeries;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
@@ -29,6 +30,10 @@ final class Recorder {
   private final Semaphore urgent = new Semaphore(0);
   private final List<Piece> waiting = new ArrayList<>();
   private final Map<String, Integer> dealt = new HashMap<>();
+
+  /** As they were saved when the last piece finished. The next run forgets any later ones. */
+  private List<OutcomeSeries> outcomes = List.of();
+
   private boolean dealtMore;
   private volatile @Nullable String trouble;
 
@@ -42,6 +47,7 @@ final class Recorder {
 
   synchronized void add(Piece piece) {
     waiting.add(piece);
+    statement.outcomes().ifPresent(table -> outcomes = table.saved());
     urgent.release();
   }
 
@@ -83,15 +89,17 @@ final class Recorder {
   private void record() {
     List<Piece> pieces;
     Map<String, Integer> counts;
+    List<OutcomeSeries> saved;
     synchronized (this) {
       if (waiting.isEmpty() && (!dealtMore || statement.cancelled.isDone())) {
         return;
       }
       pieces = List.copyOf(waiting);
       counts = Map.copyOf(dealt);
+      saved = pieces.isEmpty() ? List.of() : outcomes;
       dealtMore = false;
     }
-    log.record(pieces, counts);
+    log.record(pieces, counts, saved);
     synchronized (this) {
       waiting.subList(0, pieces.size()).clear();
     }

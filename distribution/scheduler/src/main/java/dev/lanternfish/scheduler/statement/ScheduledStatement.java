@@ -1,13 +1,13 @@
 package dev.lanternfish.scheduler.statement;
 
 import dev.lanternfish.calls.StatementCalls;
+import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.exec.call.ClientDemand;
-import dev.lanternfish.exec.call.KeptAnswers;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -70,6 +70,7 @@ final class ScheduledStatement {
   private final Map<Integer, List<Split>> splits = new HashMap<>();
   private final AtomicBoolean callsClosed = new AtomicBoolean();
   private volatile @Nullable StatementCalls calls;
+  private volatile StatementOutcomes.Epoch epoch = StatementOutcomes.Epoch.none();
   private volatile long splitRows;
   private volatile boolean fewRows;
 
@@ -89,8 +90,7 @@ final class ScheduledStatement {
     this.context = context;
     this.rows = rows;
     this.history =
-        new LimitHistory(
-            FirstInputs.of(plan), FirstInputs.ofLimits(plan), new KeptAnswers(), new LongAdder());
+        new LimitHistory(FirstInputs.of(plan), FirstInputs.ofLimits(plan), new LongAdder());
     this.scanOrder = ScanOrder.of(plan);
     this.replayable = !readsCoordinatorRows();
     this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);
@@ -120,6 +120,20 @@ final class ScheduledStatement {
         books.isSmallUpTo(2 * Reserves.FEW_CALLS);
       }
     }
+  }
+
+  /** Empty if it calls no model. */
+  Optional<StatementOutcomes> outcomes() {
+    return Optional.ofNullable(calls).map(StatementCalls::outcomes);
+  }
+
+  /** Has the tasks that start from now on use the table's present epoch. */
+  void renewEpoch() {
+    outcomes().ifPresent(table -> epoch = table.epoch());
+  }
+
+  StatementOutcomes.Epoch epoch() {
+    return epoch;
   }
 
   void runsOn(Peer host) {

@@ -74,6 +74,9 @@ final class StagedStatement implements Execution {
    */
   private static final int CALLING_WEIGHT = 1_000_000;
 
+  /** A write that is no job, and ends within this time, need not save its outcomes at all. */
+  private static final Duration UNSAVED_WRITE = Duration.ofSeconds(2);
+
   private final ScheduledStatement statement;
   private final Submitter submitter;
   private final FailureLimit failures;
@@ -89,6 +92,7 @@ final class StagedStatement implements Execution {
   private final Map<Peer, Long> restingUntilNanos = new HashMap<>();
   private final Semaphore news = new Semaphore(0);
   private @Nullable Recorder recorder;
+  private @Nullable Checkpoints checkpoints;
   private volatile @Nullable Iterator<byte[]> result;
   private int buckets;
 
@@ -194,9 +198,20 @@ final class StagedStatement implements Execution {
         key ->
             carried =
                 carryOver.orElseThrow().earlier(key).stream().map(Piece::carriedOver).toList());
+    if (log != null) {
+      statement.outcomes().ifPresent(table -> table.continueFrom(log.folder(), log.outcomes()));
+    }
     Recorder started = log == null ? null : new Recorder(log, statement, news::release);
     synchronized (this) {
       recorder = started;
+      checkpoints =
+          statement
+              .outcomes()
+              .map(
+                  table ->
+                      new Checkpoints(
+                          table, log == null ? UNSAVED_WRITE : Duration.ZERO, news::release))
+              .orElse(null);
     }
     while (!advance()) {
       if (failures.isSet()) {
@@ -220,6 +235,7 @@ final class StagedStatement implements Execution {
   /** Starts the stages and pieces that can start, and says whether all is done. */
   private synchronized boolean advance() {
     statement.checkCancelled();
+    statement.renewEpoch();
     boolean done = true;
     for (Fragment fragment : fragments) {
       if (!stages.containsKey(fragment.id())
@@ -228,8 +244,8 @@ final class StagedStatement implements Execution {
               .allMatch(this::isSettled)) {
         stages.put(fragment.id(), newStage(fragment));
       }
-      if (stages.get(fragment.id()) instanceof PieceStage stage) {
-        List.copyOf(stage.open).forEach(piece -> followUploads(stage, piece));
+      if (stages.get(fragment.id()) instanceof PieceStage stage && stage.calls) {
+        followOutcomes(stage);
       }
       if (stages.get(fragment.id()) instanceof PieceStage stage && !stage.isComplete()) {
         stage
@@ -308,9 +324,7 @@ final class StagedStatement implements Execution {
   }
 
   private void start(PieceStage stage, OpenPiece piece) {
-    if (log != null && UploadWait.isNeededFor(stage.input.fragment)) {
-      piece.uploads = new UploadWait(statement);
-    }
+
     Placement placement = piece.placement;
     RootTies ties = new RootTies(statement.rows, null, ClientDemand.all(), LimitHistory.none());
     CompletableFuture.completedFuture(ties)
@@ -370,28 +384,31 @@ final class StagedStatement implements Execution {
     if (report.failure() instanceof AssignmentFailure failure) {
       redo(stage, piece);
       onLost(stage, piece, failure);
-    } else if (piece.uploads instanceof UploadWait uploads) {
-      uploads.noteWorkers();
-      piece.finished = report;
+    } else if (stage.calls) {
+      piece.unsaved = new OpenPiece.Unsaved(report, requireNonNull(checkpoints).next());
     } else {
       onFinished(stage, piece, report);
     }
     news.release();
   }
 
-  private void followUploads(PieceStage stage, OpenPiece piece) {
-    if (!(piece.uploads instanceof UploadWait uploads) || !stage.open.contains(piece)) {
-      return;
-    }
-    if (piece.finished instanceof Report report) {
-      switch (uploads.poll()) {
-        case WAITING -> {}
-        case UPLOADED -> onFinished(stage, piece, report);
-        case LOST -> redo(stage, piece);
+  /** Counts the pieces whose outcomes are saved, and redoes those that may have used lost ones. */
+  private void followOutcomes(PieceStage stage) {
+    boolean nothingFollows =
+        log == null && stage.coverage.waitingRows() == 0 && stage.haveAllEnded();
+    for (OpenPiece piece : List.copyOf(stage.open)) {
+      long epoch = piece.placement.epoch;
+      if (stage.open.isEmpty()) {
+        return;
+      } else if (epoch != statement.epoch().id()) {
+        piece.placement.stop();
+        redo(stage, piece);
+      } else if (piece.unsaved instanceof OpenPiece.Unsaved ended
+          && (nothingFollows || ended.savedIn().getNow(0L) == epoch)) {
+        onFinished(stage, piece, ended.lastReport());
       }
-    } else {
-      uploads.noteWorkers();
     }
+    requireNonNull(checkpoints).saveIfDue(stage.waitsForSave());
   }
 
   private static void redo(PieceStage stage, OpenPiece piece) {
@@ -517,10 +534,9 @@ final class StagedStatement implements Execution {
         .or(() -> Optional.of("it does not answer").filter(_ -> silent))
         .or(
             () ->
-                openPieces()
-                    .flatMap(piece -> Stream.ofNullable(piece.uploads))
-                    .flatMap(uploads -> uploads.trouble().stream())
-                    .findAny());
+                Optional.ofNullable(checkpoints)
+                    .filter(saves -> saves.savingFor().compareTo(NOTABLE_SILENCE) > 0)
+                    .map(_ -> "it has not taken the outcomes of the model calls"));
   }
 
   @Override

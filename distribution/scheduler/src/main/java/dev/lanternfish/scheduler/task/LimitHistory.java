@@ -1,7 +1,6 @@
 package dev.lanternfish.scheduler.task;
 
 import dev.lanternfish.exec.call.FirstInput;
-import dev.lanternfish.exec.call.KeptAnswers;
 import dev.lanternfish.exec.call.KeptRows;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -16,15 +15,13 @@ import java.util.concurrent.atomic.LongAdder;
 public record LimitHistory(
     Map<ModelCall, FirstInput> firstInputs,
     Map<Limit, KeptRows> chosenRows,
-    KeptAnswers answers,
     LongAdder slackWaitNanos) {
   public static LimitHistory none() {
-    return new LimitHistory(Map.of(), Map.of(), new KeptAnswers(), new LongAdder());
+    return new LimitHistory(Map.of(), Map.of(), new LongAdder());
   }
 
   public void clear() {
     firstInputs.values().forEach(FirstInput::clear);
     chosenRows.values().forEach(KeptRows::clear);
-    answers.clear();
   }
 }

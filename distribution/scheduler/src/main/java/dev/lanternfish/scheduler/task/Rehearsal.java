@@ -101,7 +101,8 @@ public final class Rehearsal {
         new TaskSpec(fragment, new TaskSpec.Size(1, 1, 1, 0), List.of(), List.of(), null);
     Json.read(
         Json.write(
-            new Assignment(0, STATEMENT, false, Reserve.NONE, true, 0, List.of(task), List.of())),
+            new Assignment(
+                0, STATEMENT, false, 0, Reserve.NONE, true, 0, List.of(task), List.of())),
         Assignment.class);
 
     StageKey.of(fragment, List.of(storage.splits(scan)), 1);

@@ -18,7 +18,6 @@ import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.driver.DriverPool;
 import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.match.FirstMatchOperators;
-import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.pipeline.FragmentPlanner;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
@@ -57,7 +56,7 @@ final class Task {
   private final TaskContext context;
   private final TaskEdges edges;
   private final @Nullable PieceEdges piece;
-  private final Reservation keptAnswersMemory;
+
   private final CallCounters counters;
   private final RowIdOperators rowIds;
   private final Queue<ModelCaller> callers = new ConcurrentLinkedQueue<>();
@@ -80,7 +79,7 @@ final class Task {
     edges = new TaskEdges(spec, site);
     piece = spec.piece() == null ? null : new PieceEdges(spec, spec.piece(), site, edges);
     rowIds = new RowIdOperators(assignment.id());
-    keptAnswersMemory = memory.reserve();
+
     done.whenComplete((_, _) -> release());
   }
 
@@ -190,11 +189,9 @@ final class Task {
   }
 
   private ModelCaller openCaller() {
-    ModelCaller caller = site.node().calls().caller(context.statement());
+    ModelCaller caller = site.node().calls().caller(context.statement(), site.assignment().epoch());
     callers.add(caller);
-    return site.ties() instanceof RootTies ties && !ties.history().firstInputs().isEmpty()
-        ? ties.history().answers().around(caller, keptAnswersMemory)
-        : caller;
+    return caller;
   }
 
   /**

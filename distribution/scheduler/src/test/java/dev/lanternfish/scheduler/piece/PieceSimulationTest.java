@@ -91,7 +91,7 @@ class PieceSimulationTest {
             Map.of(Answer.Reason.CUT_OFF, 1L),
             false);
     new PieceLog(store, "job/", 0, List.of(), links::addAll)
-        .record(List.of(clean, spoiled), Map.of());
+        .record(List.of(clean, spoiled), Map.of(), List.of());
 
     assertThat(new PieceLog(store, "job/", 0, links, _ -> {}).pieces("stage"))
         .containsExactly(spoiled, clean);
@@ -319,7 +319,7 @@ class PieceSimulationTest {
           return;
         }
         try {
-          log.record(List.copyOf(unrecorded), Map.of(key, coverage.dealt()));
+          log.record(List.copyOf(unrecorded), Map.of(key, coverage.dealt()), List.of());
         } catch (SqlException _) {
           return;
         }

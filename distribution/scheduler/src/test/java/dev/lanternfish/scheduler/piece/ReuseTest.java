@@ -160,7 +160,7 @@ class ReuseTest {
     PieceLog log = open(1);
     Piece clean = piece(1, log.resumes(), Map.of());
     Piece failed = piece(2, log.resumes(), Map.of(Answer.Reason.REFUSED, 1L));
-    log.record(List.of(clean, failed), Map.of());
+    log.record(List.of(clean, failed), Map.of(), List.of());
 
     assertThat(open(1).pieces("stage")).containsExactly(failed, clean);
     assertThat(open(2).pieces("stage")).containsExactly(clean);
@@ -172,7 +172,7 @@ class ReuseTest {
     PieceLog log = open(0);
     int most = 0;
     for (Piece piece : pieces) {
-      log.record(List.of(piece), Map.of("stage", 40));
+      log.record(List.of(piece), Map.of("stage", 40), List.of());
       most = Math.max(most, segments.size());
     }
 
@@ -193,7 +193,7 @@ class ReuseTest {
 
   @Test
   void onlyASegmentThatIsLostIsDoneAgain() {
-    open(0).record(List.of(piece(1, 0, Map.of())), Map.of());
+    open(0).record(List.of(piece(1, 0, Map.of())), Map.of(), List.of());
     var silent =
         new InMemoryStore() {
           @Override

@@ -23,7 +23,6 @@ import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.fakecluster.FakeCluster;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.DistributedPlan;
@@ -56,8 +55,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A plan asks about one text twice, while workers leave or cannot upload their answers. */
+/** A plan asks about one text twice, while its table of outcomes loses a home. */
 @Timeout(120)
 class CopiedCallsTest {
   private static final Gateway GATEWAY =
@@ -82,7 +83,7 @@ class CopiedCallsTest {
 
   private final CompletableFuture<Void> secondMayEnd = new CompletableFuture<>();
   private volatile String answer = "no";
-  private volatile Set<String> cutOffFromStore = Set.of();
+  private final FakeOutcomes outcomes = new FakeOutcomes();
 
   private final TestNode coordinator = node("coordinator", Member.Role.COORDINATOR);
   private final List<TestNode> workers =
@@ -98,7 +99,6 @@ class CopiedCallsTest {
   }
 
   @Test
-  @KnownBug("Z571")
   void bothRunsAgreeThoughTwoWorkersWithNoTaskLeave() throws Exception {
     CompletableFuture<List<String>> answers = read(start(COPY, Optional.empty()));
     String busy = secondAsked.get(60, SECONDS);
@@ -115,33 +115,46 @@ class CopiedCallsTest {
   }
 
   @Test
-  @KnownBug("Z570")
-  void aJobEndsThoughOneWorkerCannotUpload() {
-    cutOffFromStore = Set.of("w2");
-    assertJobEnds(COPY);
+  void aJobRedoesAnOpenPieceWhenAHomeIsLost() throws Exception {
+    CompletableFuture<List<String>> answers = read(startJob());
+    String busy = secondAsked.get(60, SECONDS);
+
+    loseTheAnswerWith(name -> !name.equals(busy));
+
+    assertThat(answers.get(60, SECONDS)).containsExactly("yes", "yes");
   }
 
-  @Test
-  void aJobWithNoCopiedCallEndsThoughOneWorkerCannotUpload() {
-    cutOffFromStore = Set.of("w2");
-    assertJobEnds(SECOND);
-  }
+  @ParameterizedTest
+  @CsvSource({"false, no", "true, yes"})
+  void aPieceThatHasEndedCountsOnlyIfItsOutcomesAreSaved(boolean lost, String expected)
+      throws Exception {
+    outcomes.savesMayEnd = new CompletableFuture<>();
+    secondMayEnd.complete(null);
+    CompletableFuture<List<String>> answers = read(startJob());
+    outcomes.saveAsked.get(60, SECONDS);
 
-  @Test
-  void aJobEndsOnceAllWorkersHaveUploaded() {
-    assertJobEnds(COPY);
+    answer = "yes";
+    if (lost) {
+      outcomes.lose(workers.getFirst().rpc.self());
+    }
+    outcomes.savesMayEnd.complete(null);
+
+    assertThat(answers.get(60, SECONDS)).containsExactly(expected, expected);
   }
 
   /** These workers had both copies of the first answer, and the model now gives another. */
   private void loseTheAnswerWith(Predicate<String> leaves) {
     answer = "yes";
+    Peer home = null;
     for (TestNode worker : List.copyOf(workers)) {
       if (leaves.test(worker.rpc.self().name())) {
         workers.remove(worker);
         worker.close();
         cluster.leave(worker.host.node().cluster().membership().self());
+        home = worker.rpc.self();
       }
     }
+    outcomes.lose(home);
     secondMayEnd.complete(null);
   }
 
@@ -157,14 +170,8 @@ class CopiedCallsTest {
     }
   }
 
-  /** It allows three times a job's patience with a worker that has lost the store. */
-  private void assertJobEnds(CallSite second) {
-    secondMayEnd.complete(null);
-    Execution job = start(second, Optional.of(new PieceLog(store, "job/", 0, List.of(), _ -> {})));
-    assertThat(read(job))
-        .as(() -> "a job that waits for " + job.stats().waitingFor())
-        .succeedsWithin(Duration.ofSeconds(30))
-        .isEqualTo(List.of("no", "no"));
+  private Execution startJob() {
+    return start(COPY, Optional.of(new PieceLog(store, "job/", 0, List.of(), _ -> {})));
   }
 
   private static CompletableFuture<List<String>> read(Execution execution) {
@@ -248,37 +255,39 @@ class CopiedCallsTest {
   }
 
   private TestNode node(String name, Member.Role role) {
-    ModelCaller idle = stub(ModelCaller.class, Map.of());
-    ModelCaller caller =
-        Reflection.newProxy(
-            ModelCaller.class,
-            (_, method, arguments) ->
-                method.getName().equals("ask")
-                    ? ask(name, (CallSite) arguments[0])
-                    : method.invoke(idle, arguments));
-    StatementCalls books = stub(StatementCalls.class, Map.of("bySite", Map.of()));
-    ModelCalls others = stub(ModelCalls.class, Map.of("caller", caller, "open", books));
+    StatementCalls books =
+        stub(StatementCalls.class, Map.of("bySite", Map.of(), "outcomes", outcomes));
+    ModelCalls others = stub(ModelCalls.class, Map.of("open", books));
     ModelCalls calls =
         Reflection.newProxy(
             ModelCalls.class,
             (_, method, arguments) ->
-                method.getName().equals("answersUploaded")
-                    ? upload((Peer) arguments[0])
+                method.getName().equals("caller")
+                    ? caller(name, (Long) arguments[1])
                     : method.invoke(others, arguments));
     return new TestNode(name, role, cluster, store, calls, rpc -> rpc);
   }
 
-  private CompletableFuture<Answer> ask(String worker, CallSite site) {
+  private ModelCaller caller(String worker, long epoch) {
+    ModelCaller idle = stub(ModelCaller.class, Map.of());
+    return Reflection.newProxy(
+        ModelCaller.class,
+        (_, method, arguments) ->
+            method.getName().equals("ask")
+                ? ask(worker, epoch, (CallSite) arguments[0])
+                : method.invoke(idle, arguments));
+  }
+
+  /** As with a real table, a task gets no outcome of a lost shard in its old epoch. */
+  private CompletableFuture<Answer> ask(String worker, long epoch, CallSite site) {
     if (site.id() == FIRST.id()) {
       return completedFuture(new Answer.Value(answer));
     }
     secondAsked.complete(worker);
-    return secondMayEnd.thenApply(_ -> new Answer.Value(answer));
-  }
-
-  private CompletableFuture<Void> upload(Peer worker) {
-    return cutOffFromStore.contains(worker.name())
-        ? new CompletableFuture<>()
-        : completedFuture(null);
+    return secondMayEnd.thenCompose(
+        _ ->
+            epoch == outcomes.epoch().id()
+                ? completedFuture(new Answer.Value(answer))
+                : new CompletableFuture<>());
   }
 }

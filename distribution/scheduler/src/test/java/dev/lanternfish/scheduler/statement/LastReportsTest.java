@@ -191,7 +191,8 @@ class LastReportsTest {
   /** Every answer is cut off. */
   private static ModelCalls failingCalls() {
     ModelCaller caller = stub(ModelCaller.class, Map.of("ask", completedFuture(CUT_OFF)));
-    StatementCalls books = stub(StatementCalls.class, Map.of("bySite", Map.of()));
+    StatementCalls books =
+        stub(StatementCalls.class, Map.of("bySite", Map.of(), "outcomes", new FakeOutcomes()));
     return stub(ModelCalls.class, Map.of("caller", caller, "open", books));
   }
 

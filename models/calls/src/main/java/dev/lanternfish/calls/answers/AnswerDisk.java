@@ -45,9 +45,6 @@ public interface AnswerDisk extends AutoCloseable {
   /** When the last upload that left nothing behind began, by the loop's clock. Any thread. */
   long uploadedAtNanos();
 
-  /** Completes once the store has all that was spooled so far. Any thread may call it. */
-  CompletableFuture<Void> uploaded();
-
   /** False while too many answers wait for the disk or the store. */
   boolean hasRoom();
 

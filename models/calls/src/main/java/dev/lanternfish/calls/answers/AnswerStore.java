@@ -11,7 +11,6 @@ import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.store.ObjectStore;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +22,6 @@ import java.util.concurrent.CompletableFuture;
  * docs/internals/answer-store.md describes its protocol.
  */
 public final class AnswerStore implements AutoCloseable {
-  /**
-   * The shards of a namespace in which other workers may store what this node does not have yet.
-   *
-   * @param number rises whenever they change
-   */
-  public record Contest(long number, BitSet shards) {
-    public static final Contest NONE = new Contest(0, new BitSet());
-  }
 
   /**
    * @param nativeBytes for the latest answers, and the index's caches and buffers
@@ -133,10 +124,6 @@ public final class AnswerStore implements AutoCloseable {
     open(namespace).lookUp(lookup);
   }
 
-  public Contest contest(CacheNamespace namespace) {
-    return writers(namespace.id()).contest();
-  }
-
   /** Never drops the answer, whether or not there is room. */
   public void put(CacheNamespace namespace, CallKey key, Stored stored) {
     unflushedPuts++;
@@ -166,11 +153,6 @@ public final class AnswerStore implements AutoCloseable {
   public CompletableFuture<Void> replicate() {
     namespaces.values().forEach(OpenNamespace::flush);
     return replicated.thenRunAsync(() -> {}, node.loop());
-  }
-
-  /** Completes once the store has every answer that has left this node. Any thread may call it. */
-  public CompletableFuture<Void> uploaded() {
-    return disk.uploaded();
   }
 
   long replicaBytes() {

@@ -121,11 +121,6 @@ public final class DiskAnswers implements AnswerDisk {
   }
 
   @Override
-  public CompletableFuture<Void> uploaded() {
-    return upkeep.writer.nextUpload();
-  }
-
-  @Override
   public boolean hasRoom() {
     return !local.isSpoolFull()
         && unwrittenBytes.get() + upkeep.writer.heapBytes() < limits.heapBytes();

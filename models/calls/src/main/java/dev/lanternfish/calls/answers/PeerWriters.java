@@ -7,7 +7,6 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.primitives.Longs;
-import dev.lanternfish.calls.answers.AnswerStore.Contest;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Detours;
 import dev.lanternfish.calls.wire.Flusher;
@@ -108,6 +107,7 @@ final class PeerWriters implements Flusher.Flushable {
   private final Loop loop;
   private final Flusher flusher;
   private final OwnClaim own = new OwnClaim();
+  private final BitSet claimedByOthers = new BitSet();
   private final Set<Peer> told = new HashSet<>();
   private final Set<Peer> outOfTouch = new HashSet<>();
   private final Map<Peer, PeerWriter> peerWriters = new HashMap<>();
@@ -123,7 +123,6 @@ final class PeerWriters implements Flusher.Flushable {
   private final Set<Peer> lost = new HashSet<>();
 
   private long epoch;
-  private Contest contest = Contest.NONE;
 
   private boolean greeted;
   private long claims;
@@ -152,10 +151,6 @@ final class PeerWriters implements Flusher.Flushable {
   /** Rises whenever a look-up that began earlier may have missed a lost worker's answers. */
   long epoch() {
     return epoch;
-  }
-
-  Contest contest() {
-    return contest;
   }
 
   /**
@@ -229,7 +224,7 @@ final class PeerWriters implements Flusher.Flushable {
       }
     } else if (inquiry.epoch != epoch) {
       inquiry.again.run();
-    } else if (contest.shards().get(shard)) {
+    } else if (claimedByOthers.get(shard)) {
       inquiries.put(lookup.key(), inquiry);
       inquiry.ask();
     } else {
@@ -414,11 +409,8 @@ final class PeerWriters implements Flusher.Flushable {
   }
 
   private void recount() {
-    BitSet contested = new BitSet();
-    peerWriters.values().forEach(peerWriter -> contested.or(peerWriter.shards));
-    if (!contested.equals(contest.shards())) {
-      contest = new Contest(contest.number() + 1, contested);
-    }
+    claimedByOthers.clear();
+    peerWriters.values().forEach(peerWriter -> claimedByOthers.or(peerWriter.shards));
   }
 
   /** One look-up's rounds of questions to the peers that claim its shard. */

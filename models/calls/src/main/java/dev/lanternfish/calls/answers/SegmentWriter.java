@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lanternfish.calls.answers.ValueFiles.Spool;
 import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
@@ -10,10 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -50,8 +46,7 @@ final class SegmentWriter {
   private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong segments = new AtomicLong();
   private volatile long uploadedAtNanos = System.nanoTime();
-  private final AtomicReference<CompletableFuture<Void>> nextUpload =
-      new AtomicReference<>(new CompletableFuture<>());
+
   private long lastCreated;
   private boolean failing;
 
@@ -95,15 +90,10 @@ final class SegmentWriter {
     return segments.get();
   }
 
-  /** Completes once the store has all that was added so far, or fails if the next upload does. */
-  CompletableFuture<Void> nextUpload() {
-    return requireNonNull(nextUpload.get()).copy();
-  }
-
   /** Copies all that was added so far, and says whether that worked. */
   boolean upload() {
     long began = System.nanoTime();
-    CompletableFuture<Void> done = requireNonNull(nextUpload.getAndSet(new CompletableFuture<>()));
+
     try {
       while (unspooled.peek() instanceof Unspooled next) {
         upload(next);
@@ -114,11 +104,11 @@ final class SegmentWriter {
       local.completeSpoolsIfMany();
       noteFailing(false, "");
       uploadedAtNanos = began;
-      done.complete(null);
+
       return true;
     } catch (IOException | RuntimeException e) {
       noteFailing(true, String.valueOf(e.getMessage()));
-      done.completeExceptionally(e);
+
       return false;
     }
   }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Pursuit;
 import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.request.Call;
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.wire.CallKey;
@@ -14,7 +15,6 @@ import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
@@ -78,6 +78,8 @@ final class Flight implements Pursuit {
      */
     abstract void departed();
 
+    abstract @Nullable OutcomeTable table();
+
     abstract void answer(Result result, Frame.Source source);
 
     /** It must be asked again: with its text, or of another owner. */
@@ -112,8 +114,8 @@ final class Flight implements Pursuit {
     this.host = host;
     lookedUpAt = loop.nanos();
     host.hold(BYTES);
-    Flight peerWriter = table.byKey.put(key, this);
-    checkState(peerWriter == null, "a key has two flights");
+    Flight other = table.byKey.put(key, this);
+    checkState(other == null, "a key has two flights");
   }
 
   /** The site that should look after an open request whose own site has ended. */
@@ -141,6 +143,10 @@ final class Flight implements Pursuit {
 
   boolean isBuying() {
     return submitted && !over && isLeaving();
+  }
+
+  CallKey key() {
+    return key;
   }
 
   boolean hasText() {
@@ -229,7 +235,7 @@ final class Flight implements Pursuit {
   }
 
   /** One site's part in the flight. */
-  final class Interest extends Call implements Outcomes.Reader {
+  final class Interest extends Call implements Search.Reader {
     private final OwnedSite site;
     private final Chain<Waiter> waiters = new Chain<>();
     private boolean overtaken;
@@ -294,7 +300,9 @@ final class Flight implements Pursuit {
       }
     }
 
-    /** Or the few calls of shards that have just moved would soon be all that a job has out. */
+    /**
+     * A task keeps few unsent calls. Held ones count as sent, or they would soon be all of those.
+     */
     @Override
     public void held() {
       waiters.forEach(Waiter::departed);
@@ -305,11 +313,9 @@ final class Flight implements Pursuit {
       if (state() != State.NEW) {
         return;
       }
-      if (value != null && site.outcomes().wouldFindAgain(replaced)) {
+      if (value != null) {
         deliver(value, Frame.Source.SHARED);
-      } else if (value != null || text == null) {
-        // Once this flight is over, the key's next one may already hold other rows of the
-        // statement.
+      } else if (text == null) {
         drop();
         waiters.forEach(Waiter::giveBack);
         moveOn();
@@ -335,7 +341,9 @@ final class Flight implements Pursuit {
 
     private void lookUp(int queued) {
       twin = site.takesOthersAnswers() ? table.twinOf(inCommon(), Flight.this) : null;
-      site.outcomes().lookUp(key, prompt().question(), this, queued);
+      site.answers()
+          .searches
+          .add(new Search(site.answers(), key, prompt().question(), this), queued);
     }
 
     private CallKey inCommon() {
@@ -365,15 +373,8 @@ final class Flight implements Pursuit {
     }
 
     @Override
-    public void unknown() {
-      if (state() == State.NEW) {
-        site.fail()
-            .accept(
-                new SqlException(
-                    SqlState.IO_ERROR,
-                    "could not read the stored answers of model \"%s\", which model_cache = 'only' needs: the store does not answer in time"
-                        .formatted(prompt().model().name())));
-      }
+    public @Nullable OutcomeTable table() {
+      return waiters.isEmpty() ? null : waiters.getLast().table();
     }
 
     @Override
@@ -472,7 +473,7 @@ final class Flight implements Pursuit {
       carriers.add(waiting);
       repliesInCheck++;
       interests.forEach(each -> each.site.queue().replied(each));
-      site.outcomes()
+      site.answers()
           .vectorSpace(offered)
           .whenComplete(
               (space, error) -> {
@@ -488,12 +489,12 @@ final class Flight implements Pursuit {
               });
     }
 
-    /** A site that is still looking in the store may find a failure of its own there. */
+    /** A site that is still searching gets the value once its search has missed. */
     private void accept(Result.Value answer) {
       if (over) {
         return;
       }
-      site.outcomes()
+      site.answers()
           .store(key, prompt().question(), site.precedent(), answer, lastSentAt, replaced);
       value = answer;
       finish();
@@ -502,7 +503,7 @@ final class Flight implements Pursuit {
         if (interest == this) {
           deliver(answer, Frame.Source.PAID);
         } else if (interest.state() != State.NEW) {
-          interest.share(answer);
+          interest.deliver(answer, Frame.Source.SHARED);
         }
       }
       while (!carriers.isEmpty()) {
@@ -512,12 +513,12 @@ final class Flight implements Pursuit {
 
     @Override
     protected void findFailureMark(Consumer<FailureMark> found) {
-      site.outcomes().findFailureMark(key, prompt().question(), this::text, found);
+      site.answers().findFailureMark(key, prompt().question(), this::text, found);
     }
 
     @Override
     protected void failed(Result.Failure failure) {
-      site.outcomes().store(key, prompt().question(), failure);
+      site.answers().store(key, prompt().question(), failure);
       for (Interest interest : List.copyOf(interests)) {
         if (interest.site.share() == site.share()
             && interest.prompt().question().equals(prompt().question())) {
@@ -532,11 +533,6 @@ final class Flight implements Pursuit {
       checkState(waiters.isEmpty(), "a call was dropped while rows wait for it");
       drop();
       moveOn();
-    }
-
-    private void share(Result.Value answer) {
-      site.outcomes().share(key, prompt().question(), answer, replaced);
-      deliver(answer, Frame.Source.SHARED);
     }
 
     /** One row caused the request, and the others share it. */

@@ -2,7 +2,10 @@ package dev.lanternfish.calls.flight;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lanternfish.calls.outcomes.OutcomeKey;
+import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.Json;
@@ -15,6 +18,8 @@ import dev.lanternfish.gateway.provider.Result;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +32,11 @@ final class InboundLane {
   private static final int COPIES_OF_A_QUESTION = 3;
 
   /** The memory of a question that rows bring after the lane's first, charged while it has asks. */
-  private static final class QuestionCause {
+  private static final class QuestionMemory {
     final long bytes;
     int asks;
 
-    QuestionCause(long bytes) {
+    QuestionMemory(long bytes) {
       this.bytes = bytes;
     }
   }
@@ -53,12 +58,14 @@ final class InboundLane {
   final StatementContext statement;
   final CallSite callSite;
   private final int id;
+  private final long epoch;
   private final Reply link;
   private final Map<Integer, Ask> asks = new HashMap<>();
   private @Nullable Question question;
-  private QuestionCause cause = new QuestionCause(0);
+  private QuestionMemory questionMemory = new QuestionMemory(0);
   private @Nullable Prompt prompt;
   private @Nullable OwnedSite site;
+  private @Nullable OutcomeTable outcomes;
   private int departed;
   private int departedAsTold;
   private boolean changed;
@@ -67,6 +74,7 @@ final class InboundLane {
 
   InboundLane(Frame.Open open, Reply link) {
     id = open.lane();
+    epoch = open.epoch();
     statement = open.statement();
     callSite = open.site();
     this.link = link;
@@ -74,7 +82,8 @@ final class InboundLane {
 
   void use(Question question) {
     if (this.question != null) {
-      cause = new QuestionCause((long) COPIES_OF_A_QUESTION * Json.write(question).length);
+      questionMemory =
+          new QuestionMemory((long) COPIES_OF_A_QUESTION * Json.write(question).length);
     }
     this.question = question;
     prompt = null;
@@ -82,7 +91,7 @@ final class InboundLane {
 
   /** What the next ask takes, besides its flight and its text. */
   long nextAskBytes() {
-    return ASK_BYTES + (cause.asks == 0 ? cause.bytes : 0);
+    return ASK_BYTES + (questionMemory.asks == 0 ? questionMemory.bytes : 0);
   }
 
   /** Null until it is attached, and again once that site has ended. */
@@ -99,7 +108,10 @@ final class InboundLane {
     if (prompt == null) {
       prompt = own.queue().prompt(requireNonNull(question));
     }
-    Ask ask = new Ask(askId, own.share());
+    if (outcomes == null || outcomes.isClosed()) {
+      outcomes = own.answers().table(epoch);
+    }
+    Ask ask = new Ask(askId, own.share(), OutcomeKey.of(flight.key(), prompt.question().size()));
     asks.put(askId, ask);
     ask.interest = flight.join(own, prompt, ask);
   }
@@ -113,7 +125,7 @@ final class InboundLane {
 
   /** Gives the ask back, unless its request is at the gateway and not yet worth hedging. */
   void recall(int askId) {
-    if (!(asks.get(askId) instanceof Ask ask)) {
+    if (!(asks.get(askId) instanceof Ask ask) || ask.entering) {
       return;
     }
     if (ask.interest().isCommitted()) {
@@ -125,7 +137,7 @@ final class InboundLane {
   }
 
   void hurry(int askId) {
-    if (asks.get(askId) instanceof Ask ask) {
+    if (asks.get(askId) instanceof Ask ask && !ask.entering) {
       ask.interest().hurry();
     }
   }
@@ -136,7 +148,10 @@ final class InboundLane {
 
   void failOver() {
     List<Integer> free =
-        asks.values().stream().filter(ask -> !ask.interest().isCommitted()).map(a -> a.id).toList();
+        asks.values().stream()
+            .filter(ask -> !ask.entering && !ask.interest().isCommitted())
+            .map(a -> a.id)
+            .toList();
     if (!free.isEmpty()) {
       send(new Frame.FailOver(id));
       free.forEach(this::recall);
@@ -198,14 +213,21 @@ final class InboundLane {
     private final int id;
     private final Room.Share share;
     private Flight.@Nullable Interest interest;
-    private final QuestionCause ownCause = cause;
+    private final QuestionMemory ownQuestion = questionMemory;
+    private final OutcomeKey key;
     private boolean hasDeparted;
 
-    Ask(int id, Room.Share share) {
+    /** It has left its flight with a result, and waits for the table of outcomes. */
+    private boolean entering;
+
+    private int heldBytes;
+
+    Ask(int id, Room.Share share, OutcomeKey key) {
+      this.key = key;
       this.id = id;
       this.share = share;
       share.hold(nextAskBytes());
-      ownCause.asks++;
+      ownQuestion.asks++;
     }
 
     Flight.Interest interest() {
@@ -225,7 +247,41 @@ final class InboundLane {
     }
 
     @Override
+    @Nullable OutcomeTable table() {
+      return outcomes;
+    }
+
+    /** This is the only way from a result to a row, so every outcome is entered first. */
+    @Override
     void answer(Result result, Frame.Source source) {
+      CompletableFuture<Result> entered =
+          outcomes == null ? completedFuture(result) : outcomes.enter(key, result);
+      if (entered.state() == Future.State.SUCCESS) {
+        reply(entered.resultNow(), source);
+        return;
+      }
+      entering = true;
+      departed();
+      heldBytes = result instanceof Result.Value(byte[] value) ? value.length : 0;
+      share.holdAnswer(heldBytes);
+      entered.whenComplete((outcome, failure) -> entered(outcome, source, failure));
+    }
+
+    private void entered(Result outcome, Frame.Source source, @Nullable Throwable failure) {
+      if (asks.get(id) != this) {
+        return;
+      }
+      if (failure == null) {
+        reply(outcome, source);
+      } else if (SqlException.from(failure) instanceof OutcomeTable.EpochEnded) {
+        end();
+        InboundLane.this.giveBack(id, true);
+      } else {
+        requireNonNull(site).fail().accept(SqlException.from(failure));
+      }
+    }
+
+    private void reply(Result result, Frame.Source source) {
       end();
       link.answer(new Frame.Answered(InboundLane.this.id, id, source, result), share);
       flushLink(++heldFrames, asks.size());
@@ -239,14 +295,19 @@ final class InboundLane {
 
     void leave() {
       end();
-      interest().leave(this);
+      if (!entering) {
+        interest().leave(this);
+      }
     }
 
     private void end() {
       boolean waited = asks.remove(id, this);
       checkState(waited, "an ask ended twice");
-      share.hold(-ASK_BYTES - (--ownCause.asks == 0 ? ownCause.bytes : 0));
+      share.hold(-ASK_BYTES - (--ownQuestion.asks == 0 ? ownQuestion.bytes : 0));
       departed -= hasDeparted ? 1 : 0;
+      if (entering) {
+        share.holdAnswer(-heldBytes);
+      }
     }
   }
 }

@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
 record OwnedSite(
     SiteQueue queue,
     SiteTally tally,
-    Outcomes outcomes,
+    StatementAnswers answers,
     Precedent precedent,
     Room.Share share,
     boolean takesOthersAnswers,

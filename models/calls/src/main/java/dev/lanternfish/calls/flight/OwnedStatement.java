@@ -2,8 +2,8 @@ package dev.lanternfish.calls.flight;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Multimap;
 import dev.lanternfish.calls.answers.AnswerStore;
+import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.send.Senders;
@@ -39,7 +39,7 @@ final class OwnedStatement implements Account.Spender {
       Flusher flusher,
       AnswerStore storage,
       VectorSpaces vectorSpaces,
-      Multimap<Long, Outcomes> openOutcomes,
+      Homes homes,
       Senders senders,
       Membership membership,
       Function<Model, RemoteModel> remoteModels) {}
@@ -49,7 +49,7 @@ final class OwnedStatement implements Account.Spender {
   private final Room.Share share;
   private final Runnable onEnd;
   private final Map<CallSite, OwnedSite> sites = new LinkedHashMap<>();
-  private final Map<Model, Outcomes> outcomes = new LinkedHashMap<>();
+  private final Map<Model, StatementAnswers> answers = new LinkedHashMap<>();
   private final Set<InboundLane> lanes = new LinkedHashSet<>();
   private @Nullable SqlException failure;
   private long fedAt;
@@ -60,7 +60,7 @@ final class OwnedStatement implements Account.Spender {
     this.share = share;
     this.onEnd = onEnd;
     fedAt = services.loop().nanos();
-    share.onDrained(() -> outcomes.values().forEach(services.flusher()::soon));
+    share.onDrained(() -> answers.values().forEach(each -> services.flusher().soon(each.searches)));
   }
 
   /** Gives the lane its site, or tells it that the statement has failed. */
@@ -77,24 +77,11 @@ final class OwnedStatement implements Account.Spender {
     lanes.remove(lane);
   }
 
-  void assignmentsChanged() {
-    outcomes.values().forEach(Outcomes::assignmentsChanged);
-  }
-
   private OwnedSite open(CallSite site) {
-    Outcomes stored =
-        outcomes.computeIfAbsent(
+    StatementAnswers stored =
+        answers.computeIfAbsent(
             site.model(),
-            model ->
-                new Outcomes(
-                    services.storage(),
-                    services.vectorSpaces(),
-                    services.openOutcomes(),
-                    services.loop(),
-                    services.flusher(),
-                    account.statement(),
-                    share,
-                    model));
+            model -> new StatementAnswers(services, account.statement(), share, model));
     Precedent precedent = new Precedent();
     var queue =
         new SiteQueue(
@@ -142,17 +129,17 @@ final class OwnedStatement implements Account.Spender {
   public void end() {
     lanes.forEach(InboundLane::detach);
     lanes.clear();
-    outcomes.values().forEach(Outcomes::close);
+    answers.values().forEach(each -> each.searches.close());
     sites.values().forEach(site -> site.queue().close(Flight::heirOf));
     onEnd.run();
   }
 
   private final class SiteHost implements SiteQueue.Host {
     private final CallSite site;
-    private final Outcomes stored;
+    private final StatementAnswers stored;
     private final Precedent precedent;
 
-    SiteHost(CallSite site, Outcomes stored, Precedent precedent) {
+    SiteHost(CallSite site, StatementAnswers stored, Precedent precedent) {
       this.site = site;
       this.stored = stored;
       this.precedent = precedent;
@@ -174,13 +161,13 @@ final class OwnedStatement implements Account.Spender {
       if (precedent.exists()) {
         found.accept(true);
       } else {
-        stored.findEarlierAnswers(prompt.question(), ownedShards(), found);
+        stored.own.marks.findEarlierAnswers(prompt.question(), ownedShards(), found);
       }
     }
 
     @Override
     public void mayHaveUnmarkedFailures(Prompt prompt, Consumer<Boolean> found) {
-      stored.findOnlyUnmarkedRuns(prompt.question(), ownedShards(), found);
+      stored.own.marks.findOnlyUnmarkedRuns(prompt.question(), ownedShards(), found);
     }
 
     private int[] ownedShards() {

@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.flight;
 
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.LinkedHashMultimap;
 import dev.lanternfish.calls.answers.AnswerStore;
+import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.send.Transmitter;
@@ -49,6 +49,7 @@ public final class Owner {
   public record Resources(
       AnswerStore storage,
       VectorSpaces vectorSpaces,
+      Homes homes,
       Transmitter.Factory transmitters,
       Spool spool,
       long memoryBytes) {}
@@ -72,7 +73,7 @@ public final class Owner {
             flusher,
             resources.storage(),
             resources.vectorSpaces(),
-            LinkedHashMultimap.create(),
+            resources.homes(),
             new Senders(loop, cluster, resources.transmitters(), resources.storage()::isImpaired),
             cluster.membership(),
             model ->
@@ -91,7 +92,7 @@ public final class Owner {
   }
 
   public void assignmentsChanged() {
-    statements.values().forEach(OwnedStatement::assignmentsChanged);
+
     services.storage().assignmentsChanged();
   }
 

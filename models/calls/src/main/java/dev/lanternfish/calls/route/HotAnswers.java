@@ -8,14 +8,16 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a repeated input off its owner. An entry serves only the statement and site that got it, so
- * expiry and model_cache need no thought here. Each key has one slot, and the newest entry wins it.
+ * Keeps a repeated input off its owner. An entry serves only the statement, site and epoch that got
+ * it, so expiry and model_cache need no thought here. Each key has one slot, and the newest entry
+ * wins it.
  */
 final class HotAnswers {
   private static final int SLOTS = 1 << 13;
   static final int MAX_VALUE_BYTES = 1024;
 
-  private record Entry(SiteTally site, CallKey key, Answer answer, Frame.Source source) {}
+  private record Entry(
+      SiteTally site, long epoch, CallKey key, Answer answer, Frame.Source source) {}
 
   private final AtomicReferenceArray<Entry> slots = new AtomicReferenceArray<>(SLOTS);
 
@@ -31,17 +33,20 @@ final class HotAnswers {
   }
 
   /** Counts the hit, too. */
-  @Nullable Answer find(@Nullable SiteTally site, CallKey key) {
+  @Nullable Answer find(@Nullable SiteTally site, long epoch, CallKey key) {
     Entry entry = slots.get(slot(key));
-    if (entry == null || entry.site() != site || !entry.key().equals(key)) {
+    if (entry == null
+        || entry.site() != site
+        || entry.epoch() != epoch
+        || !entry.key().equals(key)) {
       return null;
     }
     entry.site().answered(entry.source());
     return entry.answer();
   }
 
-  void keep(SiteTally site, CallKey key, Answer answer, Frame.Source source) {
-    slots.lazySet(slot(key), new Entry(site, key, answer, source));
+  void keep(SiteTally site, long epoch, CallKey key, Answer answer, Frame.Source source) {
+    slots.lazySet(slot(key), new Entry(site, epoch, key, answer, source));
   }
 
   private static int slot(CallKey key) {

@@ -38,10 +38,10 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
     outbox = new Outbox(sending);
   }
 
-  Lane open(StatementContext statement, CallSite site, Lane.Client client) {
+  Lane open(StatementContext statement, long epoch, CallSite site, Lane.Client client) {
     Lane lane = new Lane(++lastLane, site, client, this);
     lanes.put(lane.id, lane);
-    send(new Frame.Open(lane.id, statement, site));
+    send(new Frame.Open(lane.id, epoch, statement, site));
     return lane;
   }
 

@@ -32,8 +32,8 @@ public final class Router {
   }
 
   /** Any thread. */
-  public ModelCaller caller(StatementContext statement) {
-    return new TaskCaller(services, statement, spool);
+  public ModelCaller caller(StatementContext statement, long epoch) {
+    return new TaskCaller(services, statement, epoch, spool);
   }
 
   public void receive(Link from, List<Frame> frames) {

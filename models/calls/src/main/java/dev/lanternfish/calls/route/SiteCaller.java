@@ -47,6 +47,9 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
 
   /** The task that it belongs to. */
   interface Task {
+    /** That of the statement's table of outcomes. */
+    long epoch();
+
     @Nullable SqlException failure();
 
     void fail(SqlException error);
@@ -101,7 +104,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   /** Any thread. */
   CompletableFuture<Answer> ask(KeyMaker keys, Slice text, long draw) {
     CallKey key = keys.key(text, draw);
-    if (services.hotAnswers().find(tally, key) instanceof Answer hot) {
+    if (services.hotAnswers().find(tally, task.epoch(), key) instanceof Answer hot) {
       return completedFuture(hot);
     }
     PendingCall call = new PendingCall(this, keys, key, texts.keep(text));
@@ -163,7 +166,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
 
   private Lane openLane(OwnerLink owner, CallSite target) {
     services.accounts().asks(statement, owner.link.peer());
-    return owner.open(statement, target, this);
+    return owner.open(statement, task.epoch(), target, this);
   }
 
   @Override
@@ -296,7 +299,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
         Answer answer = new Answer.Value(call.keys.question.shape().decode(value));
         HotAnswers hot = services.hotAnswers();
         if (!paid && value.length <= HotAnswers.MAX_VALUE_BYTES && hot.isRepeat(call.key)) {
-          hot.keep(liveTally(), call.key, answer, frame.source());
+          hot.keep(liveTally(), task.epoch(), call.key, answer, frame.source());
         }
         call.complete(answer);
       }

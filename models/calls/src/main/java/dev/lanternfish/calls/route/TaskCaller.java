@@ -30,11 +30,13 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
 
   private final SiteCaller.Services services;
   private final StatementContext statement;
+  private final long epoch;
   private final Texts texts;
   private final Map<Integer, SiteCaller> sites = new ConcurrentHashMap<>();
   private volatile @Nullable SqlException failure;
 
-  TaskCaller(SiteCaller.Services services, StatementContext statement, Spool spool) {
+  TaskCaller(SiteCaller.Services services, StatementContext statement, long epoch, Spool spool) {
+    this.epoch = epoch;
     this.services = services;
     this.statement = statement;
     texts = new Texts(spool, TEXT_BYTES_IN_MEMORY);
@@ -116,6 +118,11 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
     services
         .loop()
         .execute(() -> fail(new SqlException(SqlState.QUERY_CANCELED, "the task has ended")));
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
   }
 
   @Override

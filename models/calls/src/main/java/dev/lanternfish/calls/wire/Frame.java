@@ -20,7 +20,10 @@ public sealed interface Frame {
     int lane();
   }
 
-  record Open(int lane, StatementContext statement, CallSite site) implements ToOwner {}
+  /**
+   * @param epoch that of the statement's table of outcomes when the task started
+   */
+  record Open(int lane, long epoch, StatementContext statement, CallSite site) implements ToOwner {}
 
   /** The arguments besides the text, for the lane's asks from here on. */
   record Options(int lane, Question question) implements ToOwner {}

@@ -56,8 +56,10 @@ public final class Frames {
       case Frame.Peek(int lane, int id, CallKey key) ->
           key(start(out, Tag.PEEK, lane).writeInt(id), key);
       case Frame.Answered answered -> answered(out, answered);
-      case Frame.Open(int lane, StatementContext statement, CallSite site) ->
-          bytes(bytes(start(out, Tag.OPEN, lane), Json.write(statement)), Json.write(site));
+      case Frame.Open(int lane, long epoch, StatementContext statement, CallSite site) ->
+          bytes(
+              bytes(start(out, Tag.OPEN, lane).writeLong(epoch), Json.write(statement)),
+              Json.write(site));
       case Frame.Options(int lane, Question question) ->
           bytes(start(out, Tag.OPTIONS, lane), Json.write(question));
       case Frame.Withdraw(int lane, int id) -> start(out, Tag.WITHDRAW, lane).writeInt(id);
@@ -114,6 +116,7 @@ public final class Frames {
       case OPEN ->
           new Frame.Open(
               lane,
+              in.readLong(),
               Json.read(bytes(in), StatementContext.class),
               Json.read(bytes(in), CallSite.class));
       case OPTIONS -> new Frame.Options(lane, Json.read(bytes(in), Question.class));

@@ -154,11 +154,6 @@ public final class SimulatedDisk implements AnswerDisk {
   }
 
   @Override
-  public CompletableFuture<Void> uploaded() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
   public boolean hasRoom() {
     return true;
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.ModelSettings.Cache;
-import dev.lanternfish.knownbugs.KnownBug;
 import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,14 +30,12 @@ class ReplacedAnswersTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z315")
-  void aQueryDoesToo() {
+  void aQueryKeepsWhatItFoundStored() {
     askAfresh();
     assertKeepsItsOutcomes(open(false, Cache.ON));
   }
 
   @Test
-  @KnownBug("Z315")
   void aJobThatBuysNothingKeepsItsMisses() {
     assertKeepsItsOutcomes(open(true, Cache.ONLY));
   }
@@ -58,7 +55,7 @@ class ReplacedAnswersTest extends Simulated {
 
   @ParameterizedTest
   @CsvSource({"0", "-9", "-60", "-7200"})
-  void aLaterQueryDoesSoHoweverFarBehindItsClockIs(int seconds) {
+  void aLaterQueryGetsTheNewAnswersHoweverFarBehindItsClockIs(int seconds) {
     askAfresh();
     List<Answer> fresh = askAfresh();
     Run query = world.query(List.of());
@@ -67,14 +64,40 @@ class ReplacedAnswersTest extends Simulated {
     assertThat(ask(keptOpen(query))).isEqualTo(fresh);
   }
 
+  @Test
+  void aQueryThatHasLostAHomeIsStoppedBeforeItGetsOtherOutcomes() {
+    Run query = open(false, Cache.ON);
+    ask(query);
+    List<World.Node> old = List.copyOf(world.workers);
+    world.addWorker();
+    old.forEach(world::kill);
+    world.time.run(5);
+    assertThat(query.replays).as("while it needs no lost shard").isZero();
+
+    var again = query.askOn(world.coordinator, TEXTS.subList(0, 1));
+    world.time.run(5);
+
+    assertThat(query.replays).isOne();
+    assertThat(again).isCompletedExceptionally();
+  }
+
+  /** A job's workers are killed once it has saved its outcomes. A query's are drained. */
   private void assertKeepsItsOutcomes(Run run) {
     List<Answer> first = ask(run);
-    world.time.run(1);
-    for (World.Node worker : List.copyOf(world.workers)) {
-      world.addWorker();
-      world.kill(worker);
+    List<World.Node> old = List.copyOf(world.workers);
+    world.addWorker();
+    if (run.job) {
+      world.time.await(run.save());
+    } else {
+      world.control.owners.put("main", List.of(world.workers.getLast().member.peer()));
+      world.control.changed();
+      old.forEach(worker -> world.time.await(worker.homes.handedOver()));
     }
+    old.forEach(world::kill);
     world.time.run(20);
+    if (run.job) {
+      run.takeOver();
+    }
 
     askAfresh();
     List<Answer> last = askAfresh();

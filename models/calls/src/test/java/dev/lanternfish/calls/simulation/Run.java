@@ -3,6 +3,9 @@ package dev.lanternfish.calls.simulation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.calls.outcomes.HomeDirectory;
+import dev.lanternfish.calls.outcomes.OutcomeSeries;
+import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.calls.spending.Ledgers;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.model.Answer;
@@ -63,15 +66,20 @@ final class Run {
   /** The rows go to so many call sites in turn. */
   int sites = 1;
 
-  /** The rows are on the coordinator and on these nodes, in turn. */
-  List<World.Node> alsoOn = List.of();
-
   @Nullable Throwable error;
   int answered;
   double seconds;
   StatementContext context;
   ModelCaller caller;
   Ledgers.Open ledger;
+  HomeDirectory table;
+  StatementOutcomes.Epoch epoch;
+
+  /** The outcomes that it has saved, as a job does with its pieces, and where they are. */
+  final Map<String, Answer> kept = new HashMap<>();
+
+  List<OutcomeSeries> keptIn = List.of();
+  int replays;
   final List<CompletableFuture<Answer>> asks = new ArrayList<>();
   private final World world;
   private final List<ModelCaller> callers = new ArrayList<>();
@@ -133,11 +141,71 @@ final class Run {
     grant = world.control.leases.grant(id);
     ledger = world.coordinator.path.ledgers.open(context, maxHedges);
     ledger.isSmallUpTo(smallUpTo);
-    caller = world.coordinator.path.router.caller(context);
-    callers.add(caller);
-    alsoOn.forEach(node -> callers.add(node.path.router.caller(context)));
-    askMore();
+    openTable();
+    attempt();
     return this;
+  }
+
+  private void openTable() {
+    table = world.coordinator.directories.open(context);
+    if (job) {
+      table.continueFrom("jobs/" + id + "/", keptIn);
+    }
+  }
+
+  /**
+   * As the scheduler does, it starts over when an epoch ends. Only what it has kept still binds it.
+   */
+  private void attempt() {
+    StatementOutcomes.Epoch begun = table.epoch();
+    epoch = begun;
+    callers.forEach(ModelCaller::close);
+    callers.clear();
+    caller = callerOn(world.coordinator);
+
+    asks.clear();
+    answered = 0;
+    outcomes.clear();
+    outcomes.putAll(kept);
+    begun
+        .ended()
+        .thenRun(
+            () -> {
+              if (!ending && epoch == begun) {
+                replays++;
+                attempt();
+              }
+            });
+    askMore();
+  }
+
+  private ModelCaller callerOn(World.Node node) {
+    callers.add(node.path.router.caller(context, epoch.id()));
+    return callers.getLast();
+  }
+
+  /** Keeps the outcomes so far, unless a home is lost first. */
+  CompletableFuture<Void> save() {
+    Map<String, Answer> seen = Map.copyOf(outcomes);
+    long begun = epoch.id();
+    return table
+        .save()
+        .thenAccept(
+            savedIn -> {
+              if (savedIn == begun) {
+                kept.putAll(seen);
+                keptIn = table.saved();
+              }
+            });
+  }
+
+  /** Goes on with only what it has kept, as a job does under another coordinator. */
+  void takeOver() {
+    if (!ending) {
+      table.close();
+      openTable();
+      attempt();
+    }
   }
 
   /** Starts it if need be, and runs the world until it has ended. */
@@ -199,8 +267,7 @@ final class Run {
 
   /** Asks about more rows from another node. */
   CompletableFuture<List<Answer>> askOn(World.Node node, List<String> more) {
-    ModelCaller other = node.path.router.caller(context);
-    callers.add(other);
+    ModelCaller other = callerOn(node);
     var asked =
         more.stream().map(text -> other.ask(site(0), List.of(Slices.utf8Slice(text)), 0)).toList();
     return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
@@ -221,16 +288,21 @@ final class Run {
       int row = asks.size();
       String text = texts.get(row);
       var asked =
-          callers
-              .get(row % callers.size())
-              .ask(
-                  site(row % sites),
-                  Stream.concat(Stream.<Object>of(Slices.utf8Slice(text)), arguments.stream())
-                      .toList(),
-                  row);
+          caller.ask(
+              site(row % sites),
+              Stream.concat(Stream.<Object>of(Slices.utf8Slice(text)), arguments.stream()).toList(),
+              row);
       asks.add(asked);
+      StatementOutcomes.Epoch askedIn = epoch;
       asked.whenComplete(
-          (answer, failure) -> world.time.after(0, () -> took(text, answer, failure)));
+          (answer, failure) ->
+              world.time.after(
+                  0,
+                  () -> {
+                    if (askedIn == epoch) {
+                      took(text, answer, failure);
+                    }
+                  }));
     }
     if (answered == texts.size() && extra.isDone()) {
       end(null);
@@ -244,9 +316,9 @@ final class Run {
     }
     answered++;
     Answer earlier = outcomes.putIfAbsent(text, answer);
-    assertThat(earlier == null || earlier.getClass() == answer.getClass())
-        .as("one outcome for " + text)
-        .isTrue();
+    if (earlier != null && reuseAnswers) {
+      assertThat(answer).as("one outcome for " + text).isEqualTo(earlier);
+    }
     askMore();
   }
 
@@ -257,6 +329,7 @@ final class Run {
       seconds = world.time.seconds() - startedAt;
       callers.forEach(ModelCaller::close);
       grant.close();
+      table.close();
       ledger.settle().thenRun(() -> settled = true);
     }
   }

@@ -88,6 +88,8 @@ final class Schedule {
     checkReplay(job);
     world.time.run(1);
     checkBooks();
+    world.time.run(2);
+    assertThat(world.workers).as("tables are dropped").allMatch(worker -> worker.homes.isEmpty());
     assertThat(world.bufferedBytes()).as("memory is given back").isZero();
     assertThat(world.runs)
         .allMatch(run -> run.caller.heldBytes() == 0 && run.caller.unsent(run.site(0)) == 0);

@@ -102,6 +102,8 @@ final class Service {
   /** Whether it refuses every other text at its first request, and answers any later one. */
   boolean refusesAtFirst;
 
+  boolean neverRepeats;
+
   /** The share that fail with a 500 when their answer is due, however long that took. */
   double lateFailShare;
 
@@ -209,7 +211,7 @@ final class Service {
     String content =
         texts.size() > 1
             ? new String(Json.write(Map.of("answers", rows)), UTF_8)
-            : answerTo(asked) + suffix;
+            : answerTo(asked) + suffix + (neverRepeats ? " #" + arrivals.size() : "");
     Object message =
         texts.stream()
                 .anyMatch(

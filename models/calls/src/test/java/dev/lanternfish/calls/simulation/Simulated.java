@@ -22,10 +22,14 @@ abstract class Simulated {
   }
 
   void start(int workers, Quota quota) {
+    start(1, workers, quota);
+  }
+
+  void start(long seed, int workers, Quota quota) {
     if (world != null) {
       world.close();
     }
-    world = new World(1, workers, quota, directory);
+    world = new World(seed, workers, quota, directory);
     gateway = world.main;
   }
 

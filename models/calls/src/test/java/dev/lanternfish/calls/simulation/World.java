@@ -7,6 +7,9 @@ import dev.lanternfish.calls.answers.SimulatedDisk;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpaces;
+import dev.lanternfish.calls.outcomes.HomeDirectories;
+import dev.lanternfish.calls.outcomes.Homes;
+import dev.lanternfish.calls.outcomes.OutcomeStorage;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.calls.wire.Detours;
 import dev.lanternfish.calls.wire.Flusher;
@@ -136,6 +139,9 @@ final class World implements AutoCloseable {
     private final Loop loop;
     SimulatedDisk disk;
     AnswerStore answers;
+    Homes homes;
+    final HomeDirectories directories;
+    boolean cutOffFromStore;
     private boolean alive = true;
 
     Node(String name, Member.Role role) {
@@ -144,20 +150,23 @@ final class World implements AutoCloseable {
       Rpc rpc = network.attach(member.peer());
       Cluster cluster = control.seenBy(member);
       var flusher = new Flusher(loop);
+      var outcomeStorage = new OutcomeStorage(objects, this::useStore, rpc, loop);
+      directories = new HomeDirectories(rpc, cluster.membership(), loop, outcomeStorage);
       Owner.Resources resources = null;
       if (role == Member.Role.WORKER) {
         Membership membership = cluster.membership();
         disk = new SimulatedDisk(store, loop);
+        var node =
+            new AnswerStore.Node(loop, flusher, rpc, new Detours(rpc, membership), membership);
+
         answers =
-            new AnswerStore(
-                new AnswerStore.Node(loop, flusher, rpc, new Detours(rpc, membership), membership),
-                disk,
-                new AnswerStore.Limits(0, MEMORY_BYTES, 1 << 30),
-                spool);
+            new AnswerStore(node, disk, new AnswerStore.Limits(0, MEMORY_BYTES, 1 << 30), spool);
+        homes = new Homes(node, answers, outcomeStorage, spool);
         resources =
             new Owner.Resources(
                 answers,
                 new VectorSpaces(objects, this::useStore),
+                homes,
                 (gateway, _) -> (gateway.name().equals("main") ? main : spare).connect(name, loop),
                 spool,
                 MEMORY_BYTES);
@@ -174,7 +183,9 @@ final class World implements AutoCloseable {
     }
 
     private void useStore(Runnable task) {
-      loop.schedule(task, storeNanos);
+      if (!cutOffFromStore) {
+        loop.schedule(task, storeNanos);
+      }
     }
   }
 

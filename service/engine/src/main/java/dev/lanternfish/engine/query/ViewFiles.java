@@ -46,7 +46,7 @@ public final class ViewFiles {
   private static final String ROOT = "views/";
   private static final String PIECES = ROOT + "pieces-";
   private static final Pattern KEY =
-      Pattern.compile(ROOT + "([0-9a-f_]+/)?(pieces|rows)-[0-9a-f-]{36}");
+      Pattern.compile(ROOT + "([0-9a-f_]+/)?((pieces|rows)-[0-9a-f-]{36}|outcomes-[0-9a-f-]+)");
   private static final Duration FOR_EVER = Duration.ofDays(36_500);
 
   /** How long something that no view uses may still be an open transaction's. */

@@ -89,7 +89,7 @@ class JobEndingsTest {
     PieceLog superseded = pieces();
     node.change("nightly", job -> job.runningOn(job.holder()));
 
-    assertThatThrownBy(() -> superseded.record(PIECES, Map.of()))
+    assertThatThrownBy(() -> superseded.record(PIECES, Map.of(), List.of()))
         .hasMessageContaining("taken over");
     assertThat(pieces().pieces("stage")).isEmpty();
   }
@@ -99,12 +99,13 @@ class JobEndingsTest {
     PieceLog dropped = pieces();
     List.of("CANCEL JOB nightly", "DROP JOB nightly", SUBMIT).forEach(node::run);
 
-    assertThatThrownBy(() -> dropped.record(PIECES, Map.of())).hasMessageContaining("cancelled");
+    assertThatThrownBy(() -> dropped.record(PIECES, Map.of(), List.of()))
+        .hasMessageContaining("cancelled");
   }
 
   @Test
   void aCancelledJobKeepsItsPiecesAndItsPinUntilItIsDropped() {
-    pieces().record(PIECES, Map.of());
+    pieces().record(PIECES, Map.of(), List.of());
     node.run("CANCEL JOB nightly");
     JobFiles.deleteUnused(services);
     assertThat(pieces().pieces("stage")).isEqualTo(PIECES);

@@ -109,7 +109,6 @@ class RenewedAnswersTest {
   }
 
   @Test
-  @KnownBug("Z470")
   void aJobThatFailedOnAnAnswerResumesWithItsReplacement() throws Exception {
     var reply = new AtomicReference<>("about four");
     try (var fickle = new ScriptedGateway(_ -> Reply.answer(reply.get(), 1))) {

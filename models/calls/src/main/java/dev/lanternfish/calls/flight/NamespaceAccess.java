@@ -1,0 +1,134 @@
+package dev.lanternfish.calls.flight;
+
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Lookup;
+import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One statement's use of one namespace: which answers it may take, and how it stores its own. */
+final class NamespaceAccess {
+  /** How long after its cache_ttl an answer is kept, for the statements that began in time. */
+  private static final long GRACE_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  final CacheNamespace namespace;
+  final QuestionMarks marks;
+
+  /** The statement, as {@link Stored#writer}. */
+  final long writer;
+
+  private final OwnedStatement.Services services;
+  private final StatementContext statement;
+  private final Room.Share share;
+  private final Model model;
+  private final long startedAtMillis;
+  private @Nullable CompletableFuture<VectorSpace> vectorSpace;
+
+  NamespaceAccess(
+      OwnedStatement.Services services, StatementContext statement, Room.Share share, Model model) {
+    this.services = services;
+    this.statement = statement;
+    this.share = share;
+    this.model = model;
+    namespace = CacheNamespace.of(model);
+    marks = new QuestionMarks(this, model);
+    writer = ShardAssignment.hash(statement.id());
+    long now = services.loop().epochMillis();
+    // Only in a job's first run is now() the statement's start, on which all owners then agree.
+    startedAtMillis =
+        !statement.job() || statement.models().run() > 0
+            ? now
+            : Math.clamp(statement.now().toEpochMilli(), now - GRACE_MILLIS, now);
+  }
+
+  boolean isLarge() {
+    return statement.job() || share.isLarge();
+  }
+
+  /** How the statement may use a stored answer, or null if it may not. */
+  Frame.@Nullable Source sourceOf(Stored stored) {
+    if (stored.writer() == writer) {
+      return Frame.Source.SHARED;
+    }
+    return statement.models().cache() != ModelSettings.Cache.OFF && isUnexpired(stored)
+        ? Frame.Source.CACHED
+        : null;
+  }
+
+  private boolean isUnexpired(Stored stored) {
+    return Math.max(0, startedAtMillis - stored.storedAtMillis()) < model.cacheTtl().toMillis();
+  }
+
+  void lookUp(Lookup lookup) {
+    services.storage().lookUp(namespace, lookup);
+  }
+
+  void putAnswer(CallKey key, Result.Value value, long atMillis, Replaced replaced) {
+    Stored old = replaced.on(namespace);
+    // The newest answer wins everywhere, whatever the clock of the old one's worker said.
+    long stamp = Math.max(atMillis, old == null ? 0 : old.storedAtMillis() + 1);
+    var stored =
+        new Stored(stamp, expiry(), writer, value.bytes(), old != null && isUnexpired(old));
+    services.storage().put(namespace, key, stored);
+    replaced.note(namespace, stored);
+  }
+
+  /** A note is a record about answers, such as a failure, that is kept among them. */
+  void putNote(CallKey key, byte[] note) {
+    services
+        .storage()
+        .put(namespace, key, new Stored(services.loop().epochMillis(), expiry(), writer, note));
+  }
+
+  void findNote(CallKey key, Consumer<@Nullable Stored> listener) {
+    lookUp(
+        new Lookup() {
+          @Override
+          public CallKey key() {
+            return key;
+          }
+
+          @Override
+          public boolean isOneOfMany() {
+            return isLarge();
+          }
+
+          @Override
+          public boolean needsNewest(Stored stored) {
+            return false;
+          }
+
+          @Override
+          public void found(@Nullable Stored stored) {
+            listener.accept(stored);
+          }
+        });
+  }
+
+  /**
+   * Whose vectors the namespace has. It completes on the loop, and at once after the first time.
+   */
+  CompletableFuture<VectorSpace> vectorSpace(VectorSpace offered) {
+    if (vectorSpace == null) {
+      vectorSpace =
+          services
+              .vectorSpaces()
+              .fix(VectorSpace.key(model), offered)
+              .whenCompleteAsync((_, _) -> {}, services.loop());
+    }
+    return vectorSpace;
+  }
+
+  private long expiry() {
+    return services.loop().epochMillis() + model.cacheTtl().toMillis() + GRACE_MILLIS;
+  }
+}

@@ -1,0 +1,227 @@
+package dev.lanternfish.calls.flight;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Lookup;
+import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.outcomes.OutcomeKey;
+import dev.lanternfish.calls.outcomes.OutcomeTable;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for an outcome that spares a call its request: a stored answer, for a view also on the
+ * common namespace; then an entry in the statement's table; then a failure that this run has paid
+ * for. What it finds is only offered to the table, which decides what rows get.
+ */
+final class Search implements Lookup {
+  /** Hears once how the search has ended. */
+  interface Reader {
+    Precedent precedent();
+
+    /** The table of the latest ask that waits for it, if its outcome is entered in one. */
+    @Nullable OutcomeTable table();
+
+    void found(Result result, Frame.Source source);
+
+    void missed();
+
+    /** The statement must fail, since the store cannot tell what its answer is. */
+    void unreadable(SqlException error);
+
+    /** May come first, with an answer that the statement may not use, and would replace. */
+    void outdated(CacheNamespace namespace, Stored stored);
+
+    /** The answers that it has heard are outdated. */
+    Replaced replaced();
+
+    /** May come first, if the store cannot tell for a while. */
+    void held();
+  }
+
+  private static final Result NOT_STORED =
+      new Result.Failure(Answer.Reason.NOT_STORED, "model_cache is 'only'");
+
+  private final StatementAnswers answers;
+  private final CallKey key;
+  private final Question question;
+  private final Reader reader;
+
+  /** The namespace that it is looking in. */
+  private NamespaceAccess place;
+
+  private int outdatedBytes;
+
+  Search(StatementAnswers answers, CallKey key, Question question, Reader reader) {
+    this.answers = answers;
+    this.key = key;
+    this.question = question;
+    this.reader = reader;
+    place = answers.own;
+  }
+
+  void start() {
+    place.lookUp(this);
+  }
+
+  @Override
+  public CallKey key() {
+    return answers.keyOn(place, key);
+  }
+
+  @Override
+  public boolean isOneOfMany() {
+    return place.isLarge();
+  }
+
+  /** A client that stops reading must leave few calls behind, but a job has none. */
+  @Override
+  public void held() {
+    if (answers.statement.job()) {
+      reader.held();
+    }
+  }
+
+  @Override
+  public boolean needsCertainty() {
+    return answers.statement.models().cache() == ModelSettings.Cache.ONLY;
+  }
+
+  @Override
+  public boolean accepts(Stored stored) {
+    return sourceOf(stored) != null;
+  }
+
+  @Override
+  public boolean needsNewest(Stored stored) {
+    return sourceOf(stored) == Frame.Source.CACHED;
+  }
+
+  private Frame.@Nullable Source sourceOf(Stored stored) {
+    return question.shape().isAnswer(stored.value()) ? place.sourceOf(stored) : null;
+  }
+
+  @Override
+  public void found(@Nullable Stored stored) {
+    if (stored != null && sourceOf(stored) instanceof Frame.Source source) {
+      if (answers.mayFollowOwnFailure(stored)) {
+        answers.findFailure(
+            key, question, paid -> paid.ifPresentOrElse(this::share, () -> take(stored, source)));
+      } else {
+        take(stored, source);
+      }
+      return;
+    }
+    if (stored != null) {
+      outdatedBytes = stored.value().length;
+      reader.outdated(place.namespace, stored);
+    }
+    goOn(true);
+  }
+
+  @Override
+  public void unknown() {
+    if (needsCertainty()) {
+      unreadable(
+          new SqlException(
+              SqlState.IO_ERROR,
+              "could not read the stored answers of model \"%s\", which model_cache = 'only' needs: the store does not answer in time"
+                  .formatted(answers.model.name())));
+    } else {
+      goOn(false);
+    }
+  }
+
+  @Override
+  public void unreadable(SqlException error) {
+    answers.searches.ended(0);
+    reader.unreadable(error);
+  }
+
+  private void take(Stored stored, Frame.Source source) {
+    reader.precedent().found();
+    var value = new Result.Value(stored.value());
+    if (place == answers.own) {
+      end(value, source);
+    } else {
+      copyIfComparable(value, source);
+    }
+  }
+
+  /** A view takes no vector that is unlike those that it has. */
+  private void copyIfComparable(Result.Value value, Frame.Source source) {
+    CompletableFuture<Boolean> check =
+        answers.model.kind() != Model.Kind.EMBEDDING
+            ? completedFuture(true)
+            : place
+                .vectorSpace(VectorSpace.of("", value))
+                .thenCompose(
+                    theirs ->
+                        answers.own.vectorSpace(theirs).thenApply(ours -> ours.admits(theirs)));
+    check.whenComplete(
+        (comparable, error) -> {
+          if (error != null) {
+            unreadable(SqlException.from(error));
+          } else if (comparable) {
+            answers.copy(key, question, reader.precedent(), value, reader.replaced());
+            end(value, source);
+          } else {
+            goOn(true);
+          }
+        });
+  }
+
+  /**
+   * @param storeAnswers false if a look-up has just given up, so that another would only wait again
+   */
+  private void goOn(boolean storeAnswers) {
+    if (place == answers.own && answers.common != null) {
+      place = answers.common;
+      start();
+    } else if (needsCertainty()) {
+      // Neither shared nor a hit.
+      end(NOT_STORED, Frame.Source.PAID);
+    } else if (reader.table() instanceof OutcomeTable table) {
+      table
+          .find(OutcomeKey.of(key, question.size()))
+          .exceptionally(_ -> Optional.empty())
+          .thenAccept(
+              entered -> entered.ifPresentOrElse(this::share, () -> findFailure(storeAnswers)));
+    } else {
+      findFailure(storeAnswers);
+    }
+  }
+
+  private void findFailure(boolean storeAnswers) {
+    if (storeAnswers) {
+      answers.findFailure(key, question, paid -> paid.ifPresentOrElse(this::share, this::miss));
+    } else {
+      miss();
+    }
+  }
+
+  private void share(Result earlier) {
+    end(earlier, Frame.Source.SHARED);
+  }
+
+  private void miss() {
+    answers.searches.ended(outdatedBytes);
+    reader.missed();
+  }
+
+  private void end(Result result, Frame.Source source) {
+    answers.searches.ended(result instanceof Result.Value(byte[] bytes) ? bytes.length : 0);
+    reader.found(result, source);
+  }
+}

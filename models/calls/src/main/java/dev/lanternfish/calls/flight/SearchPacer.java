@@ -1,0 +1,68 @@
+package dev.lanternfish.calls.flight;
+
+import dev.lanternfish.calls.wire.Flusher;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Starts one statement's searches only as fast as its askers take the stored answers. */
+final class SearchPacer implements Flusher.Flushable {
+  private static final int FIRST_SEARCHES = 256;
+  private static final int MOST_SEARCHES = 16_384;
+
+  private final Flusher flusher;
+  private final Room.Share share;
+  private final Deque<Search> held = new ArrayDeque<>();
+  private int queued;
+  private int searching;
+  private int mostSearching = FIRST_SEARCHES;
+  private int largestValue = 1;
+
+  SearchPacer(Flusher flusher, Room.Share share) {
+    this.flusher = flusher;
+    this.share = share;
+  }
+
+  /**
+   * While a miss would only join a long queue, searches go together, which saves waking the disk's
+   * thread for each message.
+   */
+  void add(Search search, int queued) {
+    this.queued = queued;
+    if (queued == 0 && held.isEmpty() && maySearch()) {
+      start(search);
+    } else {
+      held.add(search);
+      flusher.schedule(this, held.size(), queued);
+    }
+  }
+
+  void ended(int foundBytes) {
+    searching--;
+    largestValue = Math.max(largestValue, foundBytes);
+    mostSearching =
+        Math.min(mostSearching + 1, Math.clamp(Room.ANSWER_BYTES / largestValue, 1, MOST_SEARCHES));
+    if (!held.isEmpty()) {
+      flusher.schedule(this, held.size(), queued);
+    }
+  }
+
+  @Override
+  public void flush() {
+    while (maySearch() && held.poll() instanceof Search search) {
+      start(search);
+    }
+  }
+
+  void close() {
+    held.clear();
+  }
+
+  private void start(Search search) {
+    searching++;
+    search.start();
+  }
+
+  private boolean maySearch() {
+    return searching < mostSearching && !share.isBackedUp();
+  }
+}

@@ -1,0 +1,162 @@
+package dev.lanternfish.calls.flight;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.outcomes.OutcomeTable;
+import dev.lanternfish.calls.request.Call;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one statement finds among a model's stored answers, and leaves there. Values are for
+ * everyone. A failure is noted under a key that only this run of the statement looks for, so that
+ * it is paid for once, even if the table of outcomes loses it.
+ *
+ * <p>A materialized view has a namespace of its own. It copies what it misses there from the
+ * model's common namespace, and leaves what it buys on both.
+ */
+final class StatementAnswers {
+  private static final long CLOCK_SKEW_MILLIS = 10_000;
+
+  final StatementContext statement;
+  final Model model;
+  final NamespaceAccess own;
+  final @Nullable NamespaceAccess common;
+  final SearchPacer searches;
+
+  private final OwnedStatement.Services services;
+  private final FailureMarks failureMarks;
+  private final long salt;
+  private final long run;
+
+  StatementAnswers(
+      OwnedStatement.Services services, StatementContext statement, Room.Share share, Model model) {
+    this.services = services;
+    this.statement = statement;
+    this.model = model;
+    own = new NamespaceAccess(services, statement, share, model);
+    // The view's keys are another user's then, whose other answers are not for this one.
+    boolean foreign =
+        model.sharing() == Model.Sharing.USER && statement.models().answersOf() != null;
+    common =
+        model.common() != null && model.reuseAnswers() && !foreign
+            ? new NamespaceAccess(services, statement, share, model.inCommon())
+            : null;
+    searches = new SearchPacer(services.flusher(), share);
+    failureMarks = new FailureMarks(model);
+    salt = CacheNamespace.salt(model);
+    // A failure under one cap says nothing about another.
+    run =
+        ShardAssignment.hash(
+            statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
+  }
+
+  /** Null for a random answer, whose key no other row has. */
+  @Nullable OutcomeTable table(long epoch) {
+    return model.reuseAnswers() ? services.homes().table(statement, epoch, own.namespace) : null;
+  }
+
+  void failingOver() {
+    services.storage().expectOthers(own.namespace);
+  }
+
+  /**
+   * Whose vectors the model's are. If the two namespaces differ, it is the one that refuses the
+   * offer.
+   */
+  CompletableFuture<VectorSpace> vectorSpace(VectorSpace offered) {
+    return own.vectorSpace(offered)
+        .thenCompose(
+            space ->
+                common != null && space.admits(offered)
+                    ? common.vectorSpace(offered)
+                    : completedFuture(space));
+  }
+
+  /**
+   * An answer dates from its request. An owner that was frozen meanwhile then cannot replace what
+   * its successor has bought.
+   */
+  void store(
+      CallKey key,
+      Question question,
+      Precedent precedent,
+      Result.Value value,
+      long sentAtNanos,
+      Replaced replaced) {
+    Loop loop = services.loop();
+    long sentAtMillis = loop.epochMillis() - NANOSECONDS.toMillis(loop.nanos() - sentAtNanos);
+    boolean mark = precedent.stored();
+    for (NamespaceAccess each : common == null ? List.of(own) : List.of(own, common)) {
+      each.putAnswer(keyOn(each, key), value, sentAtMillis, replaced);
+      if (mark) {
+        each.marks.leave(question, key.shard());
+      }
+    }
+  }
+
+  /** Gives a view an answer from the common namespace. */
+  void copy(
+      CallKey key, Question question, Precedent precedent, Result.Value value, Replaced replaced) {
+    own.putAnswer(key, value, services.loop().epochMillis(), replaced);
+    if (precedent.stored()) {
+      own.marks.leave(question, key.shard());
+    }
+  }
+
+  CallKey keyOn(NamespaceAccess access, CallKey key) {
+    return access == own ? key : access.namespace.turn(own.namespace.turn(key, salt), salt);
+  }
+
+  void store(CallKey key, Question question, Result.Failure failure) {
+    own.putNote(failureKey(key, question), Json.write(failure));
+  }
+
+  /**
+   * Whether another statement may have bought this after the call had failed for this one. A replay
+   * then takes the failure, and so ends as the first run would have.
+   */
+  boolean mayFollowOwnFailure(Stored stored) {
+    return stored.writer() != own.writer
+        && stored.storedAtMillis() > statement.now().toEpochMilli() - CLOCK_SKEW_MILLIS;
+  }
+
+  void findFailure(CallKey key, Question question, Consumer<Optional<Result>> listener) {
+    own.findNote(
+        failureKey(key, question),
+        note ->
+            listener.accept(
+                Optional.ofNullable(note)
+                    .map(found -> Json.read(found.value(), Result.Failure.class))));
+  }
+
+  void findFailureMark(
+      CallKey key, Question question, Supplier<byte[]> text, Consumer<Call.FailureMark> listener) {
+    CallKey mark = failureMarks.next(key, question, text);
+    own.findNote(
+        mark,
+        found ->
+            listener.accept(
+                new Call.FailureMark(found != null, () -> own.putNote(mark, QuestionMarks.MARK))));
+  }
+
+  private CallKey failureKey(CallKey key, Question question) {
+    Question.Size size = question.size();
+    return key.derive(size.requested() ? run - size.tokens() : run + size.tokens());
+  }
+}

@@ -1,0 +1,175 @@
+package dev.lanternfish.calls.outcomes;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of the shards whose home this worker is, for one statement and model. It serves a
+ * shard from when it has loaded what earlier homes saved, until the coordinator takes it away. It
+ * lives on the loop.
+ */
+final class Home {
+  private static final int READS_AT_ONCE = 16;
+  private static final long REPLY_WITHIN = SECONDS.toNanos(2);
+
+  private final Messages.HomeId id;
+  private final Homes.Services services;
+  private final OutcomeStorage.Access storage;
+  private final OutcomeIndex index;
+
+  /** All that the index points into. */
+  private final List<OutcomeFile> files = new ArrayList<>();
+
+  /** For each of its shards, the load that must end before it is served. */
+  private final Map<Integer, CompletableFuture<Void>> loads = new HashMap<>();
+
+  /** One for each of its own files that is complete. They end in order. */
+  private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
+
+  private final BitSet shardsWithEntries = new BitSet();
+
+  /** The position of the file that takes new entries, or -1. */
+  private int growing = -1;
+
+  private int uploaded;
+  private long releasedInVersion;
+
+  Home(Messages.HomeId id, Homes.Services services) {
+    this.id = id;
+    this.services = services;
+    storage = services.storage().new Access(id.coordinator());
+    index = new OutcomeIndex(services.scratch());
+  }
+
+  /** Null if the shard is not this home's. */
+  @Nullable CompletableFuture<Void> loadOf(int shard) {
+    return loads.get(shard);
+  }
+
+  /** Whether it has no shard, and no entry that the store lacks. */
+  boolean isVacant() {
+    return loads.isEmpty() && growing < 0 && uploaded == uploads.size();
+  }
+
+  /** Enters the offer if it is the first. Completes with the first, if that is another outcome. */
+  CompletableFuture<@Nullable Outcome> enter(Messages.Offer offer) {
+    OutcomeIndex.Location first = index.get(offer.key());
+    Outcome offered = offer.outcome();
+    if (first == null && offered != null) {
+      append(offer.key(), offered);
+    }
+    return first == null || (offered != null && offered.digest() == first.digest())
+        ? completedFuture(null)
+        : files.get(first.file()).read(first);
+  }
+
+  private void append(OutcomeKey key, Outcome outcome) {
+    if (growing < 0) {
+      growing = files.size();
+      files.add(new OutcomeFile(storage, saved().key(uploads.size()), services.texts()));
+    }
+    OutcomeFile file = files.get(growing);
+    long digest = outcome.digest();
+    int offset = file.append(key, digest, outcome.bytes());
+    index.add(key, new OutcomeIndex.Location(digest, growing, offset, outcome.bytes().length));
+    shardsWithEntries.set(key.shard());
+    if (file.isFull()) {
+      completeFile();
+    }
+  }
+
+  private void completeFile() {
+    if (growing >= 0) {
+      OutcomeFile file = files.get(growing);
+      growing = -1;
+      uploads.add(
+          uploadOf(uploads.size()).thenCompose(_ -> file.upload()).thenRun(() -> uploaded++));
+    }
+  }
+
+  private CompletableFuture<Void> uploadOf(int count) {
+    return count == 0 ? completedFuture(null) : uploads.get(count - 1);
+  }
+
+  /** A grant that a release has overtaken is ignored. */
+  void take(Messages.Own grant) {
+    BitSet added = BitSet.valueOf(grant.shards());
+    loads.keySet().forEach(added::clear);
+    if (grant.version() >= releasedInVersion && !added.isEmpty()) {
+      CompletableFuture<Void> load = load(grant.earlier(), added);
+      added.stream().forEach(shard -> loads.put(shard, load));
+    }
+  }
+
+  private CompletableFuture<Void> load(List<OutcomeSeries> earlier, BitSet shards) {
+    Deque<CompletableFuture<Void>> readers =
+        new ArrayDeque<>(Collections.nCopies(READS_AT_ONCE, completedFuture(null)));
+    for (OutcomeSeries series : earlier) {
+      for (int number = 0; number < series.files(); number++) {
+        var file = new OutcomeFile(storage, series.key(number));
+        readers.add(
+            readers
+                .remove()
+                .thenCompose(_ -> file.readIndex(shards))
+                .thenAccept(entries -> add(file, entries, series.run() == id.run())));
+      }
+    }
+    return CompletableFuture.allOf(readers.toArray(CompletableFuture[]::new));
+  }
+
+  private void add(OutcomeFile file, List<OutcomeFile.Listed> entries, boolean withFailures) {
+    for (OutcomeFile.Listed entry : entries) {
+      if ((withFailures || !Outcome.isFailure(entry.digest())) && index.get(entry.key()) == null) {
+        index.add(
+            entry.key(),
+            new OutcomeIndex.Location(
+                entry.digest(), files.size(), entry.offset(), entry.length()));
+      }
+    }
+    files.add(file);
+  }
+
+  CompletableFuture<Messages.Saved> save(Messages.Save request) {
+    BitSet released = BitSet.valueOf(request.released());
+    if (!released.isEmpty()) {
+      releasedInVersion = Math.max(releasedInVersion, request.version());
+      loads.keySet().removeIf(released::get);
+    }
+    if (request.files() == null) {
+      completeFile();
+    }
+    int wanted = requireNonNullElse(request.files(), uploads.size());
+    CompletableFuture<Void> due = uploadOf(wanted).copy();
+    services.loop().schedule(() -> due.complete(null), REPLY_WITHIN);
+    return due.thenApply(_ -> new Messages.Saved(saved(), wanted));
+  }
+
+  OutcomeSeries saved() {
+    return new OutcomeSeries(
+        id.namespace(),
+        id.prefix(),
+        id.run(),
+        uploaded,
+        Longs.asList(shardsWithEntries.toLongArray()));
+  }
+
+  void close() {
+    loads.clear();
+    storage.close();
+    index.close();
+    files.forEach(OutcomeFile::release);
+  }
+}

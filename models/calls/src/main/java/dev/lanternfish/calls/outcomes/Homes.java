@@ -1,0 +1,188 @@
+package dev.lanternfish.calls.outcomes;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.lanternfish.calls.answers.AnswerStore;
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.wire.Detours;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.calls.wire.Texts;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Rpc;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A worker's part in all statements' tables of outcomes. It keeps them until their coordinator says
+ * that they have ended, so they outlast a lapse of a statement's lease. It lives on the loop.
+ */
+public final class Homes {
+  private static final long SWEEP_EVERY = SECONDS.toNanos(1);
+  private static final long DRAIN_CHECK_EVERY = MILLISECONDS.toNanos(100);
+
+  /** Counted in sweeps and not by the clock, so that a pause of this worker costs no table. */
+  private static final int SILENT_SWEEPS_ALLOWED = 10;
+
+  /** For the entries of all homes that are not in the store yet. More wait on disk. */
+  private static final long UNSAVED_BYTES_ON_HEAP = 8 << 20;
+
+  record Services(
+      Loop loop,
+      Flusher flusher,
+      Rpc rpc,
+      Detours detours,
+      Membership membership,
+      AnswerStore answers,
+      OutcomeStorage storage,
+      Texts texts,
+      Path scratch) {
+    <Q, R> CompletableFuture<R> callCoordinator(String name, Method<Q, R> method, Q request) {
+      return membership
+          .member(name)
+          .map(member -> rpc.call(member.peer(), method, request))
+          .orElseGet(
+              () ->
+                  failedFuture(
+                      new SqlException(SqlState.CONNECTION_FAILURE, name + " is not a member")));
+    }
+  }
+
+  private final Services services;
+  private final Map<String, OfCoordinator> byCoordinator = new HashMap<>();
+
+  /** Registers its handlers. */
+  public Homes(AnswerStore.Node node, AnswerStore answers, OutcomeStorage storage, Spool spool) {
+    Loop loop = node.loop();
+    services =
+        new Services(
+            loop,
+            node.flusher(),
+            node.rpc(),
+            node.detours(),
+            node.membership(),
+            answers,
+            storage,
+            new Texts(spool, UNSAVED_BYTES_ON_HEAP),
+            spool.directory());
+    node.detours()
+        .handle(
+            Messages.ENTER,
+            (_, entries) ->
+                completedFuture(entries.table())
+                    .thenComposeAsync(id -> table(id).enterFor(entries.offers()), loop));
+    node.rpc()
+        .handle(
+            Messages.SAVE,
+            (_, request) -> completedFuture(request).thenComposeAsync(this::save, loop));
+    loop.repeat(
+        () -> List.copyOf(byCoordinator.values()).forEach(OfCoordinator::sweep), SWEEP_EVERY);
+  }
+
+  /**
+   * @param epoch that of the task which asks
+   */
+  public OutcomeTable table(StatementContext statement, long epoch, CacheNamespace namespace) {
+    return table(new Messages.TableId(statement.coordinator(), epoch, namespace));
+  }
+
+  private OutcomeTable table(Messages.TableId id) {
+    OfCoordinator owner = of(id.coordinator());
+    return owner.tables.computeIfAbsent(
+        id, _ -> new OutcomeTable(id, owner.life, services, owner::home));
+  }
+
+  private CompletableFuture<Messages.Saved> save(Messages.Save request) {
+    OfCoordinator owner = of(request.home().coordinator().name());
+    return owner.life == request.home().life()
+        ? owner.home(request.home()).save(request)
+        : completedFuture(new Messages.Saved(null, 0));
+  }
+
+  private OfCoordinator of(String coordinator) {
+    return byCoordinator.computeIfAbsent(coordinator, OfCoordinator::new);
+  }
+
+  /** Completes once this worker is the home of no shard, so that it can stop. Any thread. */
+  public CompletableFuture<Void> handedOver() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    services.loop().execute(() -> completeIfVacant(done));
+    return done;
+  }
+
+  private void completeIfVacant(CompletableFuture<Void> done) {
+    boolean vacant =
+        byCoordinator.values().stream()
+            .flatMap(each -> each.homes.values().stream())
+            .allMatch(Home::isVacant);
+    // The pause also lets the reply to the last hand-over leave.
+    services
+        .loop()
+        .schedule(
+            vacant ? () -> done.complete(null) : () -> completeIfVacant(done), DRAIN_CHECK_EVERY);
+  }
+
+  public boolean isEmpty() {
+    return byCoordinator.isEmpty();
+  }
+
+  private final class OfCoordinator {
+    final long life = services.loop().random().nextLong();
+    final Map<Messages.TableId, OutcomeTable> tables = new LinkedHashMap<>();
+    final Map<Long, Home> homes = new LinkedHashMap<>();
+    private final String name;
+    private int silentSweeps;
+
+    OfCoordinator(String name) {
+      this.name = name;
+    }
+
+    Home home(Messages.HomeId id) {
+      return homes.computeIfAbsent(id.id(), _ -> new Home(id, services));
+    }
+
+    void sweep() {
+      if (silentSweeps++ >= SILENT_SWEEPS_ALLOWED || (tables.isEmpty() && homes.isEmpty())) {
+        byCoordinator.remove(name);
+        tables.values().forEach(OutcomeTable::close);
+        homes.values().forEach(Home::close);
+        return;
+      }
+      Set<Long> ids = new HashSet<>(homes.keySet());
+      tables.keySet().forEach(table -> ids.add(table.epoch()));
+      services
+          .callCoordinator(name, Messages.ENDED, new Messages.Ids(ids))
+          .thenAcceptAsync(ended -> forget(ended.ids()), services.loop());
+    }
+
+    private void forget(Set<Long> ended) {
+      silentSweeps = 0;
+      for (Messages.TableId id : List.copyOf(tables.keySet())) {
+        if (ended.contains(id.epoch())) {
+          requireNonNull(tables.remove(id)).close();
+        }
+      }
+      for (long id : ended) {
+        if (homes.remove(id) instanceof Home home) {
+          home.close();
+          services.storage().deleteIfTemporary(home.saved());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.lanternfish.calls.outcomes;
+
+import dev.lanternfish.net.Peer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A statement's table of outcomes, as its scheduler sees it. Any thread may use it. */
+public interface StatementOutcomes {
+  /**
+   * A time during which the table has lost no entry. Tasks of different epochs may have had
+   * different outcomes for one call, unless the earlier one's were saved.
+   *
+   * @param ended completes with the home whose loss has ended it
+   */
+  record Epoch(long id, CompletableFuture<Peer> ended) {
+    /** For tasks that call no model. */
+    public static Epoch none() {
+      return new Epoch(0, new CompletableFuture<>());
+    }
+  }
+
+  /** Before its first task, gives a job's table its folder and what earlier runs have saved. */
+  void continueFrom(String folder, List<OutcomeSeries> earlier);
+
+  /** For a task that starts now. If a home has been lost, this ends the last one. */
+  Epoch epoch();
+
+  /**
+   * Puts every entry so far in the store, unless its home is lost. Completes with the id of the
+   * epoch by then: if that is still the same, none was.
+   */
+  CompletableFuture<Long> save();
+
+  List<OutcomeSeries> saved();
+}

@@ -1,0 +1,171 @@
+package dev.lanternfish.calls.simulation;
+
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.ModelSettings.Cache;
+import dev.lanternfish.core.model.Quota;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Tables of outcomes, with a model that never repeats itself. Each {@link Run} checks every row
+ * against the first with its text. {@code -Dseeds=1000} searches further.
+ */
+class OneOutcomeTest extends Simulated {
+  private static final List<String> TEXTS = rows("row", 120);
+
+  @Test
+  void eachStatementHasOneOutcomeForATextUnderRandomFaults() {
+    int replays = 0;
+    for (int seed = 0; seed < Integer.getInteger("seeds", 20); seed++) {
+      start(seed, 3, new Quota(200, 0, 0, 0));
+      assertThatCode(this::runUnderFaults).as("seed " + seed).doesNotThrowAnyException();
+      replays +=
+          world.runs.stream().filter(run -> !run.kept.isEmpty()).mapToInt(run -> run.replays).sum();
+    }
+    assertThat(replays).as("losses after a save").isPositive();
+  }
+
+  private void runUnderFaults() {
+    SplittableRandom random = world.time.random;
+    gateway.neverRepeats = true;
+    gateway.refusesAtFirst = true;
+    world.newsNanos = Timeline.nanos(0.5);
+    for (int i = 0; i < 4; i++) {
+      List<String> texts = random.ints(400, 0, TEXTS.size()).mapToObj(TEXTS::get).toList();
+      Run run = i % 2 == 0 ? world.job(texts) : world.query(texts);
+      run.cache = i == 0 ? Cache.ON : Cache.values()[random.nextInt(3)];
+      run.window = run.cache == Cache.ONLY ? 1 : 4;
+      run.sites = 2;
+      run.keptOpen();
+    }
+    for (int step = 0; step < 12; step++) {
+      world.time.run(random.nextDouble(random.nextBoolean() ? 0.1 : 2));
+      strike(world.runs.get(2 * random.nextInt(2)), random);
+    }
+    world.network.lost = Set.of();
+    for (Run run : world.runs) {
+      world.time.runUntil(() -> run.answered == run.texts.size(), 300);
+      assertThat(run.answered)
+          .as("the rows of %s, which ended with %s", run.id, run.error)
+          .isEqualTo(run.texts.size());
+      run.cancel();
+    }
+    world.time.run(3);
+    assertThat(world.workers).allMatch(worker -> worker.homes.isEmpty());
+  }
+
+  private void strike(Run job, SplittableRandom random) {
+    World.Node worker = world.workers.get(random.nextInt(world.workers.size()));
+    switch (random.nextInt(10)) {
+      case 0, 1, 2 -> job.save();
+      case 3 -> job.takeOver();
+      case 4, 5 -> {
+        world.control.mostOwners = random.nextInt(1, 4);
+        world.control.changed();
+      }
+      case 6 -> {
+        for (World.Node lost : List.copyOf(world.workers.subList(0, random.nextInt(1, 4)))) {
+          world.addWorker();
+          world.kill(lost);
+        }
+      }
+      case 7 -> worker.cutOffFromStore = true;
+      case 8 -> world.control.leases.lapse(job.id);
+      default ->
+          world.network.lost =
+              Set.of(
+                  "outcomes." + List.of("claim", "enter", "save", "ended").get(random.nextInt(4)));
+    }
+  }
+
+  @Test
+  void aWorkerThatIsCutOffFromTheStoreSavesAndLoadsThroughTheCoordinator() {
+    gateway.neverRepeats = true;
+    world.workers.getFirst().cutOffFromStore = true;
+    Run job = answered(world.job(TEXTS).keptOpen());
+    double before = world.time.seconds();
+
+    world.time.await(job.save());
+
+    assertThat(world.time.seconds() - before).isLessThan(4);
+    assertThat(job.kept).hasSameSizeAs(TEXTS);
+    world.query(TEXTS).with(run -> run.cache = Cache.OFF).finish();
+    job.takeOver();
+    assertThat(answered(job).outcomes).isEqualTo(job.kept);
+  }
+
+  @Test
+  void asksThatWaitForALoadGoOnThoughTheirWorkerForgetsTheTable() {
+    Run job = answered(world.job(TEXTS).keptOpen());
+    world.time.await(job.save());
+    world.storeNanos = Timeline.nanos(60);
+    world.network.lost = Set.of("outcomes.ended");
+
+    job.takeOver();
+    world.time.run(15);
+    world.storeNanos = Timeline.nanos(0.02);
+    world.network.lost = Set.of();
+
+    assertThat(answered(job).outcomes).isEqualTo(job.kept);
+  }
+
+  @Test
+  void aHomeThatDoesNotAnswerIsFencedOff() {
+    Run job = answered(world.job(TEXTS).keptOpen());
+    world.network.lost = Set.of("outcomes.save");
+
+    world.time.await(job.save());
+    world.time.run(0.1);
+
+    assertThat(job.kept).isEmpty();
+    assertThat(answered(job).replays).isOne();
+    assertThat(gateway.arrivals).hasSameSizeAs(TEXTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20, -1})
+  void aDamagedFileOfOutcomesFailsTheJobByName(int position) {
+    gateway.neverRepeats = true;
+    Run job = answered(world.job(TEXTS).keptOpen());
+    world.time.await(job.save());
+    world.query(TEXTS).with(run -> run.cache = Cache.OFF).finish();
+    String file = world.objects.list("jobs/").getFirst().key();
+    byte[] bytes = world.objects.get(file).orElseThrow();
+    bytes[Math.floorMod(position, bytes.length)] ^= 1;
+    world.objects.put(file, bytes);
+
+    job.takeOver();
+
+    assertThat(job.finish().error).hasMessageContaining(file).hasMessageContaining("is damaged");
+  }
+
+  @Test
+  void aLargeTableSpillsToTheStoreAndLeavesNothingThere() {
+    gateway.neverRepeats = true;
+    gateway.suffix = "x".repeat(50_000);
+    List<String> texts = rows("row", 400);
+    Run query = answered(world.query(texts).keptOpen());
+    assertThat(world.objects.list("outcomes/")).isNotEmpty();
+    world.query(texts).with(run -> run.cache = Cache.OFF).finish();
+
+    List<Answer> again = world.time.await(query.askOn(world.coordinator, texts));
+
+    assertThat(again.equals(texts.stream().map(query.outcomes::get).toList())).isTrue();
+    query.cancel();
+    world.time.run(2);
+    assertThat(world.objects.list("outcomes/")).isEmpty();
+  }
+
+  private Run answered(Run run) {
+    assertThat(world.time.runUntil(() -> run.answered == run.texts.size(), 60)).isTrue();
+    return run;
+  }
+}
