@@ -36,7 +36,8 @@ answers silently. So a quoted number without padding is compared as a number too
 | Nanoseconds are cut | The same: two events get one time. CSV also rounded where Parquet cut. Refused if the digits are not zero, so pandas' usual timestamps load as before. Under `lossy` both cut |
 | A link to a deleted name in its own folder is skipped | Kept. No row stands behind it, and it cannot be a missing mount. Refusing it once broke folders with a stale `latest` (U11) |
 
-Iceberg tables still replace zeros and cut nanoseconds: an external table has no place for `lossy`, so a refusal would leave no way to read the column.
+Iceberg tables were at first left out, since an external table had no place for `lossy`. External tables and catalogs now take it as an option (Z900).
+It does not cover the keys of equality deletes: a cut key would delete its neighbours, which is more than the user accepted.
 COPY into a declared timestamp rounds, as PostgreSQL does.
 
 ## The same file, saved in 258 ways

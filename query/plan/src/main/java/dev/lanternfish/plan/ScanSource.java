@@ -22,6 +22,7 @@ public sealed interface ScanSource {
    * @param fieldIds tell its columns from earlier ones of the same names; null if they are unknown
    * @param schemaHash of another engine's table, which also tells apart the fields of its structs
    * @param outside for a catalog's table, its metadata, of which the location is then only a name
+   * @param lossy whether a value that SQL cannot hold is read as the nearest that it can
    */
   record Table(
       String name,
@@ -29,18 +30,23 @@ public sealed interface ScanSource {
       String metadataLocation,
       @Nullable List<Integer> fieldIds,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String schemaHash,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String outside)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String outside,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lossy)
       implements ScanSource {
     public Table(String name, List<Column> columns, String metadataLocation) {
-      this(name, columns, metadataLocation, null, null, null);
+      this(name, columns, metadataLocation, null, null, null, false);
     }
 
     public Table withSchemaHash(String hash) {
-      return new Table(name, columns, metadataLocation, fieldIds, hash, outside);
+      return new Table(name, columns, metadataLocation, fieldIds, hash, outside, lossy);
     }
 
     public Table withOutside(String snapshot) {
-      return new Table(name, columns, metadataLocation, fieldIds, schemaHash, snapshot);
+      return new Table(name, columns, metadataLocation, fieldIds, schemaHash, snapshot, lossy);
+    }
+
+    public Table withLossy(boolean allowed) {
+      return new Table(name, columns, metadataLocation, fieldIds, schemaHash, outside, allowed);
     }
 
     /** Only its first columns, under other names. */
@@ -51,7 +57,8 @@ public sealed interface ScanSource {
           metadataLocation,
           fieldIds == null ? null : fieldIds.subList(0, first.size()),
           schemaHash,
-          outside);
+          outside,
+          lossy);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.outside.CatalogConfig;
 import dev.lanternfish.tables.outside.OutsideName;
+import dev.lanternfish.tables.text.Loss;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,6 +62,15 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
         Map.of());
   }
 
+  /** Whether its tables are read with {@link Loss#ALLOWED}. */
+  public boolean lossy() {
+    return lossy(new Options("catalog", options));
+  }
+
+  private static boolean lossy(Options given) {
+    return given.optional(Loss.OPTION, Quantities::flag).orElse(false);
+  }
+
   /** Fails unless the options are valid. */
   public CatalogConfig config() {
     var given = new Options("catalog", options);
@@ -82,6 +92,7 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
                 .optional("vended_credentials", value -> Quantities.choice(value, "on", "off"))
                 .orElse("on")
                 .equals("on"));
+    var _ = lossy(given);
     given.rejectUnknown();
     if (config.tokenEnv() != null && config.credentialEnv() != null) {
       throw new SqlException(

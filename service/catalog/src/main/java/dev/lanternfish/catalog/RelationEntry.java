@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import dev.lanternfish.catalog.settings.Options;
+import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -19,9 +21,11 @@ import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.iceberg.ExternalTables;
 import dev.lanternfish.tables.outside.OutsideName;
+import dev.lanternfish.tables.text.Loss;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -83,15 +87,43 @@ public record RelationEntry(
    *
    * @param columns as they were when it was defined
    * @param newest whether to read a folder's newest version, though it may not be committed
+   * @param lossy as in {@link Loss}
    */
   public record External(
       String location,
       List<Column> columns,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean newest)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean newest,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lossy)
       implements Body {
+    private static final String VERSION = "external_version";
+
+    /** Those that CREATE TABLE takes beside the location, and that ALTER TABLE may set. */
+    public static final Set<String> OPTIONS = Set.of(VERSION, Loss.OPTION);
+
+    public External withOptions(Map<String, String> options) {
+      return new External(
+          location,
+          columns,
+          options.get(VERSION) instanceof String version
+              ? ExternalTables.meansNewest(version)
+              : newest,
+          new Options("table", options).optional(Loss.OPTION, Quantities::flag).orElse(lossy));
+    }
+
+    public External withColumns(List<Column> found) {
+      return new External(location, found, newest, lossy);
+    }
+
     /** Those with which read_iceberg reads the same. */
     public Map<String, String> options() {
-      return newest ? Map.of(ExternalTables.VERSION, ExternalTables.NEWEST) : Map.of();
+      Map<String, String> options = new TreeMap<>();
+      if (newest) {
+        options.put(ExternalTables.VERSION, ExternalTables.NEWEST);
+      }
+      if (lossy) {
+        options.put(Loss.OPTION, "true");
+      }
+      return options;
     }
   }
 

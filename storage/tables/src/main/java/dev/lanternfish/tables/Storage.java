@@ -34,6 +34,7 @@ import dev.lanternfish.tables.spi.PageSink;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.InputStream;
 import java.time.Duration;
@@ -147,12 +148,13 @@ public final class Storage implements Scanner, AutoCloseable {
       case "csv", "json", "parquet" ->
           reader(format, path, given).apply(locations.resolve(path).expand());
       case "iceberg" -> {
-        given.allowing(ExternalTables.VERSION);
+        given.allowing(ExternalTables.VERSION, Loss.OPTION);
         yield ExternalTables.open(
-            locations,
-            metadata,
-            path,
-            given.text(ExternalTables.VERSION, ExternalTables.COMMITTED));
+                locations,
+                metadata,
+                path,
+                given.text(ExternalTables.VERSION, ExternalTables.COMMITTED))
+            .withLossy(Loss.of(given) == Loss.ALLOWED);
       }
       default -> throw SqlException.unsupported("read_" + format);
     };

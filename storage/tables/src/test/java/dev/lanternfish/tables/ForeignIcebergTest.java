@@ -86,6 +86,15 @@ class ForeignIcebergTest extends FileReading {
         committed = t.metadata_location; t.delete('id < 3')
         catalog.drop_table('n.failed'); catalog.register_table('n.failed', committed)
 
+        rows = pa.table({'id': [1], 's': ['a\\0b']}); table('zeros', rows).append(rows)
+        rows = pa.table({'at': pa.array([1000, 2001], pa.timestamp('ns'))}); pq.write_table(rows, 'nanos.parquet')
+        t = table('nanos', pa.table({'at': pa.array([], pa.timestamp('us'))}))
+        nanos = DataFile.from_args(content=0, file_path=home + '/nanos.parquet', file_format='PARQUET', partition=Record(), record_count=2, file_size_in_bytes=os.path.getsize('nanos.parquet'))
+        nanos.spec_id = 0
+        with t.transaction() as change:
+            change.set_properties({'schema.name-mapping.default': t.schema().name_mapping.model_dump_json()})
+            with change.update_snapshot().fast_append() as append: append.append_data_file(nanos)
+
         pq.write_table(pa.table({'n': [1, 2], 'x': [0.5, 1.5]}), 'split.parquet', use_dictionary=False, use_byte_stream_split=True)
         for name, values in dict(latin=[b'a', b'M\\xfcnchen'], halves=[b'\\xc3', b'\\xa9'], zero=[b'a', b'a\\0b', b'a~']).items():
             pq.write_table(pa.table({'s': pa.array(values).view(pa.string())}), name + '.parquet')
@@ -204,5 +213,18 @@ class ForeignIcebergTest extends FileReading {
     assertFails(() -> read("parquet", file), SqlState.FEATURE_NOT_SUPPORTED, "BYTE_STREAM_SPLIT");
     assertThat(warehouse.read(new Scan(open("parquet", file), List.of(1), null)))
         .containsExactly(row(0.5), row(1.5));
+  }
+
+  @Test
+  void aValueThatSqlCannotHoldIsChangedOnlyUnderLossy() {
+    assertFails(() -> readNewest("zeros"), SqlState.CHARACTER_NOT_IN_REPERTOIRE, "\"s\"", "lossy");
+    assertFails(() -> readNewest("nanos"), SqlState.DATETIME_FIELD_OVERFLOW, "\"at\"", "lossy");
+    assertThat(warehouse.read(new Scan(openNewest("zeros"), List.of(0), null)))
+        .containsExactly(row(1L));
+
+    assertThat(read("iceberg", lake.resolve("zeros"), "version", "newest", "lossy", "true"))
+        .endsWith("1|a\uFFFDb");
+    assertThat(read("iceberg", lake.resolve("nanos"), "version", "newest", "lossy", "true"))
+        .endsWith("1970-01-01 00:00:00.000002");
   }
 }

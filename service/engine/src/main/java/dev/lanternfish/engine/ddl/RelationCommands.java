@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.DefaultPrivileges;
@@ -28,7 +29,6 @@ import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.iceberg.ExternalTables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,7 +45,7 @@ import java.util.stream.Stream;
 /** Creates tables, and drops, truncates and comments on relations. */
 public final class RelationCommands {
   private static final String EXTERNAL_LOCATION = "external_location";
-  static final String EXTERNAL_VERSION = "external_version";
+
   private static final int MAX_COLUMNS = 1600;
 
   private final StatementScope scope;
@@ -77,19 +77,18 @@ public final class RelationCommands {
           (column, text) ->
               scope.changeRelation(created, entry -> entry.withComment(column, text)));
     } else if (create.columns().isEmpty()
-        && Set.of(EXTERNAL_LOCATION, EXTERNAL_VERSION).containsAll(create.options().keySet())) {
-      String version = create.options().getOrDefault(EXTERNAL_VERSION, ExternalTables.COMMITTED);
+        && Sets.union(Set.of(EXTERNAL_LOCATION), RelationEntry.External.OPTIONS)
+            .containsAll(create.options().keySet())) {
+      RelationEntry.External external =
+          new RelationEntry.External(location, List.of(), false, false)
+              .withOptions(create.options());
       ScanSource source =
-          new StatementCatalog(scope)
-              .files("iceberg", location, Map.of(ExternalTables.VERSION, version));
-      register(
-          name,
-          new RelationEntry.External(
-              location, source.columns(), ExternalTables.meansNewest(version)));
+          new StatementCatalog(scope).files("iceberg", location, external.options());
+      register(name, external.withColumns(source.columns()));
     } else {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
-          "a table with an external_location takes no columns, and no other option than external_version");
+          "a table with an external_location takes no columns, and no other options than external_version and lossy");
     }
   }
 

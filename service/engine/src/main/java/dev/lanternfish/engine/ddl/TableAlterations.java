@@ -27,10 +27,10 @@ import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.iceberg.ExternalTables;
 import dev.lanternfish.tables.schema.TableColumn;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -129,12 +129,10 @@ public final class TableAlterations {
 
   private void setOption(String option, String value) {
     if (!(relation.body() instanceof RelationEntry.External old)
-        || !option.equals(RelationCommands.EXTERNAL_VERSION)) {
+        || !RelationEntry.External.OPTIONS.contains(option)) {
       throw SqlException.unsupported("changing a table's options");
     }
-    var changed =
-        new RelationEntry.External(
-            old.location(), old.columns(), ExternalTables.meansNewest(value));
+    RelationEntry.External changed = old.withOptions(Map.of(option, value));
     scope.changeRelation(relation, entry -> entry.withBody(changed));
   }
 

@@ -41,7 +41,8 @@ public final class OutsideTables {
         table
             .catalog(scope.caller().definitions())
             .orElseThrow(() -> RelationEntry.missing(table.qualifiedName()));
-    return scope.tracked().await(catalogs.table(catalog.config(), outside.name()));
+    ScanSource source = scope.tracked().await(catalogs.table(catalog.config(), outside.name()));
+    return source instanceof ScanSource.Table iceberg ? iceberg.withLossy(catalog.lossy()) : source;
   }
 
   /** Those that the user may read. Waits a second at most, and not for a catalog that is slow. */

@@ -47,7 +47,8 @@ final class AccessTables {
             "credential_env",
             "token_url",
             "scope",
-            "vended_credentials")) {
+            "vended_credentials",
+            "lossy")) {
       table = table.text(option, catalog -> catalog.options().get(option));
     }
     return table;

@@ -14,6 +14,7 @@ import dev.lanternfish.tables.parquet.LazyPage;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.text.Loss;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.spi.connector.SourcePage;
 import java.io.IOException;
@@ -58,6 +59,7 @@ final class DeletingPageSource implements PageSource {
       Split split,
       List<BlockMetadata> rowGroups,
       List<Channel> visible,
+      Loss loss,
       BiFunction<ScanSource.File, Integer, FileColumn> locate,
       Function<FileColumn, Channel> values) {
     this.parquet = parquet;
@@ -82,14 +84,19 @@ final class DeletingPageSource implements PageSource {
             new Keys(
                 channels.size(), columns.stream().map(FileColumn::type).toList(), new HashSet<>());
         keysByFields.put(fields, keys);
-        columns.stream().map(values).forEach(channels::add);
+        columns.stream().map(values).map(DeletingPageSource::exact).forEach(channels::add);
       }
       loadKeys(
           delete.file(),
           fields.stream().map(id -> locate.apply(delete.file(), id)).toList(),
           keys.deleted());
     }
-    rows = parquet.read(split.file(), rowGroups, channels);
+    rows = parquet.read(split.file(), rowGroups, channels, loss);
+  }
+
+  /** A key that was changed could equal another row's, and delete it. */
+  private static Channel exact(Channel key) {
+    return key instanceof FileColumn column ? new Channel.Exact(column) : key;
   }
 
   private void loadVector(
@@ -135,7 +142,7 @@ final class DeletingPageSource implements PageSource {
       ScanSource.File file, List<FileColumn> columns, Consumer<List<@Nullable Object>> action) {
     List<SqlType> types = columns.stream().map(FileColumn::type).toList();
     try (PageSource pages =
-        parquet.read(file, parquet.footer(file).rowGroups(), List.copyOf(columns))) {
+        parquet.read(file, parquet.footer(file).rowGroups(), List.copyOf(columns), Loss.REFUSED)) {
       for (SourcePage page = pages.next(); page != null; page = pages.next()) {
         Values.rows(types, page.getPage()).forEach(action);
       }

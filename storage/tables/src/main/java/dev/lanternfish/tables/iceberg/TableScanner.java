@@ -22,6 +22,7 @@ import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.text.Loss;
 import io.trino.parquet.metadata.BlockMetadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -195,8 +196,9 @@ public final class TableScanner implements Scanner {
                 channel ->
                     channel instanceof FileColumn column ? values(table, split, column) : channel)
             .toList();
+    Loss loss = ((ScanSource.Table) scan.source()).lossy() ? Loss.ALLOWED : Loss.REFUSED;
     return split.deletes().isEmpty()
-        ? parquet.read(split.file(), rowGroups, channels)
+        ? parquet.read(split.file(), rowGroups, channels, loss)
         : new DeletingPageSource(
             parquet,
             positions,
@@ -204,6 +206,7 @@ public final class TableScanner implements Scanner {
             split,
             rowGroups,
             channels,
+            loss,
             (file, id) -> locate(table, file, id),
             column -> values(table, split, column));
   }

@@ -6,8 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What one block of the pages read from a file holds. */
-public sealed interface Channel permits FileColumn, Channel.Hidden, Channel.Constant {
+public sealed interface Channel
+    permits FileColumn, Channel.Hidden, Channel.Constant, Channel.Exact {
   record Constant(SqlType type, @Nullable Object value) implements Channel {}
+
+  /** A column whose values may not be changed, even by a scan that accepts a loss. */
+  record Exact(FileColumn column) implements Channel {}
 
   enum Hidden implements Channel {
     FILE_PATH,

@@ -6,6 +6,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.text.Loss;
 import io.airlift.units.DataSize;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.ParquetReaderOptions;
@@ -116,20 +117,22 @@ final class ParquetPageSource implements PageSource {
   }
 
   private Function<SourcePage, Block> loader(Channel channel) {
-    if (channel instanceof Channel.Constant(SqlType type, Object value)) {
-      return constant(type, value);
-    }
-    if (!(channel instanceof FileColumn column)) {
-      return channel == Channel.Hidden.FILE_PATH
-          ? constant(SqlType.TEXT, file.uri())
-          : page -> page.getBlock(fields.size());
-    }
+    return switch (channel) {
+      case Channel.Constant(SqlType type, Object value) -> constant(type, value);
+      case Channel.Hidden.FILE_PATH -> constant(SqlType.TEXT, file.uri());
+      case Channel.Hidden.ROW_NUMBER -> page -> page.getBlock(fields.size());
+      case Channel.Exact(FileColumn column) -> loader(column, footer.origin().with(Loss.REFUSED));
+      case FileColumn column -> loader(column, footer.origin());
+    };
+  }
+
+  private Function<SourcePage, Block> loader(FileColumn column, Origin origin) {
     ColumnIO stored = column.stored();
     if (stored == null) {
       return constant(column.type(), null);
     }
     footer.requireUnique(stored.getName(), file.uri());
-    Decoding decoding = Decoding.of(stored, column, footer.origin()).orElse(null);
+    Decoding decoding = Decoding.of(stored, column, origin).orElse(null);
     if (decoding == null) {
       if (footer.isAllNull(stored)) {
         return constant(column.type(), null);

@@ -116,7 +116,8 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
         metadataLocation,
         iceberg.columns().stream().map(NestedField::fieldId).toList(),
         null,
-        null);
+        null,
+        false);
   }
 
   /** The same for another engine's table, whose structs and name mapping may change unseen. */

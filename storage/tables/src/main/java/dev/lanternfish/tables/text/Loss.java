@@ -13,11 +13,15 @@ public enum Loss {
   REFUSED,
   ALLOWED;
 
+  public static final String OPTION = "lossy";
+
+  private static final String REMEDY =
+      "lossy => true, or lossy = true on an external table or a catalog,";
   private static final Pattern UNSTORABLE = Pattern.compile("[\\x00\\p{Cs}]");
   private static final int NANOS_IN_MICRO = 1_000;
 
   public static Loss of(TextOptions options) {
-    return options.flag("lossy", false) ? ALLOWED : REFUSED;
+    return options.flag(OPTION, false) ? ALLOWED : REFUSED;
   }
 
   /** With U+FFFD for each zero, and for each half of a surrogate pair that stands alone. */
@@ -34,7 +38,7 @@ public enum Loss {
     if (this == REFUSED) {
       throw new SqlException(
           SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "text cannot hold a zero or half of a character; lossy => true reads it as U+FFFD");
+          "text cannot hold a zero or half of a character; " + REMEDY + " reads it as U+FFFD");
     }
     return "\uFFFD";
   }
@@ -51,7 +55,7 @@ public enum Loss {
     if (this == REFUSED) {
       throw new SqlException(
           SqlState.DATETIME_FIELD_OVERFLOW,
-          "a time cannot hold nanoseconds; lossy => true cuts it to microseconds");
+          "a time cannot hold nanoseconds; " + REMEDY + " cuts it to microseconds");
     }
   }
 }

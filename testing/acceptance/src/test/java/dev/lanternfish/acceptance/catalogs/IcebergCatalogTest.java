@@ -514,4 +514,26 @@ class IcebergCatalogTest {
 
     assertFails(admin, "TABLE lake.support.planned", "0A000");
   }
+
+  @Test
+  void aZeroCharacterIsReplacedOnlyWhereTheLossWasAccepted() throws Exception {
+    Path file = files.resolve("zeros.metadata.json");
+    Files.writeString(
+        file,
+        lake.python(
+            """
+        make('support.zeros', {'body': ['a' + chr(0)]})
+        print(lake.load_table('support.zeros').metadata.model_dump_json())"""));
+    createCatalog("zeros", "token_env = 'LAKE_TOKEN'");
+    admin.run("CREATE TABLE exact () WITH (external_location = '%s')".formatted(file));
+    admin.run("CREATE TABLE near () WITH (external_location = '%s', lossy = true)".formatted(file));
+    assertFails(admin, "TABLE zeros.support.zeros", "22021").hasMessageContaining("lossy = true");
+    assertFails(admin, "TABLE exact", "22021");
+
+    admin.run("ALTER CATALOG zeros SET (lossy = true); ALTER TABLE exact SET (lossy = true)");
+
+    for (String table : List.of("zeros.support.zeros", "exact", "near")) {
+      assertThat(rows(admin, "TABLE " + table)).isEqualTo("a\uFFFD");
+    }
+  }
 }
