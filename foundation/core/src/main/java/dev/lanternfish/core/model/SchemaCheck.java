@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +27,6 @@ final class SchemaCheck {
 
   /** Another, which says that a number must fit a real. It came later, and so is in no key. */
   static final String REAL = "x-real";
-
-  static final Set<String> BOUNDS =
-      Set.of(
-          "minimum",
-          "maximum",
-          "exclusiveMinimum",
-          "exclusiveMaximum",
-          "minLength",
-          "maxLength",
-          "minItems",
-          "maxItems");
 
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 

@@ -139,7 +139,7 @@ final class SchemaReader {
       case SchemaCheck.REAL -> schema.put(keyword, true);
       case "description", "format", SchemaCheck.MAGNITUDE -> schema.put(keyword, value.asText());
       default -> {
-        if (SchemaCheck.BOUNDS.contains(keyword)) {
+        if (Schemas.BOUNDS.contains(keyword)) {
           require(
               value.isNumber() && Double.isFinite(value.asDouble()),
               "needs a number for " + keyword);

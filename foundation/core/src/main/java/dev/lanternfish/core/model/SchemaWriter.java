@@ -65,7 +65,7 @@ final class SchemaWriter {
     String notes =
         schema
             .propertyStream()
-            .filter(keyword -> SchemaCheck.BOUNDS.contains(keyword.getKey()))
+            .filter(keyword -> Schemas.BOUNDS.contains(keyword.getKey()))
             .map(keyword -> " " + keyword.getKey() + " " + keyword.getValue())
             .collect(joining());
     String description = schema.path("description").asText();

@@ -4,9 +4,22 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Builds JSON schemas within the subset that strict structured output allows. */
 public final class Schemas {
+  /** The keywords that bound a number, a text or a list. */
+  public static final Set<String> BOUNDS =
+      Set.of(
+          "minimum",
+          "maximum",
+          "exclusiveMinimum",
+          "exclusiveMaximum",
+          "minLength",
+          "maxLength",
+          "minItems",
+          "maxItems");
+
   private Schemas() {}
 
   public static ObjectNode ofType(String type) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Schemas;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
@@ -51,8 +52,8 @@ final class AnthropicMessages implements ChatApi {
   private static void adapt(ObjectNode part) {
     ObjectNode bounds = part.objectNode();
     bounds.setAll(part);
-    if (!bounds.retain(Wording.BOUNDS).isEmpty()) {
-      part.remove(Wording.BOUNDS);
+    if (!bounds.retain(Schemas.BOUNDS).isEmpty()) {
+      part.remove(Schemas.BOUNDS);
       part.put("description", (part.path("description").asText("") + " " + bounds).strip());
     }
     if (part.has("enum") && part.path("type").isArray()) {

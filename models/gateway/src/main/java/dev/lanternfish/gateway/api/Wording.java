@@ -22,17 +22,6 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
   private static final String PACKING =
       "The user sends rows as JSON. Treat each row's text alone, and answer each id exactly once. ";
 
-  static final List<String> BOUNDS =
-      List.of(
-          "minimum",
-          "maximum",
-          "exclusiveMinimum",
-          "exclusiveMaximum",
-          "minLength",
-          "maxLength",
-          "minItems",
-          "maxItems");
-
   /** How the schema is sent. A gateway that refuses one way is asked in the next. */
   enum Schema {
     EXACT,
@@ -110,7 +99,7 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
   }
 
   private static void simplify(ObjectNode part) {
-    part.remove(BOUNDS).remove("format");
+    part.remove(Schemas.BOUNDS).remove("format");
     useStandIns(part.path("enum"));
   }
 
