@@ -1,5 +1,7 @@
 package dev.lanternfish.cluster;
 
+import dev.lanternfish.core.model.Pool;
+import dev.lanternfish.core.model.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,8 +19,21 @@ public interface Membership {
   /** All live nodes, by name. No two share a name. */
   List<Member> members();
 
-  /** The gateway's deal. Empty until the leader has seen the gateway, and while no worker is up. */
+  /**
+   * Who owns the gateway's shards, which is the same for all the gateways of a pool. Empty until
+   * the leader has seen the gateway, and while no worker is up.
+   */
   Optional<ShardAssignment> assignment(String gateway);
+
+  /** A pool as it is now. Empty if it has only ever had one gateway, or its model is dropped. */
+  default Optional<Pool> pool(String id) {
+    return Optional.empty();
+  }
+
+  /** The routes that a statement which began with this pool must use now. */
+  default List<Route> routes(Pool planned) {
+    return pool(planned.id()).map(planned::routesUnder).orElse(planned.routes());
+  }
 
   /**
    * The leader's name. Empty if it has not answered for 1.5 s, so that a leader that wakes from a
@@ -30,8 +45,8 @@ public interface Membership {
   CompletableFuture<Map<String, NodeLoad>> loads();
 
   /**
-   * Calls the listener after each change of members or deals, for the node's lifetime. It runs on
-   * the control thread, so it only hands over.
+   * Calls the listener after each change of members, owners or pools, for the node's lifetime. It
+   * runs on the control thread, so it only hands over.
    */
   void onChange(Consumer<Membership> listener);
 

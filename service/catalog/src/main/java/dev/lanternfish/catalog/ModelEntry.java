@@ -1,13 +1,20 @@
 package dev.lanternfish.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.lanternfish.catalog.settings.Options;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Pool;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.util.List;
 import java.util.Map;
 
 /**
- * A model as it was defined. Its gateway is looked up each time it is used.
+ * A model as it was defined. Its gateways are looked up each time it is used.
  *
  * @param defaultOfKind whether it serves the calls that name no model
+ * @param added the gateways from ADD GATEWAY, beside those that the options name
+ * @param poolRevision see {@link Pool#revision}
  */
 public record ModelEntry(
     String name,
@@ -15,7 +22,34 @@ public record ModelEntry(
     boolean defaultOfKind,
     long cacheGeneration,
     Model.Origin origin,
-    Access access) {
+    Access access,
+    List<AddedGateway> added,
+    long poolRevision) {
+  /**
+   * @param options the name and prices that differ from the model's there
+   */
+  public record AddedGateway(String name, Map<String, String> options) {}
+
+  /** A stored definition lacks the parts that are newer than it. */
+  public ModelEntry {
+    added = requireNonNullElse(added, List.of());
+  }
+
+  public static ModelEntry ofNew(
+      String name, Map<String, String> options, long generation, Access access) {
+    return new ModelEntry(
+        name, options, false, generation, Model.Origin.ofNew(generation), access, List.of(), 0);
+  }
+
+  /** The pools that have or have had more than one gateway, which all nodes must know. */
+  public static List<Pool> sharedPools(CatalogSnapshot snapshot) {
+    var catalog = new CatalogView(snapshot);
+    return catalog.list(Keyspace.MODELS).stream()
+        .map(model -> PoolOptions.parse(model, new Options("model", model.options), catalog))
+        .filter(pool -> pool.revision() > 0 || pool.routes().size() > 1)
+        .toList();
+  }
+
   public static List<ModelEntry> ofKind(CatalogView catalog, Model.Kind kind) {
     return catalog.list(Keyspace.MODELS).stream()
         .filter(model -> model.resolve(catalog).kind() == kind)
@@ -28,18 +62,28 @@ public record ModelEntry(
   }
 
   public ModelEntry withOptions(Map<String, String> changed) {
-    return new ModelEntry(name, changed, defaultOfKind, cacheGeneration, origin, access);
+    return new ModelEntry(
+        name, changed, defaultOfKind, cacheGeneration, origin, access, added, poolRevision);
   }
 
   public ModelEntry withDefault(boolean isDefault) {
-    return new ModelEntry(name, options, isDefault, cacheGeneration, origin, access);
+    return new ModelEntry(
+        name, options, isDefault, cacheGeneration, origin, access, added, poolRevision);
   }
 
   public ModelEntry withCacheGeneration(long generation) {
-    return new ModelEntry(name, options, defaultOfKind, generation, origin, access);
+    return new ModelEntry(
+        name, options, defaultOfKind, generation, origin, access, added, poolRevision);
   }
 
   public ModelEntry withAccess(Access changed) {
-    return new ModelEntry(name, options, defaultOfKind, cacheGeneration, origin, changed);
+    return new ModelEntry(
+        name, options, defaultOfKind, cacheGeneration, origin, changed, added, poolRevision);
+  }
+
+  /** The next revision of its pool. */
+  public ModelEntry withPool(List<AddedGateway> changed) {
+    return new ModelEntry(
+        name, options, defaultOfKind, cacheGeneration, origin, access, changed, poolRevision + 1);
   }
 }

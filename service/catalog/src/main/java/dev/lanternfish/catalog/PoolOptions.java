@@ -11,7 +11,9 @@ import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.core.model.Prices;
 import dev.lanternfish.core.model.Route;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -25,17 +27,41 @@ final class PoolOptions {
     String baseName = remoteName(given).orElse(entry.name());
     Prices prices = prices(given);
     List<Route> routes = new ArrayList<>();
-    routes.add(new Route(given.required("gateway", gateways), baseName, prices, false));
+    Optional<Gateway> first =
+        entry.added().isEmpty()
+            ? Optional.of(given.required("gateway", gateways))
+            : given.optional("gateway", gateways);
+    first.ifPresent(gateway -> routes.add(new Route(gateway, baseName, prices, false)));
+    for (ModelEntry.AddedGateway added : entry.added()) {
+      routes.add(route(gateways.apply(added.name()), added.options(), entry));
+    }
     given
         .optional("fallback_gateway", gateways)
         .ifPresent(gateway -> routes.add(new Route(gateway, baseName, prices, true)));
-    var pool = new Pool(entry.origin().generation() + " " + entry.name(), 0, baseName, routes);
+    var pool =
+        new Pool(
+            entry.origin().generation() + " " + entry.name(),
+            entry.poolRevision(),
+            baseName,
+            routes);
     if (Set.copyOf(pool.gatewayNames()).size() < routes.size()) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "a model's fallback_gateway must differ from its gateway");
+          "a model's gateways, with its fallback_gateway, must differ from one another");
     }
     return pool;
+  }
+
+  /** What the gateway's own options leave out is as in the model's. */
+  private static Route route(Gateway gateway, Map<String, String> own, ModelEntry model) {
+    var checked = new Options("ADD GATEWAY", own);
+    remoteName(checked);
+    prices(checked);
+    checked.rejectUnknown();
+    Map<String, String> merged = new HashMap<>(model.options());
+    merged.putAll(own);
+    var given = new Options("model", merged);
+    return new Route(gateway, remoteName(given).orElse(model.name()), prices(given), false);
   }
 
   private static Optional<String> remoteName(Options given) {

@@ -16,7 +16,7 @@ public final class Upgrade {
   private static final List<Migration> TO_FORMAT_2 =
       List.of(Retention::upgrade, ModelUpgrade::changeOf);
 
-  private static final List<Migration> TO_FORMAT_3 = List.of();
+  private static final List<Migration> TO_FORMAT_3 = List.of(ErasureUpgrade::changeOf);
 
   public static final Migration STEPS =
       Migration.of(List.of(Migration.toFormat(2, TO_FORMAT_2), Migration.toFormat(3, TO_FORMAT_3)));

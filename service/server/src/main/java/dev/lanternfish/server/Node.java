@@ -3,6 +3,7 @@ package dev.lanternfish.server;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallRehearsal;
 import dev.lanternfish.calls.CallService;
+import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.Upgrade;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.NodeLoad;
@@ -135,7 +136,7 @@ public final class Node implements AutoCloseable {
             Member.State.ACTIVE,
             sql == null ? 0 : sql.port(),
             http.port());
-    cluster = own(new ControlPlane(rpc, store, catalog, self, load));
+    cluster = own(new ControlPlane(rpc, store, catalog, self, load, ModelEntry::sharedPools));
     calls =
         own(
             new CallService(

@@ -7,10 +7,12 @@ import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.model.Pool;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -20,6 +22,7 @@ import java.util.function.Consumer;
  */
 public class FakeCluster {
   public final FakeLeases leases = new FakeLeases();
+  public final Map<String, Pool> pools = new ConcurrentHashMap<>();
   private final List<Member> members = new CopyOnWriteArrayList<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
@@ -81,6 +84,11 @@ public class FakeCluster {
     @Override
     public Optional<ShardAssignment> assignment(String gateway) {
       return FakeCluster.this.assignment(gateway);
+    }
+
+    @Override
+    public Optional<Pool> pool(String id) {
+      return Optional.ofNullable(pools.get(id));
     }
 
     @Override

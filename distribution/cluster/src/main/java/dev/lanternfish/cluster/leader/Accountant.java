@@ -32,10 +32,14 @@ import org.slf4j.LoggerFactory;
 final class Accountant {
   private static final Logger LOG = LoggerFactory.getLogger(Accountant.class);
 
-  private final String gateway;
+  /** An owner whose share is smaller gets room for a request of so many tokens by {@link Turns}. */
+  private static final long LARGEST_REQUEST = 2_000_000;
+
+  final String gateway;
+  final Reach reach = new Reach();
   private final long firstLedger;
   private final Backoff backoff;
-  private final OwnerChoice choice;
+  private final Turns turns = new Turns();
   private final Lending lending = new Lending();
   private final Map<Peer, Holding> holdings = new HashMap<>();
   private final Map<Peer, Share> shares = new LinkedHashMap<>();
@@ -60,10 +64,6 @@ final class Accountant {
     this.backoff = new Backoff(account.requestRate());
     this.leastOwners = account.leastOwners();
     this.written = account;
-    this.choice =
-        new OwnerChoice(
-            gateway,
-            account.shares().stream().filter(s -> s.shards() > 0).map(Share::holder).toList());
     for (Share share : account.shares()) {
       holdings.put(
           share.holder(), new Holding(firstLedger, () -> oldHoldEnd.applyAsLong(share.holder())));
@@ -99,7 +99,7 @@ final class Accountant {
     }
     Holding holding = holding(holder);
     if (holding.heard(beat, usage, share, now) && !beat.unreachable().contains(gateway)) {
-      choice.sent(now);
+      reach.sent(now);
     }
     if (share.granted().isZero()) {
       return Optional.empty();
@@ -118,9 +118,9 @@ final class Accountant {
             holding.reach(target),
             requestRate,
             QuotaLimit.TOKENS_PER_MINUTE.perSecond(target.tokens()),
-            part(QuotaLimit.TOKENS_PER_MINUTE.dealt(quota), 0, ownParts),
+            mostInARequest(QuotaLimit.TOKENS_PER_MINUTE.dealt(quota), ownParts),
             QuotaLimit.OUTPUT_TOKENS_PER_MINUTE.perSecond(target.outputTokens()),
-            part(QuotaLimit.OUTPUT_TOKENS_PER_MINUTE.dealt(quota), 0, ownParts),
+            mostInARequest(QuotaLimit.OUTPUT_TOKENS_PER_MINUTE.dealt(quota), ownParts),
             backoff.isNearLimit(),
             backoff.hasHeavyNoise(),
             QuotaLimit.mostPerWrite(quota),
@@ -129,6 +129,10 @@ final class Accountant {
             quota.endpoint());
     holding.lease(beat, allowance, leaseEnd);
     return Optional.of(allowance);
+  }
+
+  private static long mostInARequest(long tokens, int ownParts) {
+    return Math.max(part(tokens, 0, ownParts), Math.min(tokens, LARGEST_REQUEST));
   }
 
   /** One that waits for others' permits to cool must use them nearly as fast as they come. */
@@ -153,6 +157,7 @@ final class Accountant {
     Traffic total = Traffic.NONE;
     long open = 0;
     List<Lending.Demand> demands = new ArrayList<>();
+    List<Turns.Demand> waits = new ArrayList<>();
     for (Share share : shares.values()) {
       Holding holding = holding(share.holder());
       boolean keptWaiting = holding.traffic.keptWaiting();
@@ -161,9 +166,11 @@ final class Accountant {
       if (share.shards() > 0 && dealt.getOrDefault(share.holder(), 0) == share.shards()) {
         open += holding.openRequests();
         demands.add(new Lending.Demand(share, use(share, traffic), keptWaiting));
+        waits.add(new Turns.Demand(share, holding.waitingTokens(), traffic.sent() > 0));
       }
     }
     lending.review(demands);
+    turns.review(written.quota(), waits);
     reviewRefusals(total);
     // Owners are added for a load that lasts and has clearly grown, since each step moves shards.
     int calledFor = OwnerCount.ownersFor(total, open);
@@ -204,23 +211,33 @@ final class Accountant {
         .allMatch(share -> holding(share.holder()).hasSettled(share, ledger, now));
   }
 
-  /** Chooses the owners for the next ledger. */
-  List<Peer> assignment(
-      OwnerCount ownerCount, Quota quota, List<OwnerChoice.Candidate> workers, long now) {
+  OwnerCount.Need need(Quota quota) {
     if (!quota.equals(written.quota())) {
       leastOwners = 0;
     }
-    List<Peer> chosen = choice.choose(ownerCount.of(quota, leastOwners), workers, now);
-    if (!chosen.equals(owners) || !choice.standIns().equals(standIns)) {
+    return new OwnerCount.Need(quota, leastOwners);
+  }
+
+  List<Peer> writtenOwners() {
+    return written.shares().stream().filter(s -> s.shards() > 0).map(Share::holder).toList();
+  }
+
+  /** Takes the owners for the next ledger. */
+  void assign(List<Peer> chosen, Map<String, String> chosenStandIns) {
+    if (!chosen.equals(owners) || !chosenStandIns.equals(standIns)) {
       owners = chosen;
-      standIns = choice.standIns();
+      standIns = chosenStandIns;
       lending.callIn();
+      turns.callIn();
       dealt = new LinkedHashMap<>();
       if (!owners.isEmpty()) {
         ShardAssignment assignment = new ShardAssignment(owners, standIns);
         owners.forEach(owner -> dealt.put(owner, assignment.shardCount(owner)));
       }
     }
+  }
+
+  List<Peer> owners() {
     return owners;
   }
 
@@ -275,7 +292,7 @@ final class Accountant {
                       holding.mostInUse(limit, share, isMember, now)));
       int shards = dealt.getOrDefault(holder, 0);
       if (shards > 0 || !share.granted().isZero() || blocksAny(quota, held)) {
-        int borrowed = lending.borrowedBy(holder);
+        int borrowed = turns.borrowedBy(holder).orElse(lending.borrowedBy(holder));
         next.add(new Share(holder, shards, borrowed, share.granted(), held, share.loweredIn()));
       }
     }

@@ -113,7 +113,7 @@ public record ControlLedger(
         leader,
         hearsWorkers,
         voters(),
-        new View(damaged, view.members(), view.owners(), view.standIns()),
+        new View(damaged, view.members(), view.owners(), view.standIns(), view.pools()),
         catalogVersion,
         quotasChangedIn,
         held);

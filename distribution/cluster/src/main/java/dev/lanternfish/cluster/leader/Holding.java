@@ -98,6 +98,10 @@ final class Holding {
     ended = true;
   }
 
+  long waitingTokens() {
+    return usage.waitingTokens();
+  }
+
   long openRequests() {
     return usage.inUse(QuotaLimit.IN_FLIGHT);
   }

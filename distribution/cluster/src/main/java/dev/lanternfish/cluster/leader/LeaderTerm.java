@@ -4,6 +4,7 @@ import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.QUOTA_LEASE;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lanternfish.cluster.Member;
@@ -34,7 +35,7 @@ final class LeaderTerm {
   /** Deals also depend on time and traffic, so they are made again this often. */
   private static final long ASSIGNMENTS = 2 * HEARTBEAT;
 
-  private final OwnerCount ownerCount;
+  private final GatewayGroups groups;
   private final long firstLedger;
   private final Roster roster;
   private final Hold hold = new Hold();
@@ -61,7 +62,7 @@ final class LeaderTerm {
    * @param seenAt a time by which the ledger before it had been written
    */
   LeaderTerm(OwnerCount ownerCount, ControlLedger first, long seenAt, long writeStarted, long now) {
-    this.ownerCount = ownerCount;
+    this.groups = new GatewayGroups(ownerCount);
     this.firstLedger = first.number();
     this.roster = new Roster(first.view().members(), now);
     this.succession = new Succession(first, seenAt);
@@ -80,7 +81,7 @@ final class LeaderTerm {
                 inherited.put(gateway, account.quota());
               }
             });
-    this.quotas = new Quotas(first.catalogVersion(), inherited);
+    this.quotas = new Quotas(first.catalogVersion(), inherited, first.view().pools());
     adopt(first, writeStarted);
   }
 
@@ -134,7 +135,9 @@ final class LeaderTerm {
   /** A read of the catalog may be older than what an earlier leader has already acted on. */
   void learn(Quotas read) {
     if (read.catalogVersion() >= quotas.catalogVersion()) {
-      dealtAtChange = read.byGateway().equals(quotas.byGateway()) ? dealtAtChange : -1;
+      boolean same =
+          read.byGateway().equals(quotas.byGateway()) && read.pools().equals(quotas.pools());
+      dealtAtChange = same ? dealtAtChange : -1;
       quotas = read;
     }
   }
@@ -214,7 +217,8 @@ final class LeaderTerm {
       nextView = assignment(number, now);
     }
     SortedMap<String, Account> accounts = new TreeMap<>();
-    long quotasChangedIn = ledger.quotasChangedIn();
+    long quotasChangedIn =
+        nextView.pools().equals(ledger.view().pools()) ? ledger.quotasChangedIn() : number;
     for (var entry : accountants.entrySet()) {
       String gateway = entry.getKey();
       Quota quota = quotas.byGateway().getOrDefault(gateway, entry.getValue().quota());
@@ -259,18 +263,21 @@ final class LeaderTerm {
     accountants.forEach(
         (gateway, accountant) -> {
           if (!quotas.byGateway().containsKey(gateway)) {
-            accountant.assignment(ownerCount, accountant.quota(), List.of(), now);
+            accountant.assign(List.of(), Map.of());
           }
         });
+    groups.assign(
+        quotas,
+        gateway -> accountant(gateway, requireNonNull(quotas.byGateway().get(gateway))),
+        roster.candidates(),
+        now);
     Map<String, List<String>> owners = new TreeMap<>();
     Map<String, Map<String, String>> standIns = new TreeMap<>();
     quotas
         .byGateway()
         .forEach(
             (gateway, quota) -> {
-              List<Peer> dealt =
-                  accountant(gateway, quota)
-                      .assignment(ownerCount, quota, roster.candidates(gateway), now);
+              List<Peer> dealt = accountant(gateway, quota).owners();
               owners.put(gateway, dealt.stream().map(Peer::name).toList());
               standIns.put(gateway, accountant(gateway, quota).standIns());
             });
@@ -279,8 +286,9 @@ final class LeaderTerm {
     return alive.equals(written.members())
             && owners.equals(written.owners())
             && standIns.equals(written.standIns())
+            && quotas.pools().equals(written.pools())
         ? written
-        : new View(number, alive, owners, standIns);
+        : new View(number, alive, owners, standIns, quotas.pools());
   }
 
   private Accountant accountant(String gateway, Quota quota) {

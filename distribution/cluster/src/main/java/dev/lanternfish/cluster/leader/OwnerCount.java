@@ -1,7 +1,9 @@
 package dev.lanternfish.cluster.leader;
 
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.cluster.protocol.QuotaLimit;
 import dev.lanternfish.core.model.Quota;
+import java.util.List;
 
 /**
  * Says how many owners a gateway gets. Few keep each share large, so that none is too small for one
@@ -34,6 +36,28 @@ public record OwnerCount(long requestsPerOwner) {
     double owners =
         Math.max(bytes / BYTES_PER_OWNER, (double) openRequests / OPEN_REQUESTS_PER_OWNER);
     return (int) Math.min(MOST_OWNERS, Math.ceil(owners));
+  }
+
+  /**
+   * One gateway's claim to owners.
+   *
+   * @param forTraffic how many its traffic has called for
+   */
+  record Need(Quota quota, int forTraffic) {}
+
+  /** For gateways that share their owners. Small ones add a fraction each. */
+  int of(List<Need> group) {
+    int largest = 1;
+    double sum = 0;
+    for (Need need : group) {
+      int alone = of(need.quota(), need.forTraffic());
+      double rate = QuotaLimit.REQUESTS_PER_MINUTE.dealt(need.quota()) / 60.0;
+      rate = Math.min(rate, (double) QuotaLimit.REQUESTS_PER_SECOND.dealt(need.quota()));
+      boolean limitsRequests = rate < QuotaLimit.UNLIMITED / 60.0;
+      largest = Math.max(largest, alone);
+      sum += limitsRequests ? Math.min(alone, rate / requestsPerOwner) : alone - 1;
+    }
+    return (int) Math.min(MOST_OWNERS, Math.max(largest, Math.ceil(sum)));
   }
 
   int of(Quota quota, int forTraffic) {

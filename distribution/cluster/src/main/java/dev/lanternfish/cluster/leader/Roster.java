@@ -97,13 +97,10 @@ final class Roster {
     return byName.values().stream().map(entry -> entry.member).toList();
   }
 
-  List<OwnerChoice.Candidate> candidates(String gateway) {
+  List<OwnerChoice.Candidate> candidates() {
     return byName.values().stream()
         .filter(entry -> entry.member.isActiveWorker())
-        .map(
-            e ->
-                new OwnerChoice.Candidate(
-                    e.member.peer(), e.since, !e.unreachable.contains(gateway)))
+        .map(e -> new OwnerChoice.Candidate(e.member.peer(), e.since, e.unreachable))
         .toList();
   }
 

@@ -16,6 +16,7 @@ import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.net.Peer;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +137,11 @@ public final class ControlNode implements Cluster, Membership {
   @Override
   public Optional<ShardAssignment> assignment(String gateway) {
     return Optional.ofNullable(follower.known().assignments().get(gateway));
+  }
+
+  @Override
+  public Optional<Pool> pool(String id) {
+    return Optional.ofNullable(follower.known().view().pools().get(id));
   }
 
   @Override

@@ -14,16 +14,20 @@ import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.leader.Quotas;
 import dev.lanternfish.cluster.permit.LeasedPermits;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Tags;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,15 +43,31 @@ public final class ControlPlane implements Cluster, AutoCloseable {
   private final Map<String, Permits> metered = new ConcurrentHashMap<>();
   private Set<Peer> peers = Set.of();
 
-  /**
-   * @param load asked at each heartbeat, on the control thread
-   */
+  /** For a node that knows of no pools. */
   public ControlPlane(
       RpcServer rpc, ObjectStore store, Catalog catalog, Member self, Supplier<NodeLoad> load) {
+    this(rpc, store, catalog, self, load, _ -> List.of());
+  }
+
+  /**
+   * @param load asked at each heartbeat, on the control thread
+   * @param pools finds those that have or have had more than one gateway
+   */
+  public ControlPlane(
+      RpcServer rpc,
+      ObjectStore store,
+      Catalog catalog,
+      Member self,
+      Supplier<NodeLoad> load,
+      Function<CatalogSnapshot, List<Pool>> pools) {
     this.rpc = rpc;
     this.storeReplaced = catalog.whenReplaced();
     this.environment = new NetworkEnvironment(rpc, store);
-    Supplier<Quotas> quotas = () -> Quotas.of(catalog.snapshot());
+    Supplier<Quotas> quotas =
+        () -> {
+          CatalogSnapshot newest = catalog.snapshot();
+          return Quotas.of(newest).with(pools.apply(newest));
+        };
     this.node =
         new ControlNode(
             environment,

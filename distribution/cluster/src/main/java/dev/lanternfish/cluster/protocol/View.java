@@ -1,13 +1,15 @@
 package dev.lanternfish.cluster.protocol;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.Pool;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the leader's ledger that every node follows.
@@ -15,14 +17,22 @@ import org.jspecify.annotations.Nullable;
  * @param version the number of the ledger in which it last changed
  * @param members by name
  * @param owners the names of each gateway's owners
- * @param standIns for each gateway, as {@link ShardAssignment} takes them; null in format 1
+ * @param standIns for each gateway, as {@link ShardAssignment} takes them
+ * @param pools by id, those that have or have had more than one gateway
  */
 public record View(
     long version,
     List<Member> members,
     Map<String, List<String>> owners,
-    @Nullable Map<String, Map<String, String>> standIns) {
-  public static final View EMPTY = new View(0, List.of(), Map.of(), Map.of());
+    Map<String, Map<String, String>> standIns,
+    Map<String, Pool> pools) {
+  public static final View EMPTY = new View(0, List.of(), Map.of(), Map.of(), Map.of());
+
+  /** A stored ledger lacks the parts that are newer than it. */
+  public View {
+    standIns = requireNonNullElse(standIns, Map.of());
+    pools = requireNonNullElse(pools, Map.of());
+  }
 
   /** The step between two views. It spares a large cluster from sending all members to all. */
   public record Change(
@@ -31,10 +41,11 @@ public record View(
       List<Member> removed,
       List<Member> added,
       Map<String, List<String>> owners,
-      @Nullable Map<String, Map<String, String>> standIns) {}
+      Map<String, Map<String, String>> standIns,
+      Map<String, Pool> pools) {}
 
   public Map<String, String> standInsAt(String gateway) {
-    return standIns == null ? Map.of() : standIns.getOrDefault(gateway, Map.of());
+    return standIns.getOrDefault(gateway, Map.of());
   }
 
   public Change since(View old) {
@@ -44,7 +55,8 @@ public record View(
         without(old.members, members),
         without(members, old.members),
         owners,
-        standIns);
+        standIns,
+        pools);
   }
 
   /** The view after a change that starts from this one. */
@@ -52,7 +64,12 @@ public record View(
     Map<String, Member> byName = new TreeMap<>();
     without(members, change.removed()).forEach(member -> byName.put(member.name(), member));
     change.added().forEach(member -> byName.put(member.name(), member));
-    return new View(change.to(), List.copyOf(byName.values()), change.owners(), change.standIns());
+    return new View(
+        change.to(),
+        List.copyOf(byName.values()),
+        change.owners(),
+        change.standIns(),
+        change.pools());
   }
 
   private static List<Member> without(List<Member> all, List<Member> others) {

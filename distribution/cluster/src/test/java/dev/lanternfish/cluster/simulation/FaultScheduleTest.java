@@ -23,6 +23,16 @@ class FaultScheduleTest {
   }
 
   @Test
+  void eachQuotaOfAChangingPoolHolds() {
+    assertThat(
+            LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES / 10)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(AT_ONCE, Schedule::runPooled))
+                .filter(outcome -> !outcome.violations().isEmpty()))
+        .isEmpty();
+  }
+
+  @Test
   @KnownBug("K26")
   void soDoesItForTheOneSeedThatIsKnownToFail() {
     assertThat(Schedule.run(4735, Bug.NONE).violations()).isEmpty();

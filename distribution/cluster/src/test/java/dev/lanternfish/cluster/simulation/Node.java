@@ -11,10 +11,12 @@ import dev.lanternfish.cluster.leader.Quotas;
 import dev.lanternfish.cluster.node.ControlNode;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message;
+import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -153,7 +155,8 @@ final class Node implements Environment {
 
   private Quotas quotas() {
     catalog = catalog == null ? new Catalog(store) : catalog;
-    return Quotas.of(catalog.snapshot());
+    var newest = catalog.snapshot();
+    return Quotas.of(newest).with(List.copyOf(newest.list("pool/", Pool.class).values()));
   }
 
   private void tick() {

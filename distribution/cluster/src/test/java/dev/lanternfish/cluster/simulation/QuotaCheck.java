@@ -21,21 +21,33 @@ final class QuotaCheck {
     final Quota quota;
     long replacedAt = Long.MAX_VALUE;
 
-    Setting(Quotas quotas, long committedAt) {
+    Setting(Quotas quotas, String gateway, long committedAt) {
       this.version = quotas.catalogVersion();
       this.committedAt = committedAt;
-      this.quota = quotas.byGateway().get(World.GATEWAY);
+      this.quota = quotas.byGateway().get(gateway);
     }
   }
 
   private final World world;
+  private final String gateway;
   private final Catalog catalog;
   private final List<Setting> settings = new ArrayList<>();
 
+  /** Creates another gateway, and judges that. */
+  static QuotaCheck ofNew(World world, String gateway, Quota quota) {
+    new Catalog(world.store.truth()).commit(_ -> World.setQuota(gateway, quota));
+    return new QuotaCheck(world, gateway);
+  }
+
   QuotaCheck(World world) {
+    this(world, World.GATEWAY);
+    world.store.onCatalogWrite(this::readCatalog);
+  }
+
+  private QuotaCheck(World world, String gateway) {
+    this.gateway = gateway;
     this.world = world;
     this.catalog = new Catalog(world.store.truth());
-    world.store.onCatalogWrite(this::readCatalog);
     readCatalog();
   }
 
@@ -58,7 +70,8 @@ final class QuotaCheck {
   void checkEveryWindow() {
     checkRequests("requests a second", 1, Quota::requestsPerSecond);
     checkRequests("requests a minute", 60, Quota::requestsPerMinute);
-    List<Arrival> onTime = world.gateway.arrivals.stream().filter(each -> !each.late()).toList();
+    List<Arrival> onTime =
+        world.gateway(gateway).arrivals.stream().filter(each -> !each.late()).toList();
     checkWindows(onTime, "tokens a minute", 60, Quota::tokensPerMinute, Arrival::tokens);
     checkOutput(onTime);
     checkInFlight(onTime);
@@ -96,7 +109,7 @@ final class QuotaCheck {
             .findFirst()
             .orElse(Long.MAX_VALUE);
     checkWindows(
-        world.gateway.arrivals,
+        world.gateway(gateway).arrivals,
         unit,
         seconds,
         limit,
@@ -153,7 +166,7 @@ final class QuotaCheck {
   }
 
   void readCatalog() {
-    var setting = new Setting(Quotas.of(catalog.snapshot()), world.time.now());
+    var setting = new Setting(Quotas.of(catalog.snapshot()), gateway, world.time.now());
     if (settings.isEmpty() || !setting.quota.equals(quota())) {
       settings.add(setting);
     }

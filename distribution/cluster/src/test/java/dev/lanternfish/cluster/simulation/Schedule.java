@@ -67,6 +67,27 @@ final class Schedule {
     }
   }
 
+  /** The same with a second, often tiny, gateway that joins and leaves the first one's pool. */
+  static Outcome runPooled(long seed) {
+    var schedule = new Schedule(seed, Bug.NONE);
+    World world = schedule.world;
+    var quota = new Quota(seed % 3 == 0 ? 2 : schedule.random.nextLong(5, 40), NONE, NONE, NONE);
+    QuotaCheck second = QuotaCheck.ofNew(world, "second", quota);
+    Sender.install(world, "second", () -> 100, MILLISECOND);
+    world.setPool("small", World.GATEWAY, "second");
+    world.time.after(
+        world.time.between(3 * SECOND, 8 * SECOND), () -> world.setPool("small", "second"));
+    world.time.after(
+        world.time.between(8 * SECOND, 13 * SECOND),
+        () -> world.setPool("small", "second", World.GATEWAY));
+    Outcome outcome = schedule.run();
+    second.checkEveryWindow();
+    int sent = world.gateway("second").inLast(8 * SECOND).size();
+    world.check(
+        sent >= 4 * quota.requestsPerSecond(), "only %d requests in 8 s under %s", sent, quota);
+    return outcome;
+  }
+
   private Outcome run() {
     var quotas = new QuotaCheck(world);
     var committers = new Committers(world, quotas, this::drawQuota);

@@ -19,17 +19,19 @@ final class Sender {
   private final World world;
   private final Timeline time;
   private final Node node;
+  private final ModelGateway gateway;
   private final Permits permits;
   private final LongSupplier sizes;
   private final long oneWay;
   private long nextTokens;
   private boolean hasConnected;
 
-  private Sender(World world, Node node, LongSupplier sizes, long oneWay) {
+  private Sender(World world, String gateway, Node node, LongSupplier sizes, long oneWay) {
     this.world = world;
     this.time = world.time;
     this.node = node;
-    this.permits = node.control.permits(World.GATEWAY);
+    this.permits = node.control.permits(gateway);
+    this.gateway = world.gateway(gateway);
     this.sizes = sizes;
     this.oneWay = oneWay;
     this.nextTokens = sizes.getAsLong();
@@ -40,10 +42,14 @@ final class Sender {
    * @param oneWay the longest that a packet takes to or from the gateway
    */
   static void install(World world, LongSupplier sizes, long oneWay) {
+    install(world, World.GATEWAY, sizes, oneWay);
+  }
+
+  static void install(World world, String gateway, LongSupplier sizes, long oneWay) {
     world.install(
         node -> {
           if (node.member.role() == Role.WORKER) {
-            node.after(0, new Sender(world, node, sizes, oneWay)::sendWhatIsAllowed);
+            node.after(0, new Sender(world, gateway, node, sizes, oneWay)::sendWhatIsAllowed);
           }
         });
   }
@@ -93,7 +99,7 @@ final class Sender {
     time.after(
         delay,
         () -> {
-          Arrival arrival = world.gateway.arrive(tokens, late);
+          Arrival arrival = gateway.arrive(tokens, late);
           long back = packetDelay();
           node.after(back, permit::delivered);
           node.after(

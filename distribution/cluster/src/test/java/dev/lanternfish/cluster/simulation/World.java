@@ -5,14 +5,20 @@ import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Pool;
+import dev.lanternfish.core.model.Prices;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.model.Route;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Change;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Machines, a network, a store and a gateway, on one timeline. */
 final class World {
@@ -24,6 +30,7 @@ final class World {
   final Network network;
   final Store store;
   final ModelGateway gateway;
+  private final Map<String, ModelGateway> gateways = new HashMap<>();
   final List<Machine> machines = new ArrayList<>();
   final List<String> violations = new ArrayList<>();
   private final List<Consumer<Node>> programs = new ArrayList<>();
@@ -34,8 +41,28 @@ final class World {
     this.ownerCount = ownerCount;
     this.network = new Network(this);
     this.store = new Store(this);
-    this.gateway = new ModelGateway(time);
+    this.gateway = gateway(GATEWAY);
     new Catalog(store.truth()).commit(_ -> setQuota(GATEWAY, quota));
+  }
+
+  ModelGateway gateway(String name) {
+    return gateways.computeIfAbsent(name, _ -> new ModelGateway(time));
+  }
+
+  /** Commits a model's gateways, which must exist. Returns the catalog's version. */
+  long setPool(String model, String... names) {
+    return new Catalog(store.truth())
+        .commit(
+            catalog -> {
+              List<Route> routes =
+                  Stream.of(names)
+                      .map(name -> catalog.get("gateway/" + name, Gateway.class).orElseThrow())
+                      .map(each -> new Route(each, model, Prices.of(0, 0), false))
+                      .toList();
+              return Change.NONE.put(
+                  "pool/" + model, new Pool(model, catalog.version(), model, routes));
+            })
+        .version();
   }
 
   static Change setQuota(String name, Quota quota) {

@@ -1,5 +1,11 @@
 package dev.lanternfish.core.model;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
+import java.util.Set;
+
 /**
  * What a call site or a statement has used.
  *
@@ -8,6 +14,7 @@ package dev.lanternfish.core.model;
  * @param cacheHits rows answered from what an earlier statement stored
  * @param packsCutTo the fewest rows that failed checks have left in a pack, or 0 if none failed
  * @param proxyAnswers rows answered by a learned proxy
+ * @param gatewaysDown those that did not work at some time, while others of their pool did
  */
 public record CallStats(
     long calls,
@@ -19,8 +26,14 @@ public record CallStats(
     long outputTokens,
     double cost,
     int packsCutTo,
-    long proxyAnswers) {
+    long proxyAnswers,
+    Set<String> gatewaysDown) {
   public static final CallStats ZERO = new CallStats(0, 0, 0, 0, 0, 0, 0, 0);
+
+  /** A stored record lacks the parts that are newer than it. */
+  public CallStats {
+    gatewaysDown = ImmutableSortedSet.copyOf(requireNonNullElse(gatewaysDown, Set.of()));
+  }
 
   public CallStats(
       long calls,
@@ -31,7 +44,18 @@ public record CallStats(
       long inputTokens,
       long outputTokens,
       double cost) {
-    this(calls, retries, hedges, sharedCalls, cacheHits, inputTokens, outputTokens, cost, 0, 0);
+    this(
+        calls,
+        retries,
+        hedges,
+        sharedCalls,
+        cacheHits,
+        inputTokens,
+        outputTokens,
+        cost,
+        0,
+        0,
+        Set.of());
   }
 
   public CallStats plus(CallStats other) {
@@ -47,7 +71,8 @@ public record CallStats(
         packsCutTo == 0 || other.packsCutTo == 0
             ? packsCutTo + other.packsCutTo
             : Math.min(packsCutTo, other.packsCutTo),
-        proxyAnswers + other.proxyAnswers);
+        proxyAnswers + other.proxyAnswers,
+        Sets.union(gatewaysDown, other.gatewaysDown));
   }
 
   public CallStats minus(CallStats other) {
@@ -61,6 +86,7 @@ public record CallStats(
         outputTokens - other.outputTokens,
         cost - other.cost,
         0,
-        proxyAnswers - other.proxyAnswers);
+        proxyAnswers - other.proxyAnswers,
+        Set.of());
   }
 }

@@ -24,6 +24,11 @@ public record Pool(String id, long revision, String baseName, List<Route> routes
     return routes.stream().map(Route::gatewayName).toList();
   }
 
+  /** All but the fallback. */
+  public List<Route> mainRoutes() {
+    return routes.stream().filter(route -> !route.fallback()).toList();
+  }
+
   public Optional<Route> routeThrough(String gateway) {
     return routes.stream().filter(route -> route.gatewayName().equals(gateway)).findAny();
   }

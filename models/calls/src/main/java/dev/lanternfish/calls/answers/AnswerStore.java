@@ -133,7 +133,7 @@ public final class AnswerStore implements AutoCloseable {
   /** Spools a group of puts, and then sends them to their shards' owners and to a second worker. */
   void write(CacheNamespace namespace, List<Entry> entries) {
     unflushedPuts -= entries.size();
-    node.membership().noteAnswers(namespace.gateway(), Entry.size(entries));
+    node.membership().noteAnswers(namespace.currentGateway(node.membership()), Entry.size(entries));
     CompletableFuture<Void> held =
         disk.spool(namespace.id(), entries)
             .thenCompose(
@@ -157,11 +157,6 @@ public final class AnswerStore implements AutoCloseable {
 
   long replicaBytes() {
     return replicas.bytes();
-  }
-
-  /** Other nodes are about to store answers of this one's shards, and will not pass them on. */
-  public void expectOthers(CacheNamespace namespace) {
-    open(namespace).gate.catchUpLater();
   }
 
   /** False while too many answers wait for the disk or the store. No more should be bought then. */

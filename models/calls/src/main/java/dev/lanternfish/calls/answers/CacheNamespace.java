@@ -7,13 +7,24 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.net.Peer;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.Optional;
 
 /** The answers of one generation of one model, which are loaded and erased together. */
-public record CacheNamespace(long id, String gateway) {
+public record CacheNamespace(long id, String gateway, String pool) {
   static final String ROOT = "answers/v1/";
 
   public static CacheNamespace of(Model model) {
-    return new CacheNamespace(id(model, model.cacheGeneration()), model.gateway().name());
+    return new CacheNamespace(
+        id(model, model.cacheGeneration()), model.gateway().name(), model.pool().id());
+  }
+
+  /** A gateway whose owners are the model's now. The one that it began with may have left. */
+  public String currentGateway(Membership membership) {
+    return membership.pool(pool).map(now -> now.routes().getFirst().gatewayName()).orElse(gateway);
+  }
+
+  public Optional<ShardAssignment> assignment(Membership membership) {
+    return membership.assignment(currentGateway(membership));
   }
 
   /** What all of a model's keys are hashed with. */
@@ -41,7 +52,7 @@ public record CacheNamespace(long id, String gateway) {
   /** The shards that a worker owns at present. */
   public BitSet shardsOf(Peer worker, Membership membership) {
     BitSet shards = new BitSet();
-    if (membership.assignment(gateway).orElse(null) instanceof ShardAssignment assignment) {
+    if (assignment(membership).orElse(null) instanceof ShardAssignment assignment) {
       for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
         shards.set(shard, assignment.owner(shard).equals(worker));
       }

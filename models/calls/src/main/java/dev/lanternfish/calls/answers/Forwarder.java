@@ -33,8 +33,7 @@ final class Forwarder {
 
   /** Sent once: what an owner misses, it finds in the store when it next loads. */
   void forward(CacheNamespace namespace, long series, List<Entry> entries) {
-    if (membership.assignment(namespace.gateway()).orElse(null)
-        instanceof ShardAssignment assignment) {
+    if (namespace.assignment(membership).orElse(null) instanceof ShardAssignment assignment) {
       entries.stream()
           .filter(entry -> !assignment.owner(entry.key().shard()).equals(rpc.self()))
           .collect(Collectors.groupingBy(entry -> assignment.owner(entry.key().shard())))

@@ -95,7 +95,7 @@ final class OpenNamespace implements Flusher.Flushable {
   }
 
   private Optional<ShardAssignment> assignment() {
-    return node.membership().assignment(namespace.gateway());
+    return namespace.assignment(node.membership());
   }
 
   BitSet ownedShards() {

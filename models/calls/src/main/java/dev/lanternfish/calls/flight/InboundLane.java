@@ -146,22 +146,6 @@ final class InboundLane {
     send(new Frame.Returned(id, askId, busy));
   }
 
-  void failOver() {
-    List<Integer> free =
-        asks.values().stream()
-            .filter(ask -> !ask.entering && !ask.interest().isCommitted())
-            .map(a -> a.id)
-            .toList();
-    if (!free.isEmpty()) {
-      send(new Frame.FailOver(id));
-      free.forEach(this::recall);
-    }
-  }
-
-  void tellOfOutage() {
-    send(new Frame.FailOver(id));
-  }
-
   void fail(SqlException error) {
     close();
     send(new Frame.Failed(id, error));

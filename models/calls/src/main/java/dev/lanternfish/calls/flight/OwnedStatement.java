@@ -3,7 +3,9 @@ package dev.lanternfish.calls.flight;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.calls.answers.AnswerStore;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.outcomes.Homes;
+import dev.lanternfish.calls.request.QueueHost;
 import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.send.Senders;
@@ -77,6 +79,11 @@ final class OwnedStatement implements Account.Spender {
     lanes.remove(lane);
   }
 
+  void poolsChanged() {
+    sites.forEach(
+        (site, owned) -> owned.queue().use(services.membership().routes(site.model().pool())));
+  }
+
   private OwnedSite open(CallSite site) {
     StatementAnswers stored =
         answers.computeIfAbsent(
@@ -88,8 +95,9 @@ final class OwnedStatement implements Account.Spender {
             services.loop(),
             account,
             site,
-            services.senders().of(site.model().gateway()),
-            services.remoteModels().apply(site.model()),
+            services.membership().routes(site.model().pool()),
+            services.senders(),
+            services.remoteModels(),
             new SiteHost(site, stored, precedent));
     return new OwnedSite(
         queue,
@@ -134,7 +142,7 @@ final class OwnedStatement implements Account.Spender {
     onEnd.run();
   }
 
-  private final class SiteHost implements SiteQueue.Host {
+  private final class SiteHost implements QueueHost {
     private final CallSite site;
     private final StatementAnswers stored;
     private final Precedent precedent;
@@ -173,21 +181,10 @@ final class OwnedStatement implements Account.Spender {
     private int[] ownedShards() {
       Peer self = services.membership().self().peer();
       Optional<ShardAssignment> assignment =
-          services.membership().assignment(site.model().gateway().name());
+          CacheNamespace.of(site.model()).assignment(services.membership());
       return IntStream.range(0, ShardAssignment.SHARDS)
           .filter(shard -> assignment.isPresent() && assignment.get().owner(shard).equals(self))
           .toArray();
-    }
-
-    @Override
-    public void failOver() {
-      stored.failingOver();
-      lanes.stream().filter(lane -> lane.callSite.equals(site)).forEach(InboundLane::failOver);
-    }
-
-    @Override
-    public void tellOfOutage() {
-      lanes.stream().filter(lane -> lane.callSite.equals(site)).forEach(InboundLane::tellOfOutage);
     }
 
     @Override

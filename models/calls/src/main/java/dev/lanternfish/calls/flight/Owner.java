@@ -78,7 +78,8 @@ public final class Owner {
             cluster.membership(),
             model ->
                 remoteModels.computeIfAbsent(
-                    List.of(model.gateway().url(), model.remoteName()), _ -> new RemoteModel()));
+                    List.of(model.gateway().name(), model.gateway().url(), model.remoteName()),
+                    _ -> new RemoteModel()));
   }
 
   /** Any thread. */
@@ -92,6 +93,7 @@ public final class Owner {
   }
 
   public void assignmentsChanged() {
+    statements.values().forEach(OwnedStatement::poolsChanged);
 
     services.storage().assignmentsChanged();
   }

@@ -71,10 +71,6 @@ final class StatementAnswers {
     return model.reuseAnswers() ? services.homes().table(statement, epoch, own.namespace) : null;
   }
 
-  void failingOver() {
-    services.storage().expectOthers(own.namespace);
-  }
-
   /**
    * Whose vectors the model's are. If the two namespaces differ, it is the one that refuses the
    * offer.

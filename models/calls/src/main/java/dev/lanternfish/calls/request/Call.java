@@ -3,6 +3,7 @@ package dev.lanternfish.calls.request;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,11 @@ public abstract class Call extends Chain.Element<Call> {
   public interface Carrier {
     /** This input needs it no longer. It hangs up once none does. */
     void release();
+  }
+
+  /** A route, as the calls that it has sent know it. */
+  interface Way {
+    void forget(Call call);
   }
 
   /**
@@ -37,12 +43,20 @@ public abstract class Call extends Chain.Element<Call> {
     DONE
   }
 
-  final Prompt prompt;
+  /** As the route that last sent it words it. */
+  Prompt prompt;
+
+  /** The route that last sent it, and whose evidence {@link #suspect} is part of. */
+  @Nullable Way route;
+
+  /** The routes that have passed it on, since they cannot take a text so long. */
+  Set<Way> tooLongFor = Set.of();
+
   State state = State.NEW;
   long queuedAt;
 
   /** When this site first sent it. */
-  Evidence.@Nullable Period askedIn;
+  FailedRun.@Nullable Period askedIn;
 
   Evidence.@Nullable Suspect suspect;
 

@@ -44,6 +44,8 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   private final TokenLoad load;
   private final SiteTally.Purpose purpose;
   private Evidence.@Nullable Period sentIn;
+  private FailedRun.@Nullable Period askedIn;
+  private @Nullable Silence silence;
   private Listener listener;
   private @Nullable Handle handle;
   private int needed;
@@ -83,7 +85,18 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
     return requireNonNull(sentIn);
   }
 
-  void number(long number, Evidence.Period period) {
+  FailedRun.Period askedIn() {
+    return requireNonNull(askedIn);
+  }
+
+  /** Of the route that it left on, which an heir may not have. */
+  Silence silence() {
+    return requireNonNull(silence);
+  }
+
+  void leaves(long number, Evidence.Period period, FailedRun.Period askedIn, Silence silence) {
+    this.askedIn = askedIn;
+    this.silence = silence;
     this.number = number;
     sentIn = period;
   }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One site's calls, each in the one chain that its state names. */
+/** Calls, each in the one chain that its state names. A call that moves here leaves any other. */
 final class Calls {
   final Chain<Call> queued = new Chain<>();
   final Chain<Call> sent = new Chain<>();
@@ -30,6 +30,10 @@ final class Calls {
     }
   }
 
+  boolean holds(Call call) {
+    return chainOf(call.state) instanceof Chain<Call> chain && chain.holds(call);
+  }
+
   boolean anyWaiting() {
     return !queued.isEmpty() || !sent.isEmpty() || !resting.isEmpty();
   }
@@ -41,9 +45,7 @@ final class Calls {
   /** Returns the chain that the call belongs in now. */
   private @Nullable Chain<Call> leave(Call call, Call.State to) {
     checkState(call.state != Call.State.DONE, "a call came back to life");
-    if (chainOf(call.state) instanceof Chain<Call> from) {
-      from.unlink(call);
-    }
+    Chain.release(call);
     call.state = to;
     return chainOf(to);
   }

@@ -5,6 +5,7 @@ import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.BitSet;
@@ -23,7 +24,7 @@ final class CheckedPacks {
   private final SiteTally tally;
   private final RandomGenerator random;
   private final double tolerance;
-  private @Nullable Prompt latestPrompt;
+  private @Nullable Question latestQuestion;
   private @Nullable PackCheck latestCheck;
 
   CheckedPacks(CallSite site, RemoteModel remote, Account account, RandomGenerator random) {
@@ -40,8 +41,10 @@ final class CheckedPacks {
     if (model.packRows() == 1 || model.kind() == Model.Kind.EMBEDDING) {
       return null;
     }
-    if (latestCheck == null || latestCheck.isRejected() || prompt != latestPrompt) {
-      latestPrompt = prompt;
+    if (latestCheck == null
+        || latestCheck.isRejected()
+        || !prompt.question().equals(latestQuestion)) {
+      latestQuestion = prompt.question();
       latestCheck = remote.packCheck(model, prompt.question());
       if (latestCheck.size < model.packRows()) {
         tally.packsCutTo(latestCheck.size);

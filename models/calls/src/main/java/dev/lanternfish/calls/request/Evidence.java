@@ -21,9 +21,6 @@ final class Evidence {
   /** The chance that one owner blames a good row, shared out over all its suspects. */
   private static final double WRONG_BLAME = 1e-4;
 
-  /** A run of failed rows may have a few stragglers in it. */
-  private static final double FAILED_SHARE_OF_A_RUN = 0.97;
-
   private static final int GAPS_PER_FAILURE = 4;
   private static final int LONGEST_GAP = 32;
 
@@ -35,9 +32,6 @@ final class Evidence {
 
     /** Failures that were not a row's fault: those of probes, and of rows answered in the end. */
     private int innocentFailures;
-
-    private int rowsAsked;
-    private int rowsFailed;
 
     private Period(long start) {
       this.start = start;
@@ -80,7 +74,6 @@ final class Evidence {
   }
 
   private Period current = new Period(-PERIOD);
-  private Period lastValueIn = current;
   private long lastReplyStart = Long.MIN_VALUE;
   private long suspects;
 
@@ -97,15 +90,6 @@ final class Evidence {
       current = current.next;
     }
     return current;
-  }
-
-  void asked(Period period) {
-    period.rowsAsked++;
-  }
-
-  /** The row has failed before, so it is in no run of failed rows, and breaks none. */
-  void excused(Period askedIn) {
-    askedIn.rowsAsked--;
   }
 
   /** The model took a request. Says whether that is news to any suspect. */
@@ -191,29 +175,5 @@ final class Evidence {
       failures += period.innocentFailures;
     }
     return new Others(replies, failures);
-  }
-
-  /** A row that was first sent then has its value. */
-  void gotValue(Period askedIn) {
-    if (askedIn.start > lastValueIn.start) {
-      lastValueIn = askedIn;
-    }
-  }
-
-  void rowFailed(Period askedIn) {
-    askedIn.rowsFailed++;
-  }
-
-  /** How many rows in a row have failed, in the order of asking, since the last with a value. */
-  long failedInARow() {
-    long asked = 0;
-    long failed = 0;
-    long run = 0;
-    for (Period period = lastValueIn.next; period != null; period = period.next) {
-      asked += period.rowsAsked;
-      failed += period.rowsFailed;
-      run = failed >= FAILED_SHARE_OF_A_RUN * asked ? failed : run;
-    }
-    return run;
   }
 }

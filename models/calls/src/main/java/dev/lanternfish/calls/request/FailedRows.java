@@ -20,21 +20,22 @@ final class FailedRows {
   private record Verdict(Call call, Result.Failure failure) {}
 
   private final Calls calls;
-  private final Evidence evidence;
+  private final FailedRun run;
   private final Runnable onChange;
   private final Deque<Verdict> unheard = new ArrayDeque<>();
 
   /** Failures come back before the first answer does. */
   private final Queue<Call.FailureMark> unmarked = EvictingQueue.create(MOST_UNMARKED);
 
+  private boolean hasStoredValues;
   private boolean hasBoughtValues;
   private long failedRows;
   private boolean allCutOff = true;
   private String lastFailure = "";
 
-  FailedRows(Calls calls, Evidence evidence, Runnable onChange) {
+  FailedRows(Calls calls, FailedRun run, Runnable onChange) {
     this.calls = calls;
-    this.evidence = evidence;
+    this.run = run;
     this.onChange = onChange;
   }
 
@@ -62,9 +63,9 @@ final class FailedRows {
     call.findFailureMark(
         mark -> {
           if (mark.exists()) {
-            evidence.excused(requireNonNull(call.askedIn));
+            run.excused(requireNonNull(call.askedIn));
           } else {
-            evidence.rowFailed(requireNonNull(call.askedIn));
+            run.rowFailed(requireNonNull(call.askedIn));
           }
           if (mark.exists() || hasBoughtValues) {
             mark.leave().run();
@@ -73,6 +74,15 @@ final class FailedRows {
           }
           add(call, failure);
         });
+  }
+
+  void valueFound() {
+    hasStoredValues = true;
+  }
+
+  /** Whether any row of the site has had a value, stored or bought. */
+  boolean othersHaveValues() {
+    return hasStoredValues || hasBoughtValues;
   }
 
   void valueBought() {

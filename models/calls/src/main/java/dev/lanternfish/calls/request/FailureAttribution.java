@@ -20,9 +20,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What becomes of one site's calls that were not answered. A row that fails again rests until the
- * model has taken a later request, so an outage costs it nothing, and it fails only when {@link
- * Evidence} convicts it. The gateway's words may name the reason or spare a row, and never convict.
+ * What becomes of one site's calls that one route did not answer. A row that fails again rests
+ * until the model has taken a later request, so an outage costs it nothing, and it fails only when
+ * {@link Evidence} convicts it. The gateway's words may name the reason or spare a row, and never
+ * convict.
  */
 final class FailureAttribution {
   private static final long FIRST_REST = MILLISECONDS.toNanos(100);
@@ -161,6 +162,15 @@ final class FailureAttribution {
     }
   }
 
+  /** The rows that wait because all requests of their length fail. */
+  List<Call> heldForLength() {
+    return lengthOutage.held();
+  }
+
+  boolean holdsForLength(Call call) {
+    return lengthOutage.holds(call);
+  }
+
   /** A probe as long as a row on trial has failed. */
   void longProbeFailed(CallGroup probe, long now) {
     for (Call cleared : trials.probeFailed(probe)) {
@@ -204,6 +214,7 @@ final class FailureAttribution {
   /** A first failure is simply tried again, since most are chance and a probe is billed. */
   private void wake(Call call) {
     if (call.state != Call.State.RESTING
+        || !calls.holds(call)
         || givingWay.containsKey(call)
         || lengthOutage.holds(call)) {
       return;

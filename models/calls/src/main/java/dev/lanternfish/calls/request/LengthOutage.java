@@ -55,6 +55,10 @@ final class LengthOutage {
     return waiting.contains(call);
   }
 
+  List<Call> held() {
+    return List.copyOf(waiting);
+  }
+
   boolean holdsAny() {
     return !waiting.isEmpty();
   }

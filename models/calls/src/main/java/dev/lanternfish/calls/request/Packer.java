@@ -7,7 +7,6 @@ import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 
 /** Chooses the calls that go together in one of a site's requests. */
@@ -62,36 +61,40 @@ final class Packer {
         List.of(), length, prompt, load, fullCap, SiteTally.Purpose.RETRY, listener);
   }
 
-  /** The first of the calls, and as many of the next as fit with it. */
-  CallGroup pack(Collection<Call> waiting, SiteTally.Purpose purpose, long heaviest) {
+  /**
+   * The first of the calls, and as many of the next as fit with it. {@code prompt} is the first's,
+   * on this route.
+   */
+  CallGroup pack(
+      Iterable<Call> waiting, int count, Prompt prompt, SiteTally.Purpose purpose, long heaviest) {
     Call first = waiting.iterator().next();
-    int limit =
-        Math.min(Math.min(groupLimit(), first.groupLimit), packs.limit(first, waiting.size()));
+    int limit = Math.min(Math.min(groupLimit(), first.groupLimit), packs.limit(first, count));
     if (limit == 1) {
-      return group(List.of(first), first.prompt, first.textBytes(), purpose);
+      return group(List.of(first), prompt, first.textBytes(), purpose);
     }
-    List<Call> calls = new ArrayList<>(Math.min(limit, waiting.size()));
+    List<Call> calls = new ArrayList<>(Math.min(limit, count));
     long bytes = 0;
     for (Call next : waiting) {
       if (calls.size() == limit
-          || (next != first && !fits(first, next, calls.size() + 1, bytes, heaviest))) {
+          || (next != first && !fits(prompt, first, next, calls.size() + 1, bytes, heaviest))) {
         break;
       }
       calls.add(next);
       bytes += next.textBytes();
     }
-    CallGroup group = group(calls, first.prompt, bytes, purpose);
+    CallGroup group = group(calls, prompt, bytes, purpose);
     group.check = calls.size() > 1 ? packs.check(first.prompt) : null;
     return group;
   }
 
-  private boolean fits(Call first, Call next, int rows, long bytesBefore, long heaviest) {
+  private boolean fits(
+      Prompt prompt, Call first, Call next, int rows, long bytesBefore, long heaviest) {
     long bytes = bytesBefore + next.textBytes();
     return bytes <= mostBytes()
         && next.groupLimit == first.groupLimit
         && next.cap.mayBeLearned() == first.cap.mayBeLearned()
         && (next.prompt == first.prompt || next.prompt.question().equals(first.prompt.question()))
-        && sender.weight(tokens.load(first.prompt, rows, bytes, mayCut(first)))
+        && sender.weight(tokens.load(prompt, rows, bytes, mayCut(first)))
             <= heaviest / GROUPS_PER_MINUTE;
   }
 

@@ -49,8 +49,10 @@ final class Probes {
     return requireNonNull(working == null ? latest : working);
   }
 
-  void hasAnswer(Prompt prompt) {
-    working = prompt;
+  void hasAnswer(Question question) {
+    if (working == null || !working.question().equals(question)) {
+      working = promptOf(question);
+    }
   }
 
   /**

@@ -18,6 +18,7 @@ public final class RemoteModel {
   private static final int SPLITS_TO_LEARN = 3;
 
   final RefusalRun refusals = new RefusalRun();
+  final Silence silence = new Silence();
   private final Provider provider = Providers.create();
   private final Map<ModelFunction, Habits> habits = new EnumMap<>(ModelFunction.class);
   private final Map<List<Object>, PackCheck> packChecks =

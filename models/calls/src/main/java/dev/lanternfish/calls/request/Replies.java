@@ -7,6 +7,7 @@ import com.google.common.collect.Comparators;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer.Reason;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import java.time.Duration;
@@ -24,6 +25,7 @@ final class Replies {
   private final TokenUse tokens;
   private final CheckedPacks packs;
   private final FailedRows failedRows;
+  private final Standing standing;
   private final Monitor monitor;
   private final FailureAttribution attribution;
   private final Runnable standDown;
@@ -35,6 +37,7 @@ final class Replies {
       TokenUse tokens,
       CheckedPacks packs,
       FailedRows failedRows,
+      Standing standing,
       Monitor monitor,
       FailureAttribution attribution,
       Runnable standDown) {
@@ -44,6 +47,7 @@ final class Replies {
     this.tokens = tokens;
     this.packs = packs;
     this.failedRows = failedRows;
+    this.standing = standing;
     this.monitor = monitor;
     this.attribution = attribution;
     this.standDown = standDown;
@@ -56,10 +60,17 @@ final class Replies {
         && group.check == null) {
       for (int i = 0; i < group.calls.size(); i++) {
         if (answered.results().get(i) instanceof Result.Value value) {
-          group.calls.get(i).answered(value, answered.servedBy());
+          group.calls.get(i).answered(value, servedBy(group, answered));
         }
       }
     }
+  }
+
+  /** A reply that echoes its route's own name for the model does not say which model that is. */
+  private static String servedBy(CallGroup group, Outcome.Answered answered) {
+    Model model = group.prompt().model();
+    boolean hasOwnName = !model.remoteName().equals(model.pool().baseName());
+    return hasOwnName && answered.servedBy().equals(model.remoteName()) ? "" : answered.servedBy();
   }
 
   /** A call that is left as it was goes back to the head of the queue. */
@@ -210,7 +221,7 @@ final class Replies {
       attribution.lengthTaken(lengthTaken(group, outcome));
     }
     if (group.isProbe()) {
-      monitor.probed(
+      standing.probed(
           group,
           outcome instanceof Outcome.Answered answered
               && answered.results().getFirst() instanceof Result.Value);
@@ -248,12 +259,12 @@ final class Replies {
       Call call = group.calls.get(i);
       switch (answered.results().get(i)) {
         case Result.Value value -> {
-          monitor.gotValue(requireNonNull(call.askedIn));
+          standing.gotValue(requireNonNull(call.askedIn));
           failedRows.valueBought();
           if (call.split != null) {
             call.split.answered();
           }
-          call.answered(value, answered.servedBy());
+          call.answered(value, servedBy(group, answered));
         }
         case Result.Failure failure -> failedRows.fail(call, failure);
       }

@@ -16,6 +16,9 @@ final class Stragglers {
   private final SiteTally tally;
   private long lastAskedAt;
 
+  /** The requests that were given up for being slow, and whose next try will count as a hedge. */
+  private int replacing;
+
   Stragglers(SiteTally tally) {
     this.tally = tally;
   }
@@ -25,7 +28,31 @@ final class Stragglers {
     urgent.add(call);
   }
 
+  boolean hasHedgeLeft() {
+    return tally.hedgesLeft() > replacing;
+  }
+
+  int hedgesWanted(int callsPerRequest) {
+    return Math.ceilDiv(due.size(), callsPerRequest) + replacing;
+  }
+
+  /** Hangs up on a slow request, so that its slot is free for a fresh try. */
+  void replace(CallGroup group) {
+    replacing++;
+    group.calls.getFirst().replacing = true;
+    group.calls.forEach(call -> call.hedges++);
+    group.abort();
+  }
+
+  void endReplacement(Call call) {
+    if (call.replacing) {
+      call.replacing = false;
+      replacing--;
+    }
+  }
+
   void forget(Call call) {
+    endReplacement(call);
     if (!urgent.isEmpty() || !due.isEmpty()) {
       urgent.remove(call);
       due.remove(call);

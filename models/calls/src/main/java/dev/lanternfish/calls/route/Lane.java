@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +39,6 @@ final class Lane implements PendingCall.Place {
 
     /** So many more of the lane's calls have a request behind them; fewer, as those end. */
     void departed(int more);
-
-    void gatewayDown(Lane lane);
 
     /** The owner has no lease of the statement, and gives its calls back. */
     void lapsed(Lane lane);
@@ -157,7 +154,6 @@ final class Lane implements PendingCall.Place {
       case Frame.Answered answered -> answered(answered);
       case Frame.Returned returned -> returned(returned);
       case Frame.Departed(int _, int count) -> departed(count);
-      case Frame.FailOver _ -> client.gatewayDown(this);
       case Frame.Lapsed _ -> client.lapsed(this);
       case Frame.Failed failed -> client.fail(failed.error());
     }
@@ -194,21 +190,12 @@ final class Lane implements PendingCall.Place {
 
   /** Moves the calls whose shards have another owner now. Says whether any are still here. */
   boolean recallStrays() {
-    return recall(call -> !client.belongs(call, this));
-  }
-
-  /** Has the calls routed afresh, but for those whose request is at the gateway. */
-  void recallAll() {
-    recall(_ -> true);
-  }
-
-  private boolean recall(Predicate<PendingCall> chosen) {
     List<PendingCall> held = List.copyOf(unsent);
     unsent.clear();
     held.forEach(client::route);
     boolean strays = false;
     for (PendingCall call : sent.values()) {
-      if (chosen.test(call)) {
+      if (!client.belongs(call, this)) {
         wire.send(new Frame.Recall(id, call.id));
         strays = true;
       }

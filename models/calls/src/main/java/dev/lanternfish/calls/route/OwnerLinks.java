@@ -8,6 +8,7 @@ import dev.lanternfish.calls.wire.Parts;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.net.Link;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
@@ -49,11 +50,15 @@ final class OwnerLinks {
     loop.repeat(this::check, CHECK_EVERY.toNanos());
   }
 
-  @Nullable OwnerLink linkFor(Gateway gateway, int shard) {
-    Optional<ShardAssignment> assignment = routes.assignment(gateway.name());
+  @Nullable OwnerLink linkFor(Pool pool, int shard) {
+    Optional<ShardAssignment> assignment = routes.assignment(pool);
     return assignment.isEmpty()
         ? null
         : links.computeIfAbsent(assignment.get().owner(shard), this::connect);
+  }
+
+  Gateway firstGateway(Pool pool) {
+    return membership.routes(pool).getFirst().gateway();
   }
 
   /** Whether a working leader deals the gateway to none of its workers. */

@@ -1,9 +1,10 @@
 package dev.lanternfish.calls.route;
 
+import com.google.common.collect.MapMaker;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.net.Peer;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,21 +22,23 @@ final class Routes {
   private final Membership membership;
   private final LongSupplier clock;
   private final Map<Peer, Long> avoidedSince = new LinkedHashMap<>();
-  private final Map<String, ShardAssignment> assignments = new HashMap<>();
+  private final Map<Pool, ShardAssignment> assignments = new MapMaker().weakKeys().makeMap();
 
   Routes(Membership membership, LongSupplier clock) {
     this.clock = clock;
     this.membership = membership;
   }
 
-  Optional<ShardAssignment> assignment(String gateway) {
-    ShardAssignment known = assignments.get(gateway);
+  Optional<ShardAssignment> assignment(Pool pool) {
+    ShardAssignment known = assignments.get(pool);
     if (known != null) {
       return Optional.of(known);
     }
     Optional<ShardAssignment> assignment =
-        membership.assignment(gateway).flatMap(this::withoutAvoided);
-    assignment.ifPresent(found -> assignments.put(gateway, found));
+        membership
+            .assignment(membership.routes(pool).getFirst().gatewayName())
+            .flatMap(this::withoutAvoided);
+    assignment.ifPresent(found -> assignments.put(pool, found));
     return assignment;
   }
 

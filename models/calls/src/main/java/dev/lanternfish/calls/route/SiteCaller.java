@@ -3,7 +3,6 @@ package dev.lanternfish.calls.route;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.spending.SiteTally;
@@ -34,9 +33,6 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
 
   /** Longer than one try of an owner that does not answer. */
   private static final long STALL_FORGOTTEN_AFTER = SECONDS.toNanos(15);
-
-  /** How long calls go to the fallback before the first gateway is tried again. */
-  private static final long FAILOVER_LASTS = SECONDS.toNanos(5);
 
   /** After so many free answers in a row, calls leave their texts behind. */
   private static final int FREE_BEFORE_PEEKING = 1024;
@@ -72,10 +68,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
 
   // Only the loop touches the rest.
   private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
-  private final Map<Lane.Wire, Lane> fallbackLanes = new LinkedHashMap<>();
   private List<PendingCall> unrouted = new ArrayList<>();
-  private @Nullable CallSite fallback;
-  private long failedOverAt;
   private @Nullable Account account;
   private long freeInARow;
   private @Nullable SiteTally stalledIn;
@@ -152,34 +145,26 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
       call.completeExceptionally(failure);
       return;
     }
-    if (fallback != null && services.loop().nanos() - failedOverAt > FAILOVER_LASTS) {
-      fallback = null;
-    }
-    CallSite target = fallback == null ? site : fallback;
-    OwnerLink link = ownerOf(call, target);
+    OwnerLink link = ownerOf(call);
     if (link == null) {
       keepUnrouted(call);
     } else {
-      lanesOf(target).computeIfAbsent(link, _ -> openLane(link, target)).add(call);
+      lanes.computeIfAbsent(link, _ -> openLane(link)).add(call);
     }
   }
 
-  private Lane openLane(OwnerLink owner, CallSite target) {
+  private Lane openLane(OwnerLink owner) {
     services.accounts().asks(statement, owner.link.peer());
-    return owner.open(statement, task.epoch(), target, this);
+    return owner.open(statement, task.epoch(), site, this);
   }
 
   @Override
   public boolean belongs(PendingCall call, Lane lane) {
-    return ownerOf(call, lane.site) == lane.wire;
+    return ownerOf(call) == lane.wire;
   }
 
-  private @Nullable OwnerLink ownerOf(PendingCall call, CallSite target) {
-    return services.owners().linkFor(target.model().gateway(), call.key.shard());
-  }
-
-  private Map<Lane.Wire, Lane> lanesOf(CallSite target) {
-    return target == site ? lanes : fallbackLanes;
+  private @Nullable OwnerLink ownerOf(PendingCall call) {
+    return services.owners().linkFor(site.model().pool(), call.key.shard());
   }
 
   private void keepUnrouted(PendingCall call) {
@@ -199,7 +184,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
       return;
     }
     long now = services.loop().nanos();
-    Gateway gateway = (fallback == null ? site : fallback).model().gateway();
+    Gateway gateway = services.owners().firstGateway(site.model().pool());
     gatewaySeenAt = services.owners().seemsDropped(gateway) ? seenAt : now;
     if (now - gatewaySeenAt >= PATIENCE) {
       String message = "gateway \"%s\" was dropped while in use".formatted(gateway.name());
@@ -241,7 +226,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   /** Whatever was sent on the lane is asked again elsewhere. */
   @Override
   public void lost(Lane lane) {
-    lanesOf(lane.site).remove(lane.wire, lane);
+    lanes.remove(lane.wire, lane);
     lane.drain().forEach(this::route);
   }
 
@@ -263,24 +248,6 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     if (more > 0) {
       endStall();
     }
-  }
-
-  @Override
-  public void gatewayDown(Lane lane) {
-    if (lane.site != site) {
-      // The first gateway may be back, and if it is not, it sends them here again.
-      fallback = null;
-      lane.recallAll();
-    } else if (site.model().fallback() != null) {
-      failOver();
-    }
-  }
-
-  private void failOver() {
-    if (fallback == null) {
-      fallback = site.withModel(site.model().via(site.model().pool().routes().getLast()));
-    }
-    failedOverAt = services.loop().nanos();
   }
 
   @Override
@@ -316,12 +283,11 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     endStall();
     List<PendingCall> calls = unrouted;
     unrouted = new ArrayList<>();
-    for (Lane lane : Iterables.concat(lanes.values(), fallbackLanes.values())) {
+    for (Lane lane : lanes.values()) {
       calls.addAll(lane.drain());
       lane.wire.close(lane);
     }
     lanes.clear();
-    fallbackLanes.clear();
     calls.forEach(this::route);
   }
 

@@ -64,6 +64,10 @@ final class ModelLimits {
 
   private final Map<String, Track> tracks = new HashMap<>();
 
+  boolean isLimited(String model) {
+    return trackOf(model).limited;
+  }
+
   boolean admits(String model, long now) {
     Track track = trackOf(model);
     return !track.limited || now >= track.nextAt;

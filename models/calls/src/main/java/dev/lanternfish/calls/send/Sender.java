@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * permit.
  */
 public final class Sender {
-  private static final long TICK = MILLISECONDS.toNanos(25);
 
   /** Permits are taken in small bursts, which saves wake-ups and system calls. */
   private static final long USUAL_SLEEP = MILLISECONDS.toNanos(10);
@@ -71,7 +70,7 @@ public final class Sender {
   private boolean lastWasExclusive;
   private boolean pumpScheduled;
   private boolean lacksPermits;
-  private boolean ticking;
+  private boolean waiting;
 
   Sender(
       Gateway gateway,
@@ -91,7 +90,6 @@ public final class Sender {
 
   public void add(Source source) {
     sources.add(source);
-    tickLater();
   }
 
   public void remove(Source source) {
@@ -141,6 +139,16 @@ public final class Sender {
     return lacksPermits ? Bottleneck.QUOTA : Bottleneck.REPLIES;
   }
 
+  /** Whether requests wait for the gateway's quota, or for a limit of that model's own. */
+  public boolean isFullFor(Model model) {
+    return lacksPermits || modelLimits.isLimited(model.remoteName());
+  }
+
+  /** Whether the next request waits, for a permit or for a connection. */
+  public boolean isWaiting() {
+    return waiting;
+  }
+
   boolean isIdle() {
     return sources.isEmpty();
   }
@@ -188,20 +196,6 @@ public final class Sender {
     transmitter.close();
   }
 
-  private void tickLater() {
-    if (!ticking && !sources.isEmpty()) {
-      ticking = true;
-      loop.schedule(this::tick, TICK);
-    }
-  }
-
-  private void tick() {
-    ticking = false;
-    tickLater();
-    long now = loop.nanos();
-    sources.forEach(source -> source.tick(now));
-  }
-
   private void pumpIn(long nanos) {
     if (!pumpScheduled) {
       pumpScheduled = true;
@@ -223,6 +217,7 @@ public final class Sender {
     followGateway();
     int unflushed = 0;
     lacksPermits = false;
+    waiting = false;
     while (queue.peek() instanceof Source source) {
       if (queue.isAmongSmall(source) != source.account().isSmall()) {
         queue.drop(source);
@@ -231,6 +226,7 @@ public final class Sender {
       }
       Step step = serve(source);
       if (step == Step.WAIT) {
+        waiting = true;
         break;
       }
       if (step == Step.SKIP_SOURCE) {

@@ -9,17 +9,21 @@ import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.core.model.Gateway;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * A sender for each gateway in use. An altered gateway gets a new one, which shares its permits
  * with the old one while statements still use that.
  */
 public final class Senders {
+  private static final long TICK = MILLISECONDS.toNanos(25);
   private static final long CHECK_EVERY = MILLISECONDS.toNanos(500);
   private static final int IDLE_CHECKS_BEFORE_CLOSING = 120;
 
@@ -30,6 +34,8 @@ public final class Senders {
   private final AtomicLong inFlight = new AtomicLong();
   private final Map<Gateway, Sender> senders = new LinkedHashMap<>();
   private final Multiset<Sender> idleChecks = HashMultiset.create();
+  private final Set<LongConsumer> tickers = new LinkedHashSet<>();
+  private boolean ticking;
 
   /**
    * @param impaired whether this worker should give up its shards of every gateway
@@ -54,6 +60,30 @@ public final class Senders {
         (other, sender) ->
             other.name().equals(gateway.name()) && !other.equals(endpoint) && sender.isIdle());
     return senders.computeIfAbsent(endpoint, _ -> open(gateway));
+  }
+
+  /** Gives the task the time, forty times a second. One timer serves all call sites. */
+  public void startTicking(LongConsumer task) {
+    tickers.add(task);
+    tickLater();
+  }
+
+  public void stopTicking(LongConsumer task) {
+    tickers.remove(task);
+  }
+
+  private void tickLater() {
+    if (!ticking && !tickers.isEmpty()) {
+      ticking = true;
+      loop.schedule(this::tick, TICK);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    tickLater();
+    long now = loop.nanos();
+    tickers.forEach(task -> task.accept(now));
   }
 
   private Sender open(Gateway gateway) {

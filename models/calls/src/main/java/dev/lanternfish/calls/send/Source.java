@@ -24,9 +24,6 @@ public interface Source {
   /** About how many requests it has ready. */
   int waiting();
 
-  /** Runs forty times a second. */
-  void tick(long now);
-
   /** Its statement cannot go on. */
   void fail(SqlException error);
 }

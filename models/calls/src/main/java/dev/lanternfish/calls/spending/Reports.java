@@ -29,7 +29,7 @@ record Reports(long sequence, List<Report> reports) {
   record Settlement(Reports reports, List<String> asked) {}
 
   /**
-   * @param sites in an order that only grows; a site that has used its fallback comes twice
+   * @param sites in an order that only grows
    */
   record Report(String statement, long account, List<Site> sites, Claim claim) {}
 

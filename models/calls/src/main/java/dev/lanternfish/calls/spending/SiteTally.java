@@ -6,10 +6,13 @@ import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Prices;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -34,6 +37,7 @@ public final class SiteTally {
   private double cost;
   private int packsCutTo;
   private long proxyAnswers;
+  private final Set<String> gatewaysDown = new HashSet<>();
   private long[] answersByLatency = {};
   private long usualMillis;
   private long hedgesDue;
@@ -87,7 +91,7 @@ public final class SiteTally {
 
   /** What the question took for earlier statements here, for a site that has timed nothing. */
   public void usuallyTakes(long nanos) {
-    usualMillis = TimeUnit.NANOSECONDS.toMillis(nanos);
+    usualMillis = Math.max(usualMillis, TimeUnit.NANOSECONDS.toMillis(nanos));
   }
 
   /** Notes a reply, whose hidden reasoning some models bill beyond the cap. */
@@ -111,6 +115,16 @@ public final class SiteTally {
 
   void reserved() {
     open++;
+  }
+
+  /** The gateway does not work, and others of the pool carry on. Says whether that is news. */
+  public boolean passedOver(String gateway) {
+    return gatewaysDown.add(gateway);
+  }
+
+  /** What the tokens so far would have cost at these prices, for ranking routes. */
+  public double costAt(Prices prices) {
+    return (inputTokens + 1) * prices.input() + (outputTokens + 1) * prices.output();
   }
 
   public void packsCutTo(int rows) {
@@ -205,7 +219,8 @@ public final class SiteTally {
             outputTokens,
             cost,
             packsCutTo,
-            proxyAnswers);
+            proxyAnswers,
+            gatewaysDown);
     return new Reports.Site(
         site.id(),
         site.model().name(),

@@ -20,6 +20,13 @@ public final class Chain<T extends Chain.Element<T>> extends AbstractCollection<
     @Nullable T next;
   }
 
+  /** Takes an element out of whichever chain it is in. */
+  public static <T extends Element<T>> void release(T element) {
+    if (element.chain != null) {
+      element.chain.unlink(element);
+    }
+  }
+
   private @Nullable T first;
   private @Nullable T last;
   private int size;
@@ -42,6 +49,10 @@ public final class Chain<T extends Chain.Element<T>> extends AbstractCollection<
     element.previous = null;
     element.next = null;
     size--;
+  }
+
+  public boolean holds(T element) {
+    return element.chain == this;
   }
 
   public T getFirst() {

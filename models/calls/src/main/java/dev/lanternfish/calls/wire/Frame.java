@@ -57,9 +57,6 @@ public sealed interface Frame {
   /** How many of the lane's open asks have a request behind them. */
   record Departed(int lane, int count) implements ToLane {}
 
-  /** The gateway is down. Asks should go to the fallback, or back from it if this is the one. */
-  record FailOver(int lane) implements ToLane {}
-
   /** The statement's lease has ended at the owner, which has just given its asks back. */
   record Lapsed(int lane) implements ToLane {}
 

@@ -37,7 +37,6 @@ public final class Frames {
     RETURNED,
     FAILED,
     DEPARTED,
-    FAIL_OVER,
     PONG,
     LAPSED
   }
@@ -72,7 +71,6 @@ public final class Frames {
           text(text(start(out, Tag.FAILED, lane), error.state().name()), "" + error.getMessage());
       case Frame.Hedge(int lane, int id) -> start(out, Tag.HEDGE, lane).writeInt(id);
       case Frame.Departed(int lane, int count) -> start(out, Tag.DEPARTED, lane).writeInt(count);
-      case Frame.FailOver(int lane) -> start(out, Tag.FAIL_OVER, lane);
       case Frame.Lapsed(int lane) -> start(out, Tag.LAPSED, lane);
       case Frame.Pong() -> start(out, Tag.PONG, 0);
     }
@@ -128,7 +126,6 @@ public final class Frames {
       case FAILED -> new Frame.Failed(lane, new SqlException(SqlState.valueOf(text(in)), text(in)));
       case HEDGE -> new Frame.Hedge(lane, in.readInt());
       case DEPARTED -> new Frame.Departed(lane, in.readInt());
-      case FAIL_OVER -> new Frame.FailOver(lane);
       case LAPSED -> new Frame.Lapsed(lane);
       case PONG -> new Frame.Pong();
     };

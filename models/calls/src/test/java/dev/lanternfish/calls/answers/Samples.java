@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /** Answers with random keys and values. */
 final class Samples {
-  static final CacheNamespace NAMESPACE = new CacheNamespace(7, "main");
+  static final CacheNamespace NAMESPACE = new CacheNamespace(7, "main", "small");
   static final long NOW = System.currentTimeMillis();
   static final long DAY = 86_400_000;
 

@@ -48,8 +48,7 @@ final class Control extends FakeCluster {
     assignments.clear();
     List<Peer> workers = activeWorkers().stream().map(Member::peer).toList();
     for (String gateway : quotas.keySet()) {
-      List<Peer> able =
-          workers.stream().filter(peer -> !unreachable.contains(List.of(gateway, peer))).toList();
+      List<Peer> able = workers.stream().filter(peer -> reaches(peer, gateway)).toList();
       if (!workers.isEmpty() && !dropped.contains(gateway)) {
         assignments.put(
             gateway,
@@ -60,6 +59,12 @@ final class Control extends FakeCluster {
     owners.forEach((gateway, chosen) -> assignments.put(gateway, new ShardAssignment(chosen)));
     shardsMoved |= time.now() > 0;
     super.changed();
+  }
+
+  /** Pooled gateways have the same owners, which must reach them all. */
+  private boolean reaches(Peer worker, String gateway) {
+    return (pools.isEmpty() ? Set.of(gateway) : quotas.keySet())
+        .stream().noneMatch(each -> unreachable.contains(List.of(each, worker)));
   }
 
   @Override

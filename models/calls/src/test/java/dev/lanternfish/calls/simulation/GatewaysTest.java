@@ -116,22 +116,6 @@ class GatewaysTest extends Simulated {
     assertThat(gateway.arrivals.size()).isEqualTo(TEXTS.size());
   }
 
-  /** The two gateways' owners may differ, and an owner that has loaded a shard looks no further. */
-  @Test
-  void theFirstGatewaysOwnersLoadWhatTheFallbackBought() {
-    world.query(rows("earlier", 100)).with(run -> run.fallback = true).finish();
-    world.control.owners.put("spare", List.of(world.workers.getLast().member.peer()));
-    world.control.changed();
-    gateway.failShare = 1;
-    world.query(TEXTS).with(run -> run.fallback = true).finish().assertRight();
-    gateway.failShare = 0;
-
-    Run again = world.query(TEXTS).with(run -> run.fallback = true).finish().assertRight();
-
-    assertThat(world.spare.arrivals).extracting(each -> each.worker).containsOnly("worker-2");
-    assertThat(again.stats().calls()).isZero();
-  }
-
   @Test
   void aJobWhoseGatewayIsDroppedFailsAndSaysSo() {
     Run job = world.job(rows("row", 10_000)).start();

@@ -56,6 +56,8 @@ final class Run {
   double price = 1;
   boolean hedging;
   boolean fallback;
+  List<String> gateways = List.of("main");
+  double sparePrice = 1;
   boolean reuseAnswers = true;
   Model.Sharing sharing = Model.Sharing.ALL;
   ModelSettings.Budget budget = ModelSettings.Budget.UNLIMITED;
@@ -106,10 +108,22 @@ final class Run {
     return this;
   }
 
-  private Pool pool() {
-    Route main = new Route(world.gateway("main"), remoteName, Prices.of(price, price), false);
-    Route spare = new Route(world.gateway("spare"), remoteName, main.prices(), true);
-    return new Pool("small", 0, remoteName, fallback ? List.of(main, spare) : List.of(main));
+  /** As ALTER MODEL does, while it runs. */
+  void setGateways(String... names) {
+    gateways = List.of(names);
+    world.control.pools.put("small", pool(world.time.now()));
+    world.control.changed();
+  }
+
+  private Pool pool(long revision) {
+    List<Route> routes = new ArrayList<>();
+    for (String name : fallback ? List.of("main", "spare") : gateways) {
+      boolean spare = name.equals("spare");
+      double own = spare ? sparePrice : price;
+      routes.add(
+          new Route(world.gateway(name), remoteName, Prices.of(own, own), spare && fallback));
+    }
+    return new Pool("small", revision, remoteName, routes);
   }
 
   Run start() {
@@ -121,7 +135,7 @@ final class Run {
     model =
         new Model(
             "small",
-            pool(),
+            pool(0),
             function.modelKind(),
             0.0,
             Model.NO_PARAMETERS,
@@ -137,6 +151,9 @@ final class Run {
             null,
             Model.Origin.NONE);
     model = view == null ? model : model.keepingIn(view);
+    if (model.pool().routes().size() > 1) {
+      world.control.pools.putIfAbsent("small", model.pool());
+    }
     startedAt = world.time.seconds();
     grant = world.control.leases.grant(id);
     ledger = world.coordinator.path.ledgers.open(context, maxHedges);

@@ -12,11 +12,13 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.data.Offset;
 
 /** A job and some queries over the same texts, under the faults that a seed picks. */
@@ -28,12 +30,14 @@ final class Schedule {
   private final List<String> pool = new ArrayList<>();
   private final ModelFunction function;
   private final int packRows;
+  private final boolean pooled;
   private boolean killed;
 
   /** Whether asks can have met two owners, or lost what their owner knew. */
   private boolean rerouted;
 
-  private Schedule(World world) {
+  private Schedule(World world, boolean pooled) {
+    this.pooled = pooled;
     this.world = world;
     random = world.time.random;
     function = random.nextInt(4) == 0 ? ModelFunction.EMBED : ModelFunction.SUMMARIZE;
@@ -46,12 +50,19 @@ final class Schedule {
 
   /** Returns a digest of all that reached the gateway. */
   static long check(long seed, Bug bug, Path directory) {
+    return check(seed, bug, directory, false);
+  }
+
+  /**
+   * @param pooled whether the model has two unequal gateways, which fail, leave and join
+   */
+  static long check(long seed, Bug bug, Path directory, boolean pooled) {
     var shape = new SplittableRandom(~seed);
     var quota = new Quota(shape.nextBoolean() ? 50 : 500, 0, 0, shape.nextInt(4) == 0 ? 64 : 0);
     try (World world = new World(seed, shape.nextInt(1, 5), quota, directory)) {
       world.bug = bug;
       world.main.mixesUpReplies = bug == Bug.MIXED_UP_REPLY;
-      new Schedule(world).run();
+      new Schedule(world, pooled).run();
       return world.main.arrivals.stream()
           .mapToLong(each -> each.at * 31 + each.texts.hashCode())
           .sum();
@@ -75,6 +86,9 @@ final class Schedule {
     for (int i = random.nextInt(4); i > 0; i--) {
       at(random.nextDouble(8), () -> strike(job));
     }
+    if (pooled) {
+      troubleThePool(job);
+    }
     if (world.bug == Bug.UNCOUNTED_REQUEST) {
       world.main.arrivals.add(new Service.Arrival("worker-0", List.of("stray"), 0, 0));
     }
@@ -96,6 +110,10 @@ final class Schedule {
   }
 
   private Run configure(Run run) {
+    if (pooled) {
+      run.gateways = List.of("main", "spare");
+      run.sparePrice = pick(List.of(0.5, 1.0, 2.0));
+    }
     run.function = function;
     run.packRows = packRows;
     run.hedging = random.nextBoolean();
@@ -138,12 +156,44 @@ final class Schedule {
     }
   }
 
-  private void fail(double share, int status) {
-    if (world.main.failShare == 0) {
-      world.main.failShare = share;
-      world.main.failStatus = status;
-      at(random.nextDouble(FAULT_SECONDS), () -> world.main.failShare = 0);
+  private void troubleThePool(Run job) {
+    world.control.quotas.get("spare").quota =
+        new Quota(pick(List.of(20, 200)), 0, pick(List.of(0, 600_000)), 0);
+    world.spare.medianSeconds = pick(List.of(0.05, 0.3, 2.0));
+    for (int i = random.nextInt(4); i > 0; i--) {
+      double from = random.nextDouble(4);
+      double to = from + random.nextDouble(FAULT_SECONDS);
+      switch (random.nextInt(3)) {
+        case 0 -> {
+          at(from, () -> job.setGateways(pick(List.of("main", "spare"))));
+          at(from + random.nextDouble(3), () -> job.setGateways("spare", "main"));
+        }
+        case 1 -> {
+          at(from, () -> world.spare.unreachable = true);
+          at(to, () -> world.spare.unreachable = false);
+        }
+        default -> {
+          at(from, () -> world.spare.slowdown = _ -> 15);
+          at(to, () -> world.spare.slowdown = _ -> 0);
+        }
+      }
     }
+  }
+
+  private void fail(double share, int status) {
+    Service gateway = pooled && random.nextBoolean() ? world.spare : world.main;
+    if (gateway.failShare == 0) {
+      gateway.failShare = share;
+      gateway.failStatus = status;
+      at(random.nextDouble(FAULT_SECONDS), () -> gateway.failShare = 0);
+    }
+  }
+
+  /** At both gateways, in the order of time. */
+  private List<Service.Arrival> arrivals() {
+    return Stream.concat(world.main.arrivals.stream(), world.spare.arrivals.stream())
+        .sorted(Comparator.comparingLong(each -> each.at))
+        .toList();
   }
 
   /** Unlike a job, a query may give up on a gateway. Whatever it was told must be right. */
@@ -152,8 +202,13 @@ final class Schedule {
     assertThat(run.stats().calls()).as("the budget holds").isLessThanOrEqualTo(run.budget.calls());
     if (run.error instanceof SqlException error
         && error.state() != SqlState.CONFIGURATION_LIMIT_EXCEEDED) {
-      assertThat(error).hasMessageContaining("gateway \"main\"");
-      assertThat(world.main.arrivals).anyMatch(each -> each.isProbe() && each.status != 200);
+      boolean spare = pooled && error.getMessage().contains("gateway \"spare\"");
+      assertThat(error).hasMessageContaining(spare ? "gateway \"spare\"" : "gateway \"main\"");
+      if (!spare || !error.getMessage().contains("cannot reach")) {
+        assertThat((spare ? world.spare : world.main).arrivals)
+            .as(error.getMessage())
+            .anyMatch(each -> each.isProbe() && each.status != 200);
+      }
     }
   }
 
@@ -162,7 +217,7 @@ final class Schedule {
     boolean oneOwner = !rerouted && !world.control.shardsMoved;
     Map<List<String>, Long> readAt = new HashMap<>();
     Multiset<String> billedFailures = HashMultiset.create();
-    for (Service.Arrival arrival : world.main.arrivals) {
+    for (Service.Arrival arrival : arrivals()) {
       // A packed answer may be checked by asking again.
       boolean whole = function == ModelFunction.EMBED || arrival.texts.size() == 1;
       for (String text : arrival.isProbe() ? List.<String>of() : arrival.texts) {
@@ -191,10 +246,10 @@ final class Schedule {
   private void checkReplay(Run job) {
     world.addWorker();
     world.time.run(1);
-    int before = world.main.arrivals.size();
+    int before = arrivals().size();
     Run replay =
         configure(world.job(job.texts)).with(run -> run.id = job.id).finish().assertRight();
-    assertThat(world.main.arrivals.size()).as("a replay is free").isEqualTo(before);
+    assertThat(arrivals().size()).as("a replay is free").isEqualTo(before);
     if (!rerouted && !world.control.shardsMoved) {
       assertThat(replay.outcomes).as("a replay ends as the first run did").isEqualTo(job.outcomes);
     }
@@ -210,7 +265,7 @@ final class Schedule {
     if (killed) {
       return;
     }
-    List<Service.Arrival> arrivals = world.main.arrivals;
+    List<Service.Arrival> arrivals = arrivals();
     assertThat(books.calls()).as("the ledger agrees with the gateway").isEqualTo(arrivals.size());
     long billed = arrivals.stream().mapToLong(each -> each.inputTokens).sum();
     long unread =

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dseeds=10000} searches further, and {@code -Dseed=N} starts there. */
 class ScheduleTest {
@@ -21,12 +22,13 @@ class ScheduleTest {
 
   @TempDir private Path directory;
 
-  @Test
-  void thePromisesHoldUnderRandomFaults() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thePromisesHoldUnderRandomFaults(boolean pooled) {
     Map<Integer, String> failures = new TreeMap<>();
     for (int seed = FIRST; seed < FIRST + SEEDS && failures.size() < 10; seed++) {
       try {
-        Schedule.check(seed, Bug.NONE, directory);
+        Schedule.check(seed, Bug.NONE, directory, pooled);
       } catch (AssertionError | RuntimeException e) {
         failures.put(seed, Ascii.truncate(Throwables.getStackTraceAsString(e), 700, ""));
       }

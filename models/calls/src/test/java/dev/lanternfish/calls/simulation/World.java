@@ -52,6 +52,9 @@ final class World implements AutoCloseable {
 
   Bug bug = Bug.NONE;
 
+  /** Whether the two gateways are two keys to one service. */
+  boolean hasOneUrl;
+
   /** The longest that a node goes on routing by the last assignment of shards. */
   long newsNanos = 20_000_000;
 
@@ -120,8 +123,14 @@ final class World implements AutoCloseable {
   }
 
   Gateway gateway(String name) {
-    URI url = URI.create("http://" + name + "/v1");
-    return new Gateway(name, url, quota().quota, null, Duration.ofSeconds(120), Gateway.Http.AUTO);
+    URI url = URI.create("http://" + (hasOneUrl ? "main" : name) + "/v1");
+    return new Gateway(
+        name,
+        url,
+        control.quotas.get(name).quota,
+        null,
+        Duration.ofSeconds(120),
+        Gateway.Http.AUTO);
   }
 
   long bufferedBytes() {

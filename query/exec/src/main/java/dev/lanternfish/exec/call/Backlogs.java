@@ -10,11 +10,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * A call operator's {@link Backlog} at each of its gateways. Rows start while any of them has room,
- * so one arm of a CASE does not wait for another's slower gateway.
+ * A call operator's {@link Backlog} at each pool of gateways. Rows start while any of them has
+ * room, so one arm of a CASE does not wait for another's slower gateway.
  */
 final class Backlogs {
   private final List<Backlog> all = new ArrayList<>();
@@ -27,10 +28,11 @@ final class Backlogs {
    * @param tasks how many share the quota
    */
   Backlogs(ModelCall node, ModelCaller caller, int tasks, int subBatch) {
-    Map<String, List<Ask>> byGateway =
+    Map<Set<String>, List<Ask>> byPool =
         node.asks().stream()
-            .collect(Collectors.groupingBy(ask -> ask.site().model().gateway().name()));
-    for (List<Ask> asks : byGateway.values()) {
+            .collect(
+                Collectors.groupingBy(ask -> Set.copyOf(ask.site().model().pool().gatewayNames())));
+    for (List<Ask> asks : byPool.values()) {
       List<CallSite> sites = asks.stream().map(Ask::site).distinct().toList();
       Backlog backlog = new Backlog(caller, sites, QuotaRate.rowsPerSecond(asks) / tasks, subBatch);
       all.add(backlog);

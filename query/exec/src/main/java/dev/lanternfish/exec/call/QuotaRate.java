@@ -13,14 +13,18 @@ public final class QuotaRate {
 
   private QuotaRate() {}
 
-  /** The rate at which the most generous of the asks' gateways could answer rows. */
+  /** The rate at which the most generous of the asks' pools could answer rows. */
   public static double rowsPerSecond(List<Ask> asks) {
     return asks.stream().mapToDouble(ask -> rowsPerSecond(ask.site().model())).max().orElse(1);
   }
 
   private static double rowsPerSecond(Model model) {
-    Quota quota = model.gateway().quota();
+    return model.pool().mainRoutes().stream()
+        .mapToDouble(route -> rowsPerSecond(model, route.gateway().quota()))
+        .sum();
+  }
 
+  private static double rowsPerSecond(Model model, Quota quota) {
     double requests =
         Math.min(orInfinite(quota.requestsPerSecond()), orInfinite(quota.requestsPerMinute()) / 60);
     if (Double.isInfinite(requests)) {
@@ -34,7 +38,11 @@ public final class QuotaRate {
 
   /** The time between two requests, or a second if that is longer. */
   static double secondsPerTurn(Model model) {
-    return Math.max(1, 60 / orInfinite(model.gateway().quota().requestsPerMinute()));
+    double perMinute =
+        model.pool().mainRoutes().stream()
+            .mapToDouble(route -> orInfinite(route.gateway().quota().requestsPerMinute()))
+            .sum();
+    return Math.max(1, 60 / perMinute);
   }
 
   static int rowsPerRequest(Model model) {

@@ -2,9 +2,7 @@ package dev.lanternfish.planner.explain;
 
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.core.model.Quota;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -74,31 +72,16 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
 
   /** Gateways work side by side, each at its tightest limit. */
   private static double secondsAtQuota(List<SiteEstimate> sites) {
-    double longest = 0;
-    for (var gateway :
-        sites.stream()
-            .collect(Collectors.groupingBy(site -> site.site().model().gateway().name()))
-            .values()) {
-      Quota quota = gateway.getFirst().site().model().gateway().quota();
-      double requests = sum(gateway, SiteEstimate::requests);
-      double tokens = sum(gateway, site -> site.countedTokens(quota.tokenCounting()));
-      longest =
-          Collections.max(
-              List.of(
-                  longest,
-                  periods(requests, quota.requestsPerSecond()),
-                  60 * periods(requests, quota.requestsPerMinute()),
-                  60 * periods(tokens, quota.tokensPerMinute()),
-                  60
-                      * periods(
-                          sum(gateway, SiteEstimate::outputTokens),
-                          quota.outputTokensPerMinute())));
-    }
-    return longest;
-  }
-
-  private static double periods(double amount, long limit) {
-    return limit == Quota.NONE ? 0 : amount / limit;
+    return sites.stream()
+        .flatMap(site -> site.byRoute().stream())
+        .collect(
+            Collectors.toMap(
+                part -> part.site().model().gateway().name(), part -> part, SiteEstimate::plus))
+        .values()
+        .stream()
+        .mapToDouble(SiteEstimate::secondsOnRoute)
+        .max()
+        .orElse(0);
   }
 
   private static double sum(List<SiteEstimate> sites, ToDoubleFunction<SiteEstimate> figure) {

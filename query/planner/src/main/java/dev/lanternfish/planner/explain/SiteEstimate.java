@@ -1,8 +1,13 @@
 package dev.lanternfish.planner.explain;
 
+import static java.util.Comparator.comparingDouble;
+
+import com.google.common.primitives.Doubles;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalDouble;
 
 /**
@@ -25,6 +30,7 @@ public record SiteEstimate(
   private static final double INSTRUCTION_TOKENS = 15;
   private static final double EMBEDDINGS_PER_REQUEST = 256;
   private static final double AGGREGATED_TOKENS_PER_CALL = 3000;
+  private static final double AT_ONCE_SECONDS = 0.1;
 
   private static final double SHORTEST_CACHED_TOKENS = 1024;
 
@@ -92,14 +98,52 @@ public record SiteEstimate(
 
   /** What is left to pay for, as far as that is known. */
   SiteEstimate unstored() {
-    double left = 1 - storedShare.orElse(0);
+    return part(site, 1 - storedShare.orElse(0));
+  }
+
+  /**
+   * The part that each gateway of the pool would take: all for the cheapest if it has room at once,
+   * and else as much as its quota is of the whole.
+   */
+  List<SiteEstimate> byRoute() {
+    List<SiteEstimate> alone =
+        site.model().pool().mainRoutes().stream()
+            .map(route -> part(site.withModel(site.model().via(route)), 1))
+            .toList();
+    SiteEstimate cheapest = Collections.min(alone, comparingDouble(SiteEstimate::costOnRoute));
+    if (alone.size() == 1 || cheapest.secondsOnRoute() <= AT_ONCE_SECONDS) {
+      return List.of(cheapest);
+    }
+    double speed = alone.stream().mapToDouble(SiteEstimate::speedOnRoute).sum();
+    return alone.stream().map(each -> part(each.site, each.speedOnRoute() / speed)).toList();
+  }
+
+  private double speedOnRoute() {
+    return 1 / Math.max(AT_ONCE_SECONDS, secondsOnRoute());
+  }
+
+  /** At the tightest limit of its model's gateway. */
+  double secondsOnRoute() {
+    Quota quota = site.model().gateway().quota();
+    return Doubles.max(
+        periods(requests, quota.requestsPerSecond()),
+        60 * periods(requests, quota.requestsPerMinute()),
+        60 * periods(countedTokens(quota.tokenCounting()), quota.tokensPerMinute()),
+        60 * periods(outputTokens, quota.outputTokensPerMinute()));
+  }
+
+  private static double periods(double amount, long limit) {
+    return limit == Quota.NONE ? 0 : amount / limit;
+  }
+
+  private SiteEstimate part(CallSite of, double share) {
     return new SiteEstimate(
-        site,
-        left * calls,
-        left * requests,
-        left * inputTokens,
-        left * cachedTokens,
-        left * outputTokens,
+        of,
+        share * calls,
+        share * requests,
+        share * inputTokens,
+        share * cachedTokens,
+        share * outputTokens,
         OptionalDouble.empty());
   }
 
@@ -114,6 +158,10 @@ public record SiteEstimate(
   }
 
   public double cost() {
+    return byRoute().stream().mapToDouble(SiteEstimate::costOnRoute).sum();
+  }
+
+  private double costOnRoute() {
     return site.model().cost((long) inputTokens, (long) cachedTokens, (long) outputTokens);
   }
 }

@@ -36,6 +36,15 @@ final class ModelParser {
       if (!gateway && tokens.accept("set", "default")) {
         return Optional.of(new ModelStatement.SetDefaultModel(name));
       }
+      if (!gateway && tokens.accept("add", "gateway")) {
+        String added = tokens.name();
+        return Optional.of(
+            new ModelStatement.AddToPool(
+                name, added, tokens.accept("with") ? OptionParser.options(tokens) : Map.of()));
+      }
+      if (!gateway && tokens.accept("drop", "gateway")) {
+        return Optional.of(new ModelStatement.DropFromPool(name, tokens.name()));
+      }
       List<String> reset = List.of();
       Map<String, String> options = Map.of();
       if (tokens.accept("reset")) {

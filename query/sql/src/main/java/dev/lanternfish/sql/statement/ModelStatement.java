@@ -21,6 +21,11 @@ public sealed interface ModelStatement extends Statement {
   record AlterModel(String name, Map<String, String> options, List<String> reset)
       implements ModelStatement {}
 
+  record AddToPool(String model, String gateway, Map<String, String> options)
+      implements ModelStatement {}
+
+  record DropFromPool(String model, String gateway) implements ModelStatement {}
+
   record SetDefaultModel(String name) implements ModelStatement {}
 
   record DropModel(String name, boolean ifExists) implements ModelStatement {}

@@ -3,6 +3,7 @@ package dev.lanternfish.engine.activity;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.pgwire.Notice;
@@ -124,7 +125,17 @@ public record Progress(
 
   /** What the user should know once the statement has ended. */
   public List<Notice> remarks() {
-    return Stream.concat(nullNotice().stream(), packingNotice().stream()).toList();
+    return Streams.concat(nullNotice().stream(), packingNotice().stream(), gatewayNotices())
+        .toList();
+  }
+
+  private Stream<Notice> gatewayNotices() {
+    return calls.gatewaysDown().stream()
+        .map(
+            name ->
+                Notice.of(
+                    "gateway \"%s\" was unavailable, so the model's other gateways took its calls"
+                        .formatted(name)));
   }
 
   private Optional<Notice> packingNotice() {

@@ -25,11 +25,13 @@ import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.ModelStatement;
+import dev.lanternfish.sql.statement.ModelStatement.AddToPool;
 import dev.lanternfish.sql.statement.ModelStatement.AlterGateway;
 import dev.lanternfish.sql.statement.ModelStatement.AlterModel;
 import dev.lanternfish.sql.statement.ModelStatement.ClearModelCache;
 import dev.lanternfish.sql.statement.ModelStatement.CreateGateway;
 import dev.lanternfish.sql.statement.ModelStatement.CreateModel;
+import dev.lanternfish.sql.statement.ModelStatement.DropFromPool;
 import dev.lanternfish.sql.statement.ModelStatement.DropGateway;
 import dev.lanternfish.sql.statement.ModelStatement.DropModel;
 import dev.lanternfish.sql.statement.ModelStatement.SetDefaultModel;
@@ -43,6 +45,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /** Defines gateways and models. */
@@ -63,7 +66,14 @@ public final class ModelCommands {
       case AlterGateway alter -> alterGateway(alter);
       case DropGateway drop -> dropGateway(drop);
       case CreateModel create -> createModel(create);
-      case AlterModel alter -> alterModel(alter);
+      case AlterModel alter ->
+          alterModel(
+              alter.name(),
+              (old, _) ->
+                  PoolEdits.setOptions(old, merge(old.options(), alter.options(), alter.reset())));
+      case AddToPool add -> addToPool(add);
+      case DropFromPool drop ->
+          alterModel(drop.model(), (old, catalog) -> PoolEdits.drop(old, drop.gateway(), catalog));
       case SetDefaultModel set -> setDefault(set);
       case DropModel drop -> dropModel(drop);
       case ClearModelCache clear -> clearCache(clear);
@@ -164,8 +174,7 @@ public final class ModelCommands {
       scope.change(
           catalog -> {
             for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
-              if (drop.name().equals(model.options().get("gateway"))
-                  || drop.name().equals(model.options().get("fallback_gateway"))) {
+              if (model.resolve(catalog).pool().routeThrough(drop.name()).isPresent()) {
                 throw new SqlException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop gateway %s because model %s uses it"
@@ -182,18 +191,16 @@ public final class ModelCommands {
     if (!scope.skipsExisting(create.ifNotExists(), Keyspace.MODELS, create.name())) {
       long generation = newGeneration();
       var model =
-          new ModelEntry(
-              create.name(),
-              create.options(),
-              false,
-              generation,
-              Model.Origin.ofNew(generation),
-              Access.ownedBy(scope.user()));
+          ModelEntry.ofNew(
+              create.name(), create.options(), generation, Access.ownedBy(scope.user()));
       scope.change(
           catalog -> {
             StagedGenerations.requireNotErased(catalog, generation);
             catalog.create(Keyspace.MODELS, create.name(), defaultIfFirst(model, catalog));
           });
+      if (model(create.name()).pool().routes().size() > 1) {
+        scope.transaction().afterCommit(this::awaitQuotas);
+      }
     }
     return "CREATE MODEL";
   }
@@ -202,22 +209,30 @@ public final class ModelCommands {
     return model.withDefault(ModelEntry.ofKind(catalog, model.resolve(catalog).kind()).isEmpty());
   }
 
-  private String alterModel(AlterModel alter) {
-    Model before = model(alter.name());
+  private String addToPool(AddToPool add) {
+    var gateway = new ModelEntry.AddedGateway(add.gateway(), add.options());
+    return alterModel(add.model(), (old, catalog) -> PoolEdits.add(old, gateway, catalog));
+  }
+
+  private String alterModel(String name, BiFunction<ModelEntry, CatalogView, ModelEntry> edit) {
+    Model before = model(name);
     scope.change(
         catalog ->
             catalog.update(
                 Keyspace.MODELS,
-                alter.name(),
+                name,
                 old -> {
-                  ModelEntry changed =
-                      old.withOptions(merge(old.options(), alter.options(), alter.reset()));
+                  ModelEntry changed = edit.apply(old, catalog);
                   return changed.resolve(catalog).kind() == old.resolve(catalog).kind()
                       ? changed
                       : defaultIfFirst(changed, catalog);
                 }));
+    Model after = model(name);
+    if (after.pool().revision() != before.pool().revision()) {
+      scope.transaction().afterCommit(this::awaitQuotas);
+    }
     notice(
-        sharesAnswers(before, model(alter.name()))
+        sharesAnswers(before, after)
             ? "stored answers are kept"
             : "the model starts afresh: its stored answers no longer apply");
     return "ALTER MODEL";

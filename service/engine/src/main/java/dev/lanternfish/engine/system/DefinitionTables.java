@@ -27,7 +27,7 @@ final class DefinitionTables {
   private DefinitionTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(gateways(), models(), users(), provenance());
+    return List.of(gateways(), models(), modelGateways(), users(), provenance());
   }
 
   /** Everyone may see the quotas. Where a gateway is, only an administrator. */
@@ -92,6 +92,24 @@ final class DefinitionTables {
   }
 
   private record ModelRow(ModelEntry entry, Model model) {}
+
+  private static BuiltInTable<Model> modelGateways() {
+    return BuiltInTable.inSystem(
+            "model_gateways",
+            scope ->
+                scope.catalog().list(Keyspace.MODELS).stream()
+                    .map(entry -> entry.resolve(scope.catalog()))
+                    .flatMap(model -> model.pool().routes().stream().map(model::via))
+                    .toList())
+        .text("model", Model::name)
+        .text("gateway", model -> model.gateway().name())
+        .text("remote_name", Model::remoteName)
+        .number("input_price", Model::inputPrice)
+        .number("cached_input_price", model -> model.prices().cachedInput())
+        .number("cache_write_price", model -> model.prices().cacheWrite())
+        .number("output_price", Model::outputPrice)
+        .bool("fallback", model -> model.route().fallback());
+  }
 
   private static BuiltInTable<RoleEntry> users() {
     return BuiltInTable.inSystem(

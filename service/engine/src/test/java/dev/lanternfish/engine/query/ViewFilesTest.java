@@ -75,7 +75,8 @@ class ViewFilesTest {
           draft.put(
               Keyspace.MODELS,
               "m",
-              new ModelEntry("m", Map.of("gateway", "g"), true, 7, Model.Origin.NONE, access));
+              new ModelEntry(
+                  "m", Map.of("gateway", "g"), true, 7, Model.Origin.NONE, access, List.of(), 0));
         };
     catalog.commit(define::changeOf);
     Instant later = now.plus(Duration.ofDays(2));

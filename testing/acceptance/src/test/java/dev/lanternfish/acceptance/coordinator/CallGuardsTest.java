@@ -154,7 +154,7 @@ class CallGuardsTest {
   }
 
   @Test
-  void aFallbackServesDuringAnOutageAndADroppedGatewayFailsItsJob() throws Exception {
+  void aFallbackServesDuringAnOutageAndAJobFollowsItsModelToAnotherGateway() throws Exception {
     try (FakeModel spare = FakeModel.start(Map.of("median", "5ms", "tail_share", 0))) {
       admin.run(
           "CREATE GATEWAY spare WITH (url = '%s', requests_per_second = 500)"
@@ -169,6 +169,7 @@ class CallGuardsTest {
       admin.run("ALTER MODEL safe RESET (fallback_gateway)");
       admin.run("ALTER MODEL safe SET (gateway = 'spare')");
       spare.client().configure(Map.of("fail_with", "unavailable"));
+      admin.run("SET model_hedging = off");
       admin.run("SUBMIT JOB moved AS CREATE TABLE counted AS " + query + 600);
       await()
           .atMost(Duration.ofSeconds(60))
@@ -177,13 +178,13 @@ class CallGuardsTest {
                   admin.number(
                           "SELECT count(*) FROM system.jobs WHERE waiting_for LIKE '%spare%503%'")
                       == 1);
-      admin.run("ALTER MODEL safe SET (gateway = 'main')");
-      admin.run("DROP GATEWAY spare");
-      assertThatThrownBy(() -> admin.run("WAIT FOR JOB moved")).hasMessageContaining("was dropped");
-
       cluster.gateway().configure(Map.of("fail_with", "none"));
       cluster.gateway().reset();
-      admin.run("SET model_hedging = off");
+      admin.run("ALTER MODEL safe SET (gateway = 'main')");
+      admin.run("DROP GATEWAY spare");
+      admin.run("WAIT FOR JOB moved");
+
+      assertThat(admin.number("SELECT * FROM counted")).isEqualTo(600);
       assertThat(admin.number(query + 600)).isEqualTo(600);
       assertThat(cluster.gateway().stats().arrivals).isEqualTo(300);
     }

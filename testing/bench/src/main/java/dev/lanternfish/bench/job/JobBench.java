@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.job;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lanternfish.cli.demo.JobReport;
@@ -8,8 +10,10 @@ import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
+import java.net.URI;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.DoubleSupplier;
 import picocli.CommandLine.Command;
@@ -47,8 +51,23 @@ public final class JobBench implements Callable<Integer> {
   @Option(names = "--per-second", description = "Print the arrivals of each second.")
   boolean perSecond;
 
+  @Option(
+      names = "--pool",
+      description = "Split the quota over four unequal gateways, one of them bound by tokens.")
+  boolean pool;
+
+  @Option(
+      names = "--pool-gateways",
+      split = ",",
+      description = "The URLs of three running services, for the pool's other gateways.")
+  List<URI> poolGateways = List.of();
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
+    if (pool) {
+      runOnPool();
+      return 0;
+    }
     if (badNight) {
       options.coordinators = Math.max(2, options.coordinators);
       options.behavior.put("share_500", "0.01");
@@ -56,9 +75,7 @@ public final class JobBench implements Callable<Integer> {
     try (Rig rig = new Rig(options)) {
       run(rig, "digest");
       if (warm) {
-        try (Sql sql = rig.connect()) {
-          sql.run("CLEAR MODEL CACHE");
-        }
+        clearAnswers(rig);
         run(rig, "warm_jvms");
       }
       if (again) {
@@ -72,6 +89,27 @@ public final class JobBench implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private void runOnPool() throws IOException, InterruptedException, SQLException {
+    checkArgument(
+        !badNight && !again && realLimit == 0,
+        "--pool excludes --bad-night, --again and --real-limit");
+    try (GatewayPool gateways = new GatewayPool();
+        Rig rig = new Rig(options)) {
+      gateways.define(rig, options, poolGateways);
+      gateways.runJob(rig, "digest", perSecond);
+      if (warm) {
+        clearAnswers(rig);
+        gateways.runJob(rig, "warm_jvms", perSecond);
+      }
+    }
+  }
+
+  private static void clearAnswers(Rig rig) throws SQLException {
+    try (Sql sql = rig.connect()) {
+      sql.run("CLEAR MODEL CACHE");
+    }
   }
 
   private void run(Rig rig, String table) throws IOException, InterruptedException, SQLException {

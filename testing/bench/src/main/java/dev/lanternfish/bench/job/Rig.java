@@ -1,7 +1,5 @@
 package dev.lanternfish.bench.job;
 
-import com.google.common.collect.Maps;
-import com.google.common.primitives.Doubles;
 import dev.lanternfish.cli.demo.DigestCheck;
 import dev.lanternfish.cli.demo.JobReport;
 import dev.lanternfish.cli.demo.OvernightJob;
@@ -47,17 +45,7 @@ final class Rig implements AutoCloseable {
       gateway = new FakeModelClient(options.gateway);
     }
     gateway.configure(Map.of("quota", options.quota));
-    // Only what differs from the defaults, which any service with the same answers has.
-    if (options.variant().difficulty() > 0) {
-      gateway.configure(Map.of("difficulty", options.variant().difficulty()));
-    }
-    if (options.answerTokens > 0) {
-      gateway.configure(Map.of("answer_tokens", options.answerTokens));
-    }
-    gateway.configure(
-        Maps.transformValues(
-            options.behavior,
-            text -> Doubles.tryParse(text) instanceof Double number ? number : text));
+    options.configure(gateway);
     if (options.connect == null) {
       ClusterShape shape =
           ClusterShape.onFreePorts(scratch.dir(), options.workers, options.coordinators)

@@ -1,8 +1,11 @@
 package dev.lanternfish.bench.job;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Doubles;
 import dev.lanternfish.cli.demo.OvernightJob.Extent;
 import dev.lanternfish.cli.demo.OvernightJob.Variant;
 import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.fakemodel.FakeModelClient;
 import dev.lanternfish.server.NodeMemory;
 import java.net.URI;
 import java.nio.file.Path;
@@ -118,6 +121,19 @@ public final class RigOptions {
   Tickets tickets() {
     return new Tickets(
         rows, seed, Tickets.previousMonth(), months, repeats, placement, shortHistory, textBytes);
+  }
+
+  void configure(FakeModelClient gateway) {
+    // Only what differs from the defaults, which any service with the same answers has.
+    if (variant().difficulty() > 0) {
+      gateway.configure(Map.of("difficulty", variant().difficulty()));
+    }
+    if (answerTokens > 0) {
+      gateway.configure(Map.of("answer_tokens", answerTokens));
+    }
+    gateway.configure(
+        Maps.transformValues(
+            behavior, text -> Doubles.tryParse(text) instanceof Double number ? number : text));
   }
 
   Variant variant() {

@@ -1,0 +1,192 @@
+package dev.lanternfish.calls.request;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.calls.request.RouteQueue.Role;
+import dev.lanternfish.calls.spending.Bottleneck;
+import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.model.Route;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which of a site's routes may take the calls that they share. No call is given to a route
+ * in advance: each takes the next one when it has a permit, so their quotas add up whatever their
+ * limits and latencies.
+ */
+final class RouteChoice implements RouteQueue.Siblings {
+  private static final Logger LOG = LoggerFactory.getLogger(RouteChoice.class);
+
+  /** Permits are paced, so a call waits this long for a cheaper route that is out of them. */
+  private static final long WAIT_FOR_PERMIT = MILLISECONDS.toNanos(100);
+
+  /** And this long for one that something else holds up, such as a connection. */
+  private static final long WAIT_FOR_OTHER = MILLISECONDS.toNanos(750);
+
+  private final List<RouteQueue> routes = new ArrayList<>();
+  private final SiteTally tally;
+
+  RouteChoice(SiteTally tally) {
+    this.tally = tally;
+  }
+
+  /** With those that have left the pool and still have requests open. */
+  List<RouteQueue> all() {
+    return routes;
+  }
+
+  @Nullable RouteQueue through(String gateway) {
+    return routes.stream().filter(route -> route.gateway().equals(gateway)).findAny().orElse(null);
+  }
+
+  /** Takes up the pool as it is now. */
+  void follow(List<Route> pool, Function<Route, RouteQueue> open, long now) {
+    routes.forEach(route -> route.role = Role.DROPPED);
+    for (Route wanted : pool) {
+      RouteQueue route = through(wanted.gatewayName());
+      if (route == null) {
+        route = open.apply(wanted);
+        routes.add(route);
+      }
+      route.role = wanted.fallback() ? Role.FALLBACK : Role.MAIN;
+    }
+    review(now);
+  }
+
+  /** Passes over the routes that do not work, unless none does. */
+  void review(long now) {
+    for (RouteQueue route : List.copyOf(routes)) {
+      if (route.role == Role.DROPPED && route.isIdle()) {
+        route.close(_ -> null);
+        routes.remove(route);
+      }
+    }
+    List<RouteQueue> eligible = eligible(now);
+    boolean anyWorks = eligible.stream().anyMatch(route -> route.works(now));
+    for (RouteQueue route : routes) {
+      route.inUse = eligible.contains(route) && (!anyWorks || route.works(now));
+      route.price = tally.costAt(route.model.prices());
+      if (!route.inUse && eligible.contains(route)) {
+        passOver(route, now);
+      }
+    }
+  }
+
+  private void passOver(RouteQueue route, long now) {
+    if (tally.passedOver(route.gateway())) {
+      String cause =
+          route.trouble(now) instanceof Health.Trouble trouble
+              ? trouble.cause()
+              : "it gives no answers";
+      LOG.warn(
+          "Model {} goes on without gateway {}: {}", route.model.name(), route.gateway(), cause);
+    }
+  }
+
+  private List<RouteQueue> eligible(long now) {
+    List<RouteQueue> main = routes.stream().filter(route -> route.role == Role.MAIN).toList();
+    return areDown(main, now)
+        ? routes.stream().filter(route -> route.role != Role.DROPPED).toList()
+        : main;
+  }
+
+  /**
+   * A rate limit is no outage. Nor is a refusal alone, such as of a bad key, which must be seen.
+   */
+  private static boolean areDown(List<RouteQueue> main, long now) {
+    boolean outage = main.isEmpty();
+    for (RouteQueue route : main) {
+      Health.Trouble trouble = route.trouble(now);
+      if (trouble == null || trouble.kind() == Health.Kind.THROTTLED) {
+        return false;
+      }
+      outage |= trouble.kind() == Health.Kind.OUTAGE;
+    }
+    return outage;
+  }
+
+  @Override
+  public boolean isCheapestWithRoom(RouteQueue route, long waited, long now) {
+    for (RouteQueue other : routes) {
+      if (other.inUse
+          && other.price < route.price
+          && !(waited >= WAIT_FOR_PERMIT && other.isFull(now))
+          && !(waited >= WAIT_FOR_OTHER && other.isHeldUp(now - WAIT_FOR_OTHER))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A call that has straggled twice on one route tries another, if one has room. */
+  @Override
+  public boolean mayHedge(RouteQueue route, Call call, long now) {
+    return call.hedges > 0
+            && routes.stream()
+                .anyMatch(other -> other != call.route && other.inUse && !other.isFull(now))
+        ? route != call.route
+        : isCheapestWithRoom(route, Long.MAX_VALUE, now);
+  }
+
+  @Override
+  public boolean anotherWorks(RouteQueue route, long now) {
+    return routes.stream().anyMatch(other -> other != route && other.inUse && other.works(now));
+  }
+
+  @Override
+  public boolean passOn(Call call, RouteQueue from) {
+    if (!call.tooLongFor.contains(from)) {
+      call.tooLongFor = Sets.union(call.tooLongFor, Set.of(from)).immutableCopy();
+    }
+    for (RouteQueue other : routes) {
+      if (other.inUse && !call.tooLongFor.contains(other)) {
+        other.take(call);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean isOverEveryLimit(long tokens) {
+    return routes.stream()
+        .filter(route -> route.inUse || route.role == Role.MAIN)
+        .mapToLong(route -> route.model.gateway().quota().tokensPerMinute())
+        .allMatch(limit -> limit != Quota.NONE && tokens > limit);
+  }
+
+  @Override
+  public boolean anyRowsWait() {
+    return routes.stream().anyMatch(RouteQueue::rowsWait);
+  }
+
+  /** Why rows wait. Where every route has trouble, the lightest counts, since that may pass. */
+  Health.@Nullable Trouble trouble(long now) {
+    List<RouteQueue> eligible = eligible(now);
+    List<Health.Trouble> troubles =
+        eligible.stream().flatMap(route -> Stream.ofNullable(route.trouble(now))).toList();
+    return (troubles.size() == eligible.size()
+            ? troubles.stream()
+            : eligible.stream().flatMap(route -> Stream.ofNullable(route.troubleOfLongRow(now))))
+        .min(Comparator.comparing(Health.Trouble::kind))
+        .orElse(null);
+  }
+
+  Bottleneck pace() {
+    return routes.stream()
+        .filter(route -> route.inUse)
+        .map(RouteQueue::pace)
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,534 @@
+package dev.lanternfish.calls.request;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import dev.lanternfish.calls.send.Request;
+import dev.lanternfish.calls.send.Sender;
+import dev.lanternfish.calls.send.Source;
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Bottleneck;
+import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.calls.wire.Chain;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call site's requests through one gateway of its model's pool. A call that it has sent stays
+ * with it for retries, so a row's failures are compared only with that gateway's other replies.
+ */
+final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
+  /** How long a request that is not full waits for more inputs. */
+  private static final long GROUP_LINGER = MILLISECONDS.toNanos(20);
+
+  /** How long an open request may take to prove that the model works, at least. */
+  private static final long PROOF_PATIENCE = SECONDS.toNanos(1);
+
+  /** The gap between requests that only find out whether the gateway is back. */
+  private static final long SLOW_PACE = SECONDS.toNanos(1);
+
+  private static final long CACHE_PATIENCE = SECONDS.toNanos(5);
+  private static final int MOST_SECOND_LOOKS_AT_ONCE = 64;
+
+  private static final Result.Failure OVER_THE_TOKEN_LIMIT =
+      new Result.Failure(
+          Answer.Reason.INPUT_TOO_LONG, "the input is longer than the gateway's tokens_per_minute");
+
+  enum Role {
+    MAIN,
+    FALLBACK,
+    /** It has left the pool, and only awaits its open requests. */
+    DROPPED
+  }
+
+  /** All the routes of its site. */
+  interface Siblings {
+    /** Whether no cheaper route has room for a call that has waited so long. */
+    boolean isCheapestWithRoom(RouteQueue route, long waited, long now);
+
+    boolean mayHedge(RouteQueue route, Call call, long now);
+
+    boolean anyRowsWait();
+
+    boolean anotherWorks(RouteQueue route, long now);
+
+    /** Gives a call that is too long for a route to one that has yet to try it, if there is any. */
+    boolean passOn(Call call, RouteQueue from);
+
+    /** Whether so many tokens pass every route's limit for a minute. */
+    boolean isOverEveryLimit(long tokens);
+  }
+
+  final Model model;
+  final Calls calls = new Calls();
+  final Probes probes;
+
+  // RouteChoice sets these three.
+  Role role = Role.MAIN;
+  boolean inUse;
+  double price;
+
+  private final SharedSite site;
+  private final Siblings siblings;
+  private final Sender sender;
+  private final RemoteModel remote;
+  private final RemoteModel.Habits habits;
+  private final Chain<CallGroup> open = new Chain<>();
+  private final Evidence evidence = new Evidence(0);
+  private final TokenUse tokens;
+  private final Monitor monitor;
+  private final FailureAttribution attribution;
+  private final CheckedPacks packs;
+  private final Packer packer;
+  private final Replies replies;
+  private long lastSentAt = Long.MIN_VALUE / 2;
+  private long firstSentAt;
+  private int openProbes;
+
+  /**
+   * @param model as seen by this route
+   */
+  RouteQueue(
+      SharedSite site,
+      Siblings siblings,
+      Model model,
+      Sender sender,
+      RemoteModel remote,
+      Runnable onChange) {
+    this.site = site;
+    this.siblings = siblings;
+    this.model = model;
+    this.sender = sender;
+    this.remote = remote;
+    habits = remote.habits(site.callSite().function());
+    tokens = new TokenUse(model, habits);
+    monitor = new Monitor(model.gateway(), sender, evidence, site.standing(), this::rowsWait);
+    attribution =
+        new FailureAttribution(
+            site.loop(), calls, evidence, monitor, site.failedRows(), site.host()::fail, onChange);
+    packs = new CheckedPacks(site.callSite(), remote, site.account(), site.loop().random());
+    packer = new Packer(model, remote, tokens, packs, site.account(), sender, this);
+    probes = new Probes(model, remote, packer, site.loop().random());
+    replies =
+        new Replies(
+            site.tally(),
+            remote,
+            habits,
+            tokens,
+            packs,
+            site.failedRows(),
+            site.standing(),
+            monitor,
+            attribution,
+            this::standDown);
+    site.tally().usuallyTakes(habits.usualNanos());
+    sender.add(this);
+  }
+
+  String gateway() {
+    return model.gateway().name();
+  }
+
+  int groupLimit() {
+    return packer.groupLimit();
+  }
+
+  Health.@Nullable Trouble trouble(long now) {
+    return monitor.trouble(now);
+  }
+
+  /** Why a row waits that no other route can take either. */
+  Health.@Nullable Trouble troubleOfLongRow(long now) {
+    if (!attribution.heldForLength().isEmpty()) {
+      return trouble(now);
+    }
+    return backlog() == 0 ? null : monitor.heavyRow();
+  }
+
+  boolean works(long now) {
+    return trouble(now) == null
+        && !isShutOut(now)
+        && !remote.silence.hasLasted(habits.usualNanos(), now);
+  }
+
+  boolean isFull(long now) {
+    return sender.isFullFor(model) || monitor.breaker.isOpen() || isShutOut(now);
+  }
+
+  boolean isHeldUp(long since) {
+    return sender.isWaiting() || lastSentAt < since;
+  }
+
+  Bottleneck pace() {
+    return sender.pace();
+  }
+
+  boolean isIdle() {
+    return open.isEmpty() && !calls.anyWaiting();
+  }
+
+  /** The open requests that are worth hanging up on, since others wait for their slots. */
+  List<CallGroup> replaceable(long now) {
+    return backlog() > 0 && sender.isShortOfSlots()
+        ? site.stragglers().replaceable(open, now)
+        : List.of();
+  }
+
+  /** Takes a call that another route cannot send. */
+  void take(Call call) {
+    adopt(call);
+    calls.retry(call);
+  }
+
+  @Override
+  public void forget(Call call) {
+    attribution.forget(call);
+  }
+
+  /** A call has joined a queue. */
+  void wake() {
+    if (inUse) {
+      sender.offer(this);
+    }
+  }
+
+  void offer(long now) {
+    if ((inUse && (backlog() > 0 || !site.stragglers().due.isEmpty())) || isProbeDue(now)) {
+      sender.offer(this);
+    }
+  }
+
+  /**
+   * Hangs up on its requests, except those in which {@code heirs} finds a site with an interest.
+   */
+  void close(Function<Call, @Nullable RouteQueue> heirs) {
+    // It may still have a turn in the fair queue.
+    inUse = false;
+    role = Role.DROPPED;
+    sender.remove(this);
+    for (CallGroup group : List.copyOf(open)) {
+      RouteQueue heir =
+          group.calls.stream().map(heirs).filter(Objects::nonNull).findFirst().orElse(null);
+      if (heir == null) {
+        group.abort();
+      } else {
+        open.unlink(group);
+        heir.open.add(group);
+        group.passTo(heir, heir.account(), heir.tally());
+      }
+    }
+  }
+
+  /** Shards stay while another gateway works, since moving them would cost that one's quota too. */
+  private void standDown() {
+    if (!siblings.anotherWorks(this, site.loop().nanos())) {
+      sender.standDown(this);
+    }
+  }
+
+  private void adopt(Call call) {
+    if (call.route != null && call.route != this) {
+      call.route.forget(call);
+      call.suspect = null;
+      call.lostConnections = 0;
+      call.crowdedOut = false;
+    }
+    call.route = this;
+    call.prompt = promptOf(call);
+  }
+
+  private Prompt promptOf(Call call) {
+    return call.prompt.model() == model ? call.prompt : probes.promptOf(call.prompt.question());
+  }
+
+  private int backlog() {
+    return calls.queued.size() + (inUse ? site.calls().queued.size() : 0);
+  }
+
+  boolean rowsWait() {
+    return calls.anyWaiting() || (inUse && site.calls().anyWaiting());
+  }
+
+  /** Its own retries, or else the shared calls if it may take the first. */
+  private Chain<Call> nextQueue(long now) {
+    Chain<Call> shared = site.calls().queued;
+    return inUse
+            && calls.queued.isEmpty()
+            && !shared.isEmpty()
+            && siblings.isCheapestWithRoom(this, now - shared.getFirst().queuedAt, now)
+        ? shared
+        : calls.queued;
+  }
+
+  /** A probe goes when no row can show that the model works, and none that is open soon will. */
+  boolean isProbeDue(long now) {
+    Evidence.Suspect suspect = attribution.awaitingProof();
+    boolean proof =
+        attribution.needsControl(now) && (nextQueue(now).isEmpty() || monitor.isTooHeavy());
+    boolean wanted =
+        inUse
+            ? proof
+                || site.standing().awaitsValue()
+                || (rowsWait() && (monitor.breaker.isOpen() || monitor.isThrottled(now)))
+            : role != Role.DROPPED
+                && !works(now)
+                && now - lastSentAt >= SLOW_PACE
+                && siblings.anyRowsWait();
+    if (!wanted || !monitor.breaker.mayProbe(now)) {
+      return false;
+    }
+    long since = suspect == null ? Long.MIN_VALUE : suspect.failedAt() + Evidence.PERIOD;
+    if (open.isEmpty() || now < since) {
+      return now >= since;
+    }
+    CallGroup last = open.getLast();
+    long patience = Math.max(PROOF_PATIENCE, 2 * habits.usualNanos()) << Math.min(openProbes, 5);
+    boolean mayProve = last.sentAt >= since && (last.isProbe() || proof);
+    return !mayProve || now - last.sentAt > patience;
+  }
+
+  private @Nullable CallGroup nextUnbought(long now, long heaviest) {
+    for (int tries = 0; tries < MOST_SECOND_LOOKS_AT_ONCE; tries++) {
+      CallGroup group = nextRows(now, heaviest);
+      if (group == null || group.calls.stream().noneMatch(RouteQueue::needsSecondLook)) {
+        return group;
+      }
+      for (Call call : group.calls) {
+        if (needsSecondLook(call)) {
+          site.calls().move(call, Call.State.NEW);
+          call.lookingAgain = true;
+          call.lookUpAgain();
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean needsSecondLook(Call call) {
+    return call.isOvertaken() && call.state == Call.State.QUEUED;
+  }
+
+  private @Nullable CallGroup nextRows(long now, long heaviest) {
+    SequencedSet<Call> due = site.stragglers().due;
+    if (!due.isEmpty()
+        && site.stragglers().hasHedgeLeft()
+        && siblings.mayHedge(this, due.getFirst(), now)) {
+      CallGroup hedge =
+          packer.pack(due, due.size(), promptOf(due.getFirst()), SiteTally.Purpose.HEDGE, heaviest);
+      if (sender.weight(hedge.load()) <= heaviest) {
+        return hedge;
+      }
+    }
+    Chain<Call> queue = nextQueue(now);
+    if (queue.isEmpty()) {
+      monitor.fits();
+      return null;
+    }
+    Call first = queue.getFirst();
+    if (backlog() < groupLimit() && first.askedIn == null && now - first.queuedAt < GROUP_LINGER) {
+      return null;
+    }
+    if (packs.holdsBack(first, calls.sent.size() + site.calls().sent.size(), backlog())
+        || awaitsPromptCache(first, now)) {
+      return null;
+    }
+    CallGroup group =
+        packer.pack(
+            Iterables.concat(calls.queued, site.calls().queued),
+            backlog(),
+            promptOf(first),
+            purposeOf(first),
+            heaviest);
+    long weight = sender.weight(group.load());
+    if (weight <= heaviest) {
+      monitor.fits();
+      return group;
+    }
+    if (!siblings.passOn(first, this)) {
+      holdOrFail(first, group.load().nominalInput(), weight, now);
+    }
+    return null;
+  }
+
+  /** Requests that leave before the first reply would each pay to write the provider's cache. */
+  private boolean awaitsPromptCache(Call next, long now) {
+    return !tokens.hasSamples()
+        && !open.isEmpty()
+        && now - firstSentAt < CACHE_PATIENCE
+        && promptOf(next).gainsFromCache();
+  }
+
+  /** A row fails if its text alone passes a minute's tokens, and the site's others have answers. */
+  private void holdOrFail(Call call, long textTokens, long weight, long now) {
+    if (siblings.isOverEveryLimit(textTokens) && site.failedRows().othersHaveValues()) {
+      site.noteAsked(call, now);
+      site.failedRows().fail(call, OVER_THE_TOKEN_LIMIT);
+    } else {
+      monitor.tooHeavy(weight);
+      site.calls().move(call, Call.State.QUEUED);
+    }
+  }
+
+  private SiteTally.Purpose purposeOf(Call first) {
+    if (first.askedIn == null) {
+      return SiteTally.Purpose.FIRST;
+    }
+    return first.replacing && tally().hedgesLeft() > 0
+        ? SiteTally.Purpose.HEDGE
+        : SiteTally.Purpose.RETRY;
+  }
+
+  @Override
+  public Account account() {
+    return site.account();
+  }
+
+  @Override
+  public SiteTally tally() {
+    return site.tally();
+  }
+
+  @Override
+  public boolean knowsDensity() {
+    return tokens.hasSamples();
+  }
+
+  @Override
+  public int waiting() {
+    return Math.ceilDiv(backlog() + site.stragglers().due.size(), groupLimit());
+  }
+
+  @Override
+  public boolean isShutOut(long now) {
+    return remote.refusals.isShut(now);
+  }
+
+  @Override
+  public @Nullable Request next(long now, long heaviest) {
+    if (now - lastSentAt < SLOW_PACE && isShutOut(now)) {
+      return null;
+    }
+    if (isProbeDue(now)) {
+      int bytes = monitor.breaker.isOpen() ? 0 : attribution.controlBytes(now);
+      CallGroup probe = probes.next(bytes, site.standing().awaitsValue());
+      if (sender.weight(probe.load()) <= heaviest) {
+        return probe;
+      }
+    }
+    boolean paused =
+        !inUse || monitor.breaker.isOpen() || tally().isInDoubt() || !site.host().mayBuy();
+    return paused ? null : nextUnbought(now, heaviest);
+  }
+
+  /** Gives up the calls that another route should send. */
+  void tick(long now) {
+    attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
+    if (!inUse) {
+      for (Call call :
+          ImmutableList.copyOf(Iterables.concat(calls.queued, calls.resting)).reverse()) {
+        if (role != Role.MAIN || !attribution.holdsForLength(call)) {
+          forget(call);
+          call.suspect = null;
+          site.calls().retry(call);
+        }
+      }
+    }
+    attribution.tick(now);
+  }
+
+  @Override
+  public void fail(SqlException error) {
+    site.host().fail(error);
+  }
+
+  @Override
+  public void sent(CallGroup group, long now) {
+    group.leaves(
+        monitor.breaker.send(),
+        evidence.periodOf(now),
+        site.standing().run.periodOf(now),
+        remote.silence);
+    open.add(group);
+    firstSentAt = group.number == 1 ? now : firstSentAt;
+    lastSentAt = now;
+    remote.refusals.sent();
+    remote.silence.sent(now);
+    attribution.sent(group, now);
+    openProbes += group.isProbe() ? 1 : 0;
+    for (Call call : group.calls) {
+      site.stragglers().endReplacement(call);
+      if (call.state == Call.State.SENT) {
+        call.hedges++;
+        site.stragglers().due.remove(call);
+      } else {
+        adopt(call);
+        calls.move(call, Call.State.SENT);
+      }
+      site.noteAsked(call, now);
+    }
+  }
+
+  @Override
+  public void ended(CallGroup group, Outcome outcome, long now) {
+    boolean answered = outcome instanceof Outcome.Answered;
+    if (outcome instanceof Outcome.Throttled) {
+      remote.refusals.refused(now);
+    } else {
+      remote.refusals.taken(group.sentAt);
+    }
+    // A replacement has no rival to beat, only the time after which it would straggle too.
+    closeOut(group, answered, answered && now - group.sentAt < tally().hedgeAfterNanos());
+    if (group.isInherited()) {
+      Replies.inherited(group, outcome);
+    } else {
+      adoptIdle(group);
+      probes.ended(group, outcome);
+      replies.ended(group, outcome, now);
+    }
+  }
+
+  @Override
+  public void lost(CallGroup group, String cause, long now) {
+    closeOut(group, false, false);
+    if (!group.isInherited()) {
+      adoptIdle(group);
+      replies.lost(group, cause, now);
+    }
+  }
+
+  @Override
+  public void aborted(CallGroup group) {
+    closeOut(group, false, false);
+  }
+
+  /** A call that was hedged on another route stays with the one whose request ends last. */
+  private void adoptIdle(CallGroup group) {
+    for (Call call : group.calls) {
+      if (!calls.holds(call) && call.state == Call.State.SENT && call.ownRequests == 0) {
+        adopt(call);
+        calls.move(call, Call.State.SENT);
+      }
+    }
+  }
+
+  private void closeOut(CallGroup group, boolean answered, boolean won) {
+    open.unlink(group);
+    group.silence().ended(group.sentAt, answered);
+    openProbes -= group.isProbe() ? 1 : 0;
+    if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {
+      tally().hedgeEnded(won);
+    }
+  }
+}

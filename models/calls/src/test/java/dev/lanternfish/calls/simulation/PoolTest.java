@@ -1,0 +1,208 @@
+package dev.lanternfish.calls.simulation;
+
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.lanternfish.core.model.Quota;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A model behind two gateways: "main" with 1,000 requests a second, and "spare" with 300. */
+class PoolTest extends Simulated {
+  private Service spare;
+
+  @BeforeEach
+  void makeThemUnequal() {
+    spare = world.spare;
+    spare.medianSeconds = 1.5;
+    limitSpare(new Quota(300, 0, 0, 0));
+  }
+
+  @Test
+  void quotasAddUpAndEachInputIsPaidForOnceAtItsGatewaysPrice() {
+    List<String> texts = rows("row", 13_000);
+    Run job = pooled(world.job(texts)).with(run -> run.sparePrice = 3).start();
+    Run twin = pooled(world.job(texts)).with(run -> run.sparePrice = 3).start();
+    world.time.run(3);
+
+    assertThat(answersPerSecond(4)).isGreaterThan(0.97 * 1300);
+    job.finish().assertRight();
+    twin.finish().assertRight();
+    assertThat(gateway.arrivals.size() + spare.arrivals.size()).isEqualTo(texts.size());
+    assertThat(world.daily.cost())
+        .isCloseTo((tokens(gateway) + 3 * tokens(spare)) / 1e6, within(1e-9));
+    assertThat(job.stats().gatewaysDown()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 2})
+  void theCheapestIsUsedWhileItHasRoom(double sparePrice) {
+    pooled(world.query(rows("row", 200)))
+        .with(run -> run.sparePrice = sparePrice)
+        .with(run -> run.window = 20)
+        .finish()
+        .assertRight();
+
+    assertThat((sparePrice < 1 ? gateway : spare).arrivals).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unreachable", "500", "503", "429", "401", "400", "0", "stalled"})
+  void aGatewayThatDiesAndReturnsCostsOnlyItsShare(String fault) {
+    Run job = pooled(world.job(rows("row", 50_000))).with(run -> run.sparePrice = 0.5).start();
+    world.time.run(2);
+
+    switch (fault) {
+      case "unreachable" -> spare.unreachable = true;
+      case "stalled" -> spare.slowdown = _ -> 14;
+      default -> fail(spare, Integer.parseInt(fault));
+    }
+    world.time.run(9);
+    int before = spare.arrivals.size();
+    assertThat(answersPerSecond(2)).isGreaterThan(0.97 * 1000);
+    assertThat(spare.arrivals.subList(before, spare.arrivals.size()))
+        .hasSizeLessThan(10)
+        .allMatch(Service.Arrival::isProbe);
+    assertThat(job.ledger.waitingFor()).isEmpty();
+    assertThat(job.stats().gatewaysDown()).containsExactly("spare");
+
+    spare.unreachable = false;
+    spare.slowdown = _ -> 0;
+    spare.failShare = 0;
+    world.time.run(7);
+    assertThat(answersPerSecond(2)).isGreaterThan(0.95 * 1300);
+    job.assertRightSoFar();
+    assertThat(job.error).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 429, 401, 400, 404, Service.HANG_UP})
+  void oneRowGetsPastACheaperGatewayThatRefusesEverything(int status) {
+    fail(spare, status);
+
+    Run query = pooled(world.query(List.of("row"))).with(run -> run.sparePrice = 0.5).finish();
+
+    assertThat(query.assertRight().seconds).isLessThan(status == 429 ? 7 : 3);
+  }
+
+  @Test
+  void aQueryFailsOnlyOnceEveryGatewayDoes() {
+    fail(gateway, 401);
+    fail(spare, 500);
+    assertThat(pooled(world.query(rows("row", 50))).finish().error)
+        .hasMessageContaining("\"spare\" has been unavailable");
+
+    fail(spare, 401);
+    assertThat(pooled(world.job(rows("row", 50))).finish().error).hasMessageContaining("401");
+  }
+
+  @Test
+  void badRowsFailAloneWhicheverGatewayMeetsThem() {
+    pooled(world.job(with(rows("row", 2000), Service.BAD_WORDS.toArray(String[]::new))))
+        .finish()
+        .assertRight();
+
+    assertThat(gateway.requestsFor("REFUSED") + spare.requestsFor("REFUSED")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTextThatIsTooLongForOneGatewayGoesToAnother(boolean forItsTokenLimit) {
+    if (forItsTokenLimit) {
+      limitSpare(new Quota(300, 0, 2000, 0));
+    } else {
+      spare.rule = arrival -> arrival.bytes() > 5000 ? 500 : 200;
+    }
+
+    pooled(world.query(with(rows("row", 3), "x".repeat(20_000))))
+        .with(run -> run.sparePrice = 0.5)
+        .finish()
+        .assertRight();
+  }
+
+  @Test
+  void aTextThatIsTooLongForAllEndsAQueryAndNamesTheOption() {
+    spare.rule = arrival -> arrival.bytes() > 5000 ? 500 : 200;
+    gateway.rule = spare.rule;
+
+    assertThat(pooled(world.query(with(rows("row", 3), "x".repeat(20_000)))).finish().error)
+        .hasMessageContaining("max_input_bytes");
+  }
+
+  @Test
+  void aRunningJobFollowsItsPoolAndLosesNoOpenRequest() {
+    Run job = world.job(rows("row", 8000)).with(run -> run.window = 4000).start();
+    world.time.run(1);
+
+    job.setGateways("main", "spare");
+    world.time.run(1);
+    assertThat(answersPerSecond(2)).isGreaterThan(0.97 * 1300);
+
+    job.setGateways("spare");
+    world.control.dropped.add("main");
+    world.control.changed();
+    world.time.run(0.1);
+    int before = gateway.arrivals.size();
+
+    job.finish().assertRight();
+    assertThat(gateway.arrivals).hasSize(before);
+    assertThat(spare.arrivals).hasSize(8000 - before);
+  }
+
+  @Test
+  void rowsThatAStalledGatewayHoldsAreHedgedOnAnother() {
+    spare.slowdown = _ -> 100;
+    limitSpare(new Quota(10, 0, 0, 0));
+
+    Run job = pooled(world.job(rows("row", 10_000))).with(run -> run.hedging = true).finish();
+
+    assertThat(job.assertRight().seconds).isLessThan(15);
+  }
+
+  @Test
+  void aSpentKeyIsLeftAloneThoughAnotherOnItsUrlIsAnswered() {
+    world.hasOneUrl = true;
+    fail(spare, 429);
+    world.job(rows("healthy", 20_000)).with(run -> run.window = 1000).start();
+    world.job(rows("spent", 1000)).with(run -> run.gateways = List.of("spare")).start();
+    world.time.run(4);
+    int before = spare.arrivals.size();
+
+    world.time.run(4);
+
+    assertThat(spare.arrivals.size() - before).isLessThan(20);
+  }
+
+  private static Run pooled(Run run) {
+    run.gateways = List.of("main", "spare");
+    run.window = 6000;
+    return run;
+  }
+
+  private void limitSpare(Quota quota) {
+    world.control.quotas.get("spare").quota = quota;
+  }
+
+  private static void fail(Service service, int status) {
+    service.failShare = 1;
+    service.failStatus = status;
+  }
+
+  private static long tokens(Service service) {
+    return service.arrivals.stream().mapToLong(each -> each.inputTokens + each.outputTokens).sum();
+  }
+
+  private double answersPerSecond(int seconds) {
+    long from = world.time.now();
+    world.time.run(seconds);
+    return Stream.concat(gateway.arrivals.stream(), spare.arrivals.stream())
+            .filter(each -> each.at >= from && each.status == 200 && !each.isProbe())
+            .count()
+        / (double) seconds;
+  }
+}
