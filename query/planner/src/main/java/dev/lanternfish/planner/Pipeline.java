@@ -4,6 +4,7 @@ import static dev.lanternfish.planner.Pass.each;
 import static dev.lanternfish.planner.Pass.whole;
 import static dev.lanternfish.planner.Pass.withOutputs;
 
+import com.google.common.base.VerifyException;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -51,7 +52,10 @@ import dev.lanternfish.planner.subquery.SimplifySubqueries;
 import dev.lanternfish.planner.subquery.SplitRowMembership;
 import dev.lanternfish.planner.subquery.StopRecursions;
 import dev.lanternfish.planner.subquery.SubqueriesToJoins;
+import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -66,8 +70,29 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
 
   Query run(Phase phase, Query input) {
     Query plan = input;
-    for (Pass pass : passes(phase)) {
-      plan = pass.rewrite().apply(plan);
+    for (Iterator<Pass> passes = passes(phase).iterator(); passes.hasNext(); ) {
+      plan =
+          run(
+              passes.next(),
+              plan,
+              passes.hasNext() ? phase.earlier() : EnumSet.range(Phase.NORMALIZE, phase));
+    }
+    return plan;
+  }
+
+  /**
+   * With assertions on, as in tests, it checks the result. Otherwise only a finished plan is
+   * checked.
+   */
+  static Query run(Pass pass, Query input, Set<Phase> finished) {
+    Query plan = pass.rewrite().apply(input);
+    if (Pipeline.class.desiredAssertionStatus()) {
+      try {
+        Invariants.check(plan, finished);
+      } catch (VerifyException e) {
+        // It has no cause, since a client is shown only the root one.
+        throw new VerifyException("after " + pass.name() + ", " + e.getMessage());
+      }
     }
     return plan;
   }

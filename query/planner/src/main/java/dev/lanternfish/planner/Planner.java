@@ -3,6 +3,8 @@ package dev.lanternfish.planner;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.LimitReach;
+import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -25,11 +27,14 @@ import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,20 +78,23 @@ public final class Planner {
   public PlannedQuery plan(
       Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
     Demand demand = target == null ? Demand.ofClient(rowLimit) : Demand.ALL;
+    return planFrom(
+        List.of(withNamedOutputs(query, target)),
+        target,
+        new Pipeline(context, new Estimator(environment), demand, smallRows));
+  }
+
+  /** The same query, with a variable for each output, as the passes take it. */
+  static Query withNamedOutputs(Query query, @Nullable WriteTarget target) {
     List<Assignment> computed = new ArrayList<>();
     for (Term output : query.outputs()) {
       int column = computed.size();
       String name = target == null ? "column" + (column + 1) : target.columns().get(column).name();
       computed.add(Assignment.of(name, output));
     }
-    Query named =
-        new Query(
-            Rels.compute(query.rel(), computed),
-            computed.stream().<Term>map(Assignment::variable).toList());
-    return planFrom(
-        List.of(named),
-        target,
-        new Pipeline(context, new Estimator(environment), demand, smallRows));
+    return new Query(
+        Rels.compute(query.rel(), computed),
+        computed.stream().<Term>map(Assignment::variable).toList());
   }
 
   /**
@@ -135,7 +143,7 @@ public final class Planner {
     List<Variable> outputs = Pass.outputsOf(query);
     StatementContext context = pipeline.context();
     Estimator estimator = pipeline.estimator();
-    PlanChecker.check(rel, outputs);
+    Invariants.check(query, EnumSet.allOf(Phase.class));
     ProxySites proxySites = new ProxySites(estimator, part -> planPart(part, pipeline));
 
     Annotations annotations = new Annotations();
@@ -147,8 +155,8 @@ public final class Planner {
                 smallRows,
                 annotations)
             .plan(rel, outputs, target, readInPart);
-    fragments.subList(0, fragments.size() - 1).forEach(PlanChecker::check);
-    PlanChecker.checkRoot(fragments.getLast(), readInPart);
+    fragments.subList(0, fragments.size() - 1).forEach(PacingChecker::check);
+    PacingChecker.checkRoot(fragments.getLast(), readInPart);
     List<SiteEstimate> sites = CallEstimator.estimate(rel, estimator);
     DistributedPlan plan =
         new DistributedPlan(
@@ -171,8 +179,16 @@ public final class Planner {
                 CallEstimator.estimate(
                     rel, new Estimator(new SampledStatistics(environment, context)), storedShare),
                 UnstoppedSites.notes(rel, estimator)),
-        () -> proxySites.find(rel, plan.limitedSites()),
+        () -> proxySites.find(rel, stoppableSites(plan, readInPart)),
         resume);
+  }
+
+  private static Set<Integer> stoppableSites(DistributedPlan plan, boolean readInPart) {
+    var reach = new LimitReach(plan);
+    return Stream.concat(reach.ofLimits(), readInPart ? reach.ofClient() : Stream.empty())
+        .flatMap(node -> node instanceof ModelCall call ? call.asks().stream() : Stream.empty())
+        .map(ask -> ask.site().id())
+        .collect(Collectors.toSet());
   }
 
   private static Set<Integer> limitedSites(Rel rel, boolean readInPart) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.planner;
 
-import com.google.common.collect.Sets;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.PlanNode;
@@ -49,10 +48,11 @@ final class ProxySites {
     this.planner = planner;
   }
 
-  List<ProxySite> find(Rel rel, Set<Integer> limited) {
+  /**
+   * @param stoppable the sites that a LIMIT or the client can stop
+   */
+  List<ProxySite> find(Rel rel, Set<Integer> stoppable) {
     Map<Integer, ProxySite> found = new LinkedHashMap<>();
-    Set<Rel> readWhole = Sets.newIdentityHashSet();
-    collectReadWhole(rel, false, readWhole);
     for (Rel node : SharedQueries.nodes(rel)) {
       if (!(node instanceof Rel.Calls calls)) {
         continue;
@@ -66,8 +66,7 @@ final class ProxySites {
           String obstacle =
               found.containsKey(site.id())
                   ? SEVERAL_SETS_OF_ROWS
-                  : obstacle(
-                      calls, step, call, limited.contains(site.id()) && !readWhole.contains(calls));
+                  : obstacle(calls, step, call, stoppable.contains(site.id()));
           found.put(
               site.id(),
               obstacle == null
@@ -80,20 +79,8 @@ final class ProxySites {
     return sites.size() < 2 ? sites : new OverlappingSites(rel).settle(sites);
   }
 
-  /** An aggregate or a sort reads all its input, however few of its rows are wanted. */
-  private static void collectReadWhole(Rel node, boolean isReadWhole, Set<Rel> found) {
-    if (isReadWhole) {
-      found.add(node);
-    }
-    boolean inputs =
-        node instanceof Rel.Aggregate
-            || node instanceof Rel.Sort
-            || (isReadWhole && !(node instanceof Rel.Limit limit && !limit.keepsAll()));
-    Rels.inputs(node).forEach(input -> collectReadWhole(input, inputs, found));
-  }
-
   private static @Nullable String obstacle(
-      Rel.Calls calls, Rel.CallStep step, Rel.CallValue call, boolean limited) {
+      Rel.Calls calls, Rel.CallStep step, Rel.CallValue call, boolean stoppable) {
     List<Term> inputs = List.of(call.guard(), call.arguments().getFirst());
     List<Rel> below = SharedQueries.nodes(calls.input());
     if (!call.site().model().reuseAnswers()) {
@@ -102,7 +89,7 @@ final class ProxySites {
     if (!call.arguments().stream().skip(1).allMatch(ProxySites::isConstant)) {
       return "its labels or question are not constants";
     }
-    if (limited || calls.isStopped()) {
+    if (stoppable || Rels.isLimited(calls)) {
       return "a LIMIT or a cursor may stop it early";
     }
     if (below.stream().anyMatch(Rel.Calls.class::isInstance)

@@ -17,11 +17,13 @@ import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.ValueRows;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,7 +188,10 @@ class CallPlacementTest {
   @Test
   void theCheckerRefusesABrokenPlan() {
     Variable unknown = new Variable("unknown", SqlType.BOOLEAN);
-    assertThatThrownBy(() -> PlanChecker.check(new Rel.Filter(Rel.ONE_ROW, unknown), List.of()))
+    assertThatThrownBy(
+            () ->
+                Invariants.check(
+                    new Query(new Rel.Filter(Rel.ONE_ROW, unknown), List.of()), Set.of()))
         .hasMessageContaining("not computed");
     PlanNode paced =
         new ModelCall(
@@ -198,12 +203,12 @@ class CallPlacementTest {
             Pace.EXACT);
     assertThatThrownBy(
             () ->
-                PlanChecker.check(
+                PacingChecker.check(
                     new Fragment(0, paced, Fragment.Placement.COORDINATOR, Partitioning.GATHER)))
         .hasMessageContaining("no LIMIT");
     assertThatThrownBy(
             () ->
-                PlanChecker.check(
+                PacingChecker.check(
                     new Fragment(
                         0,
                         new Limit(paced, 0, 1),

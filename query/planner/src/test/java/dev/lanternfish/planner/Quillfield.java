@@ -14,6 +14,8 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.TableStatistics.ColumnStatistics;
 import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.planner.calls.Demand;
+import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.CatalogFunction;
@@ -132,17 +134,25 @@ final class Quillfield implements BinderCatalog, Planner.Environment {
 
   private static PlannedQuery plan(
       String sql, boolean write, long rowLimit, StatementContext context) {
-    Quillfield catalog = new Quillfield();
-    BoundStatement.Rows bound =
-        (BoundStatement.Rows)
-            new Binder(catalog, context, () -> CancellationCheck.begin(new CompletableFuture<>()))
-                .bind((DataStatement) SqlParser.parse(sql).getFirst(), List.of());
-    return new Planner(catalog)
+    BoundStatement.Rows bound = bind(sql, context);
+    return new Planner(new Quillfield())
         .plan(
             bound.query(),
             context,
             write ? new WriteTarget("digest", bound.columns(), "") : null,
             rowLimit);
+  }
+
+  static BoundStatement.Rows bind(String sql, StatementContext context) {
+    return (BoundStatement.Rows)
+        new Binder(
+                new Quillfield(), context, () -> CancellationCheck.begin(new CompletableFuture<>()))
+            .bind((DataStatement) SqlParser.parse(sql).getFirst(), List.of());
+  }
+
+  static Pipeline pipeline() {
+    return new Pipeline(
+        CONTEXT, new Estimator(new Quillfield()), Demand.ALL, Planner.SMALL_TABLE_ROWS);
   }
 
   static String explain(String sql) {

@@ -31,6 +31,15 @@ public final class TestCluster implements AutoCloseable {
     return start(workers, coordinators, shape -> shape, Map.of());
   }
 
+  /**
+   * One whose planner checks its invariants after every pass, which is too slow for the largest
+   * plans.
+   */
+  public static TestCluster startCheckingPasses(int workers) {
+    return start(
+        workers, 1, shape -> shape, Map.of("JAVA_TOOL_OPTIONS", "-ea:dev.lanternfish.planner..."));
+  }
+
   public static TestCluster start(
       int workers,
       int coordinators,

@@ -1,19 +1,20 @@
 package dev.lanternfish.scheduler.statement;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.Generate;
 import dev.lanternfish.plan.Join;
 import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.LimitReach;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Recursion;
-import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.plan.TopK;
-import dev.lanternfish.plan.Window;
 import dev.lanternfish.scheduler.Submitter;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Decides which {@link Reserve} of memory a statement may draw on, once it is opened. */
 final class Reserves {
@@ -59,17 +60,24 @@ final class Reserves {
   }
 
   private static boolean isSmall(ScheduledStatement statement) {
-    boolean limited =
+    List<PlanNode> limits =
         statement
             .plan
             .root()
             .root()
             .descendants()
-            .anyMatch(node -> node instanceof Limit limit && limit.count() <= FEW_RESULT_ROWS);
+            .filter(node -> node instanceof Limit limit && limit.count() <= FEW_RESULT_ROWS)
+            .toList();
+    boolean limited = !limits.isEmpty();
+    Set<PlanNode> stopped = Sets.newIdentityHashSet();
+    limits.stream().flatMap(new LimitReach(statement.plan)::from).forEach(stopped::add);
+    // A join holds one side whole, however few of its rows are read.
     boolean stopsEarly =
         limited
-            && Stream.of(Aggregate.class, Sort.class, TopK.class, Window.class, Join.class)
-                .noneMatch(statement::has);
+            && !statement.has(Join.class)
+            && statement.plan.fragments().stream()
+                .flatMap(each -> each.scan().stream())
+                .allMatch(stopped::contains);
     boolean mayIdle = statement.isPaced() && !limited && statement.splitRows() > FEW_RESULT_ROWS;
     return !mayIdle
         && statement.plan.estimatedCalls() <= FEW_CALLS

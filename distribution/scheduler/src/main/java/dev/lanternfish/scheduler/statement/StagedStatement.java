@@ -9,17 +9,13 @@ import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
-import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
-import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.LimitReach;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.RemoteSource;
-import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.TableWrite;
-import dev.lanternfish.plan.TopK;
-import dev.lanternfish.plan.Window;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
@@ -47,6 +43,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -137,30 +134,12 @@ final class StagedStatement implements Execution {
    * row.
    */
   static boolean stopsCallsEarly(DistributedPlan plan) {
-    return plan.fragments().stream()
-        .filter(fragment -> !LimitedDealing.fits(fragment))
-        .flatMap(fragment -> fragment.root().descendants())
-        .anyMatch(
-            node ->
-                node.isPaced()
-                    || (node instanceof ModelCall call && call.limit() != Limit.ALL)
-                    || (node instanceof Limit limit
-                        && limit.count() != Limit.ALL
-                        && streamsFromCall(plan, node)));
-  }
-
-  private static boolean streamsFromCall(DistributedPlan plan, PlanNode node) {
-    return switch (node) {
-      case ModelCall _ -> true;
-      case Sort sort -> sort.presorted() > 0 && streamsFromCall(plan, sort.input());
-      case TopK _, Window _ -> false;
-      case RemoteSource source ->
-          source.fragments().stream()
-              .map(plan.fragments()::get)
-              .anyMatch(from -> !LimitedDealing.fits(from) && streamsFromCall(plan, from.root()));
-      case Aggregate _ -> false;
-      default -> node.inputs().stream().anyMatch(input -> streamsFromCall(plan, input));
-    };
+    Predicate<Fragment> undivided = fragment -> !LimitedDealing.fits(fragment);
+    return new LimitReach(plan, undivided).ofLimits().anyMatch(ModelCall.class::isInstance)
+        || plan.fragments().stream()
+            .filter(undivided)
+            .flatMap(fragment -> fragment.root().descendants())
+            .anyMatch(PlanNode::isPaced);
   }
 
   @Override

@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change rewrites whole files, but only the rows that it changes pay for calls. */
 class ChangeCallsTest {
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(2, 1).withModels(5000);
+  @AutoClose
+  private static final TestCluster CLUSTER = TestCluster.startCheckingPasses(2).withModels(5000);
 
   /** The table has ids 1 to 20 in two files, and those divisible by 4 have no label. */
   @ParameterizedTest

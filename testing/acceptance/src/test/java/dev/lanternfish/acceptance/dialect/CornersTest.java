@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CornersTest {
   private static final String NUMBERS = "(SELECT kid FROM kinds WHERE kind = 'number')";
 
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(1, 1);
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.startCheckingPasses(1);
   @AutoClose private static final Postgres POSTGRES = Postgres.start();
 
   @BeforeAll

@@ -27,7 +27,7 @@ class DialectTest {
   private static final long SEED = Long.getLong("dialect.seed", 1);
   private static final int SCALE = Integer.getInteger("dialect.scale", 1);
 
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(2, 1);
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.startCheckingPasses(2);
   @AutoClose private static final Postgres POSTGRES = Postgres.start();
 
   @BeforeAll

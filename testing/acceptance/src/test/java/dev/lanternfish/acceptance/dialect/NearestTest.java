@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every spelling of a similarity join gives the rows that trying all pairs gives. */
 class NearestTest {
-  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(3000);
+  @AutoClose
+  private static final TestCluster cluster = TestCluster.startCheckingPasses(2).withModels(3000);
 
   /**
    * Crowds of vectors that floats cannot tell apart, exact ties, and vectors that have no

@@ -48,7 +48,9 @@ class SpreadTest {
           "SELECT count(*) FROM r, LATERAL (SELECT name FROM tiers WHERE name <> v::text ORDER BY 1 LIMIT 1) l",
           "SELECT count(*) FROM r WHERE EXISTS (SELECT FROM tiers WHERE ai_summarize(v::text || name) IS NOT NULL)");
 
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(3, 1).withModels(20_000);
+  @AutoClose
+  private static final TestCluster CLUSTER = TestCluster.startCheckingPasses(3).withModels(20_000);
+
   @AutoClose private static final Postgres POSTGRES = Postgres.start();
 
   @BeforeAll

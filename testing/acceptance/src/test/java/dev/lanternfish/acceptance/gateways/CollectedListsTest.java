@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lists that a query collects for a question: labels, descriptions and what stands beside them. */
 class CollectedListsTest {
-  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(5000);
+  @AutoClose
+  private static final TestCluster cluster = TestCluster.startCheckingPasses(2).withModels(5000);
 
   @AutoClose private final Sql sql = cluster.connect();
 
@@ -50,6 +51,10 @@ class CollectedListsTest {
           WITH l AS (SELECT array_agg(topic) a FROM topics) SELECT ai_classify(t, l.a) FROM texts, l, l m WHERE m.a = l.a | a,b,c,d,e
           SELECT ai_classify(t, ARRAY(SELECT topic FROM topics ORDER BY topic < 'd')) FROM texts        | d,e,a,b,c
           SELECT ai_classify(t, ARRAY(SELECT unnest('{c,a,b}'::text[]))) FROM texts                     | c,a,b
+          SELECT ai_classify(t, ARRAY(SELECT topic FROM topics WHERE topic < t)) FROM texts             | a,b,c,d,e
+          SELECT (SELECT ai_classify(t, a) FROM topics LIMIT 1) FROM texts, (SELECT array_agg(topic) a FROM topics) l | a,b,c,d,e
+          SELECT ai_classify(t, a) FROM texts, (SELECT array_agg(topic) a FROM topics GROUP BY ROLLUP (topic) HAVING count(*) > 1) l | a,b,c,d,e
+          SELECT ai_classify(t, a) FROM texts, (SELECT topic, array_agg(topic::varchar) OVER (ORDER BY topic < 'd') a FROM topics) l WHERE topic = 'a' | d,e,a,b,c
           """)
   void labelsFromAQueryComeInOneOrder(String query, String labels) throws Exception {
     sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{e,c,a,d,b}'::text[]) AS topic");

@@ -29,7 +29,8 @@ class CallCountTest {
           "# (?<title>[^\n]*)\n(?<sql>.*)\n-- calls: (?<least>\\d+)(\\.\\.(?<most>\\d+))?\n?(?<rows>.*)",
           Pattern.DOTALL);
 
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(2, 1).withModels(5000);
+  @AutoClose
+  private static final TestCluster CLUSTER = TestCluster.startCheckingPasses(2).withModels(5000);
 
   @BeforeAll
   static void createTables() throws Exception {

@@ -37,7 +37,8 @@ class MovedCallsTest {
   private static final String LATEST =
       "(SELECT id FROM many WHERE ai_filter(body, 'Is it?') ORDER BY id DESC LIMIT 5000) latest";
 
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(2, 1).withModels(10_000);
+  @AutoClose
+  private static final TestCluster CLUSTER = TestCluster.startCheckingPasses(2).withModels(10_000);
 
   @AutoClose private Sql sql;
 

@@ -35,7 +35,9 @@ class RandomCallsTest {
   private static final int FIRST_SEED = Integer.getInteger("seeds.first", 1);
   private static final int SEEDS = Integer.getInteger("seeds.count", 150);
 
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(2, 1).withModels(20_000);
+  @AutoClose
+  private static final TestCluster CLUSTER = TestCluster.startCheckingPasses(2).withModels(20_000);
+
   @AutoClose private static final Postgres POSTGRES = Postgres.start();
   @AutoClose private static Sql ours;
   @AutoClose private static Sql reference;
