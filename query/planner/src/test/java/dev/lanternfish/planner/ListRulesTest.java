@@ -128,4 +128,15 @@ class ListRulesTest {
   void otherListsOfTextsAreNotSortedAsAWindows(String column) {
     pass("SortWindowTexts", "SELECT " + column + " FROM tickets").doesNotFire();
   }
+
+  @Test
+  void aListIsTracedThroughRowsThatARecursionsStepShares() {
+    pass(
+            "SortQuestionLists",
+            """
+            WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL
+              (WITH p AS (SELECT DISTINCT n FROM r) SELECT a.n + b.n FROM p a, p b WHERE a.n < 100))
+            SELECT ai_classify('a', array_agg(n::text)) FROM r""")
+        .gives("array_agg(CAST(n) by row, CAST(n))");
+  }
 }

@@ -117,6 +117,12 @@ public final class ColumnLineage {
       case Rel.Shared shared -> {
         pair(shared.variables(), shared.columns());
         pair(shared.query().parameters(), shared.arguments());
+        // Within a recursion's step, one of those may be its round.
+        for (int i = 0; i < shared.arguments().size(); i++) {
+          if (recursions.get(shared.arguments().get(i)) instanceof List<Variable> columns) {
+            recursions.put(shared.query().parameters().get(i), columns);
+          }
+        }
         add(shared.query().rel());
       }
       case Rel.Recursive recursive -> {
