@@ -4,7 +4,7 @@ import { call, forgetUser } from "./api.js";
 import { element, find, megabytes, number, proxyColumn, records, show, sleep, table, usageColumns } from "./elements.js";
 import { gatewaySections } from "./gateways.js";
 import { showStatus, startQueryBox } from "./query.js";
-import { historyTables, scheduleTable, workTable } from "./work.js";
+import { groupTable, historyTables, scheduleTable, workTable } from "./work.js";
 
 const REFRESH_MILLIS = 2000;
 const MORE = 50;
@@ -46,6 +46,7 @@ function draw(view) {
   for (const kind of Object.keys(listed)) redraw(`#${kind}`, ...workTable(kind, view[kind], act, () => (listed[kind] += MORE)));
   redraw("#schedules", scheduleTable(view.schedules, act));
   find("#schedules").parentNode.hidden = view.schedules.rows.length === 0;
+  redraw("#groups", groupTable(view.groups));
   const spend = records(view.spend);
   redraw("#spend", table(spend, [["User", (row) => row.user_name], ["Model", (row) => row.model], ...proxyColumn(spend), ...usageColumns], "Nothing spent."));
   const state = (row) => element("span", { className: row.state }, row.state);

@@ -77,6 +77,20 @@ export function scheduleTable(result, act) {
   ]);
 }
 
+export function groupTable(result) {
+  const outOf = (title, used, limit, format) => [title, (row) => format(row[used]) + (row[limit] === null ? "" : ` of ${format(row[limit])}`), "number"];
+  return table(records(result), [
+    label("Name", "name"),
+    number("Weight", "weight"),
+    number("Running", "running"),
+    outOf("Large", "running_large", "max_running", count),
+    number("Queued", "queued"),
+    number("Their processor time", "processor_seconds", (seconds) => duration(Number(seconds))),
+    number("Their calls", "calls"),
+    outOf("Cost this month (UTC)", "cost_this_month", "monthly_model_cost", money),
+  ]);
+}
+
 export function historyTables({ totals, statements }, act) {
   if (statements.rows.length === 0) return [note("No statement with model calls was found.")];
   const tag = label("Tag", "query_tag");

@@ -30,6 +30,16 @@ public interface Execution extends AutoCloseable {
   /** The figures so far. They can still be read after {@link #close}. */
   ExecutionStats stats();
 
+  default Demand demand() {
+    return Demand.NONE;
+  }
+
+  /**
+   * Stops or resumes its work, without blocking. A plan that can begin again at no cost but
+   * processor time gives up all that it holds. Any other pauses.
+   */
+  default void setHeld(boolean held) {}
+
   /** How long its calls were held back only by the slack that a LIMIT allows. */
   default Duration slackWait() {
     return Duration.ZERO;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param salt does so for its answers and usage. It is 0 in a role of an earlier release, whose
  *     keys cannot change
  * @param dailyModelCost what the user may spend in a UTC day, or null for no limit
+ * @param resourceGroup its own, or null; see {@link ResourceGroup#of}
  * @param settings what each of the user's sessions starts with
  */
 public record RoleEntry(
@@ -25,6 +26,7 @@ public record RoleEntry(
     @Nullable ScramVerifier password,
     Set<String> memberOf,
     @Nullable Double dailyModelCost,
+    @Nullable String resourceGroup,
     Settings settings) {
   /**
    * The one option of {@code ALTER USER ... SET} that is a limit, and not a default. It bounds a
@@ -49,26 +51,59 @@ public record RoleEntry(
 
   public static RoleEntry named(String name) {
     long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    return new RoleEntry(name, id, id, false, false, null, Set.of(), null, Settings.DEFAULT);
+    return new RoleEntry(name, id, id, false, false, null, Set.of(), null, null, Settings.DEFAULT);
   }
 
   public RoleEntry withAttributes(
       boolean newLogin, boolean newSuperuser, @Nullable ScramVerifier newPassword) {
     return new RoleEntry(
-        name, id, salt, newLogin, newSuperuser, newPassword, memberOf, dailyModelCost, settings);
+        name,
+        id,
+        salt,
+        newLogin,
+        newSuperuser,
+        newPassword,
+        memberOf,
+        dailyModelCost,
+        resourceGroup,
+        settings);
   }
 
   public RoleEntry withMemberOf(Set<String> roles) {
     return new RoleEntry(
-        name, id, salt, login, superuser, password, new TreeSet<>(roles), dailyModelCost, settings);
+        name,
+        id,
+        salt,
+        login,
+        superuser,
+        password,
+        new TreeSet<>(roles),
+        dailyModelCost,
+        resourceGroup,
+        settings);
   }
 
   public RoleEntry withDailyModelCost(@Nullable Double limit) {
-    return new RoleEntry(name, id, salt, login, superuser, password, memberOf, limit, settings);
+    return new RoleEntry(
+        name, id, salt, login, superuser, password, memberOf, limit, resourceGroup, settings);
+  }
+
+  public RoleEntry withResourceGroup(@Nullable String group) {
+    return new RoleEntry(
+        name, id, salt, login, superuser, password, memberOf, dailyModelCost, group, settings);
   }
 
   public RoleEntry withSettings(Settings changed) {
     return new RoleEntry(
-        name, id, salt, login, superuser, password, memberOf, dailyModelCost, changed);
+        name,
+        id,
+        salt,
+        login,
+        superuser,
+        password,
+        memberOf,
+        dailyModelCost,
+        resourceGroup,
+        changed);
   }
 }

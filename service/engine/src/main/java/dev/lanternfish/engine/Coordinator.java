@@ -11,6 +11,7 @@ import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.access.Logins;
+import dev.lanternfish.engine.activity.Admission;
 import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.activity.SpendingMeters;
 import dev.lanternfish.engine.activity.StatementTracker;
@@ -116,6 +117,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             audit,
             usage,
             limits,
+            new Admission(catalog, coordinators),
             new BuiltInCatalog());
     calls.reportTo(limits);
     lostCommits = new LostCommits(catalog, coordinators);
@@ -172,6 +174,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("start-scheduled-jobs", Schedules.INTERVAL, this::startScheduledJobs));
     tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
     tasks.add(new Periodic("give-up-if-cut-off", LIMIT_INTERVAL, sessions::giveUpIfCutOff));
+    tasks.add(new Periodic("admit", Admission.INTERVAL, services.admission()::review));
     tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
     tasks.add(new Periodic("renew-budgets", LIMIT_INTERVAL, jobs::renewBudgets));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));

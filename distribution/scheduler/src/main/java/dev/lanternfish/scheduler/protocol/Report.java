@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.protocol;
 
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.SiteOutcomes;
+import dev.lanternfish.exec.driver.ProcessorUse;
 import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import java.util.List;
@@ -21,9 +22,10 @@ public record Report(
     long bufferedBytes,
     Duration storeSilence,
     boolean metTimeWord,
+    ProcessorUse use,
     List<Task> tasks) {
   public static final Report NOTHING_YET =
-      new Report(false, null, 0, Duration.ZERO, false, List.of());
+      new Report(false, null, 0, Duration.ZERO, false, ProcessorUse.NONE, List.of());
 
   /**
    * @param waitingRows those that a piece has read ahead and has no answers for yet
@@ -49,6 +51,6 @@ public record Report(
       List<Split> files) {}
 
   public static Report failed(AssignmentFailure failure) {
-    return new Report(true, failure, 0, Duration.ZERO, false, List.of());
+    return new Report(true, failure, 0, Duration.ZERO, false, ProcessorUse.NONE, List.of());
   }
 }

@@ -71,6 +71,7 @@ public final class TaskMethods {
 
   /**
    * @param idle whether the statement's client has stopped taking rows
+   * @param held whether the statement must wait its turn among the large ones
    */
-  public record Poll(long assignment, boolean idle) {}
+  public record Poll(long assignment, boolean idle, boolean held) {}
 }

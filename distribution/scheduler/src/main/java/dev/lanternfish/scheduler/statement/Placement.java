@@ -86,7 +86,7 @@ final class Placement {
   }
 
   private void poll() {
-    TaskMethods.Poll request = new TaskMethods.Poll(id, statement.isIdle());
+    TaskMethods.Poll request = new TaskMethods.Poll(id, statement.isIdle(), statement.isHeld());
     CompletableFuture<Report> polled =
         isLocal()
             ? statement.scheduler.host.poll(request)
@@ -97,6 +97,7 @@ final class Placement {
         .thenAccept(
             latest -> {
               report = latest;
+              statement.processor.add(node, latest);
               if (latest.ended()) {
                 statement.scheduler.placements.remove(id);
                 ended.complete(latest);

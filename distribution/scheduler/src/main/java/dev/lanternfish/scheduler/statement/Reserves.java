@@ -30,7 +30,7 @@ final class Reserves {
     if (statement.context.job()) {
       return Reserve.JOB;
     }
-    if (!isSmall(statement)) {
+    if (!isBounded(statement)) {
       return statement.isPaced() ? Reserve.CURSOR : Reserve.NONE;
     }
     return submitter.isAdministrator() ? Reserve.ADMINISTRATOR : Reserve.SMALL;
@@ -59,7 +59,8 @@ final class Reserves {
         || (node instanceof TopK top && top.count() <= FEW_RESULT_ROWS);
   }
 
-  private static boolean isSmall(ScheduledStatement statement) {
+  /** Whether its plan alone shows that it will soon end, which is all there is to go by so far. */
+  private static boolean isBounded(ScheduledStatement statement) {
     List<PlanNode> limits =
         statement
             .plan

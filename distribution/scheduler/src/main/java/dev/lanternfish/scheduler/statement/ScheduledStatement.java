@@ -15,6 +15,8 @@ import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
+import dev.lanternfish.scheduler.Demand;
+import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.task.LimitHistory;
@@ -67,11 +69,17 @@ final class ScheduledStatement {
   final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
 
   final Submitter submitter;
+  final ProcessorTally processor = new ProcessorTally();
+
+  /** Incomplete while it is held. */
+  private volatile CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
+
   private final Map<Integer, List<Split>> splits = new HashMap<>();
   private final AtomicBoolean callsClosed = new AtomicBoolean();
   private volatile @Nullable StatementCalls calls;
   private volatile StatementOutcomes.Epoch epoch = StatementOutcomes.Epoch.none();
   private volatile long splitRows;
+  private volatile int splitCount;
   private volatile boolean fewRows;
 
   /** When its reader last took a page, or null while it waits for one. */
@@ -107,6 +115,7 @@ final class ScheduledStatement {
             .flatMap(fragment -> splits(fragment).stream())
             .mapToLong(Split::rows)
             .sum();
+    splitCount = splits.values().stream().mapToInt(List::size).sum();
     fewRows = Reserves.returnsFewRows(this);
     if (usesWorkers() || callsModels()) {
       StatementLeases.Grant grant = node.cluster().leases().grant(context.id(), submitter::isFresh);
@@ -217,8 +226,44 @@ final class ScheduledStatement {
     return fewRows;
   }
 
-  /** Whether its reader has stopped taking rows, so that it may never end. */
+  /** See {@link Execution#setHeld}. */
+  synchronized void setHeld(boolean held) {
+    if (!held) {
+      released.complete(null);
+    } else if (!isHeld()) {
+      released = new CompletableFuture<>();
+    }
+  }
+
+  boolean isHeld() {
+    return !released.isDone();
+  }
+
+  /** Blocks while it is held. */
+  void awaitRelease() {
+    CompletableFuture.anyOf(released, cancelled).join();
+    checkCancelled();
+  }
+
+  /** See {@link Demand}. Workers that have no room for it yet count towards its load. */
+  Demand measure(boolean lacksMemory, double expectedSeconds) {
+    int active = Math.max(1, workers.active());
+    return new Demand(
+        processor.seconds(),
+        processor.peakLoad() * Math.clamp(splitCount, 1, active) / active,
+        callsBySite().values().stream().mapToLong(CallStats::calls).sum(),
+        lacksMemory,
+        hasReaderLeft(),
+        expectedSeconds);
+  }
+
+  /** Whether no other statement should wait for the memory that it holds. */
   boolean isIdle() {
+    return isHeld() || hasReaderLeft();
+  }
+
+  /** Whether its reader has stopped taking rows, so that it may never end. */
+  private boolean hasReaderLeft() {
     return readerLeftNanos instanceof Long left && System.nanoTime() - left > IDLE_AFTER.toNanos();
   }
 

@@ -16,6 +16,7 @@ import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.RemoteSource;
 import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
@@ -458,6 +459,20 @@ final class StagedStatement implements Execution {
   }
 
   @Override
+  public synchronized Demand demand() {
+    return statement.measure(lacksMemory(), 0);
+  }
+
+  private boolean lacksMemory() {
+    return refused && openPieces().allMatch(piece -> piece.report().isEmpty());
+  }
+
+  @Override
+  public void setHeld(boolean held) {
+    statement.setHeld(held);
+  }
+
+  @Override
   public void cancel(SqlException reason) {
     statement.cancelled.complete(reason);
   }
@@ -484,7 +499,7 @@ final class StagedStatement implements Execution {
         progress += stage.progress(callWeight);
       }
     }
-    boolean queued = refused && openPieces().allMatch(piece -> piece.report().isEmpty());
+    boolean queued = lacksMemory();
     return new ExecutionStats(
         queued,
         statement.waitingFor(storeTrouble(), queued),

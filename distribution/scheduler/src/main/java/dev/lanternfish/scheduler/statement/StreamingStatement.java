@@ -10,6 +10,7 @@ import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
@@ -35,6 +36,7 @@ final class StreamingStatement implements Execution {
   private static final long FIRST_PAUSE_MILLIS = 2;
   private static final long LONGEST_PAUSE_MILLIS = 64;
   private static final long LAST_REPORTS_MILLIS = 1000;
+  private static final double LEAST_PROGRESS = 1e-6;
 
   private final ScheduledStatement statement;
   private final Submitter submitter;
@@ -47,12 +49,15 @@ final class StreamingStatement implements Execution {
 
   private volatile @Nullable PlanAttempt attempt;
 
+  /** Completes when the attempt should make way for other statements. */
+  private volatile CompletableFuture<Void> evicted = new CompletableFuture<>();
+
   private volatile boolean queued;
   private volatile boolean finished;
   private volatile long returnedRows;
 
   private boolean opened;
-  private Reserve reserve = Reserve.NONE;
+  private volatile Reserve reserve = Reserve.NONE;
   private int losses;
   private long callsAtLastLoss;
 
@@ -80,7 +85,11 @@ final class StreamingStatement implements Execution {
     try {
       while (!finished) {
         PlanAttempt current = attempt == null ? admit() : attempt;
-        CompletableFuture.anyOf(current.result.ready(), current.failure, cancelled).join();
+        CompletableFuture.anyOf(current.result.ready(), current.failure, cancelled, evicted).join();
+        if (evicted.isDone()) {
+          makeWay(current);
+          continue;
+        }
         Page page = current.result.poll();
         // A cancel empties the result, so it is looked for only after this.
         boolean drained = page == null && current.result.isDrained();
@@ -128,9 +137,42 @@ final class StreamingStatement implements Execution {
     return !whole.failure.isDone();
   }
 
+  /** Drops the attempt of a statement that is held, unless it has returned rows meanwhile. */
+  private void makeWay(PlanAttempt current) {
+    evicted = new CompletableFuture<>();
+    if (statement.isHeld() && mayBeginAgain()) {
+      current.discard();
+      files.clear();
+      attempt = null;
+    }
+  }
+
+  /** One that calls models may not, since its open requests would be paid for twice. */
+  private boolean mayBeginAgain() {
+    return statement.replayable && !statement.callsModels();
+  }
+
+  @Override
+  public void setHeld(boolean held) {
+    statement.setHeld(held);
+    if (held) {
+      evicted.complete(null);
+    }
+  }
+
+  @Override
+  public Demand demand() {
+    double expectedSeconds = 0;
+    double seconds = statement.processor.seconds();
+    if (seconds > 0 && mayBeginAgain() && (reserve == Reserve.NONE || reserve == Reserve.CURSOR)) {
+      expectedSeconds = seconds / Math.clamp(progress(tally()), LEAST_PROGRESS, 1);
+    }
+    return statement.measure(queued, expectedSeconds);
+  }
+
   /** An attempt that has started or has failed. */
   private PlanAttempt admit() {
-    statement.checkCancelled();
+    statement.awaitRelease();
     if (!opened) {
       opened = true;
       statement.open();

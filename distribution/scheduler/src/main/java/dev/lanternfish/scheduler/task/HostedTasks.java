@@ -34,6 +34,7 @@ final class HostedTasks {
 
   private final TaskSite site;
   private final DriverPool pool;
+  private final DriverPool.Share share;
   private final List<Task> tasks;
   private final TaskMemory memory;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -46,6 +47,7 @@ final class HostedTasks {
     this.pool = pool;
     memory = site.newAccount();
     tasks = site.assignment().tasks().stream().map(spec -> new Task(spec, site)).toList();
+    share = pool.open(site.assignment().statement());
     Futures.allOrFirstFailure(tasks.stream().map(Task::done).toList(), ended);
     ended.whenComplete((_, failure) -> onEnded(failure));
   }
@@ -91,8 +93,11 @@ final class HostedTasks {
     }
   }
 
-  CompletableFuture<Report> poll(boolean idle) {
-    site.idle().set(idle);
+  CompletableFuture<Report> poll(TaskMethods.Poll request) {
+    site.idle().set(request.idle());
+    if (!ended.isDone()) {
+      share.setHeld(request.held());
+    }
     lastPolledNanos = System.nanoTime();
     CompletableFuture<Void> waiting = new CompletableFuture<>();
     waitingPoll = waiting;
@@ -153,6 +158,7 @@ final class HostedTasks {
     memory.close();
     // Drivers that never ran still need a turn, to close their operators.
     start();
+    share.release();
     waitingPoll.complete(null);
   }
 
@@ -167,6 +173,7 @@ final class HostedTasks {
         tasks.stream().mapToLong(Task::bufferedBytes).sum(),
         site.node().storage().storeSilence(),
         TimeWords.wereMetUnder(site.assignment().statement()),
+        share.readUse(),
         tasks.stream().map(Task::report).toList());
   }
 }

@@ -35,7 +35,7 @@ public final class TaskHost implements AutoCloseable {
 
   private final NodeServices node;
   private final int cores = Runtime.getRuntime().availableProcessors();
-  private final DriverPool drivers = new DriverPool(Math.max(4, cores * THREADS_PER_CORE));
+  private final DriverPool drivers = new DriverPool(cores, Math.max(4, cores * THREADS_PER_CORE));
   private final Exchanges exchanges;
   private final Map<Long, HostedTasks> hosted = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
@@ -137,7 +137,7 @@ public final class TaskHost implements AutoCloseable {
           Report.failed(AssignmentFailure.of(gone("it has dropped the tasks"), node.rpc().self())));
     }
     return tasks
-        .poll(request.idle())
+        .poll(request)
         .thenApply(
             report -> {
               if (report.ended()) {

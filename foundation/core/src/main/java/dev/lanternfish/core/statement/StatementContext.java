@@ -9,20 +9,45 @@ import java.time.ZoneId;
  *
  * @param id unique in the cluster; {@code query_id} in system.queries and in logs
  * @param coordinator the name of the node that grants the statement's leases
- * @param job whether it runs in the background, and so yields the quota to analysts
  * @param now the value of {@code now()}
  */
 public record StatementContext(
     String id,
     String coordinator,
-    String user,
-    boolean job,
+    Workload workload,
     Instant now,
     ZoneId timeZone,
     ModelSettings models) {
+
+  /** For a statement of the default resource group. */
+  public StatementContext(
+      String id,
+      String coordinator,
+      String user,
+      boolean job,
+      Instant now,
+      ZoneId timeZone,
+      ModelSettings models) {
+    this(
+        id,
+        coordinator,
+        new Workload(Workload.DEFAULT_GROUP, Workload.DEFAULT_WEIGHT, user, job),
+        now,
+        timeZone,
+        models);
+  }
+
+  public String user() {
+    return workload.user();
+  }
+
+  public boolean job() {
+    return workload.job();
+  }
+
   /** Whose stored answers it uses, where each user has their own. */
   public String asker() {
-    return models.answersOf() == null ? askerOf(user, models.userSalt()) : models.answersOf();
+    return models.answersOf() == null ? askerOf(user(), models.userSalt()) : models.answersOf();
   }
 
   public static String askerOf(String user, long salt) {

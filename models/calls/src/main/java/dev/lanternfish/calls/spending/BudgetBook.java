@@ -142,7 +142,7 @@ final class BudgetBook {
   private @Nullable String overrun(Amount next, Amount lost, DailySpending.@Nullable Hold hold) {
     if (hold != null && next.cost() * (1 + ROUNDING) > hold.left()) {
 
-      return "the statement would pass the daily_model_cost of \"%s\"".formatted(hold.role());
+      return "the statement would pass the " + hold.limit();
     }
     Amount total = sum(share -> share.claim().spent()).plus(lost).plus(next);
     if (total.calls() > budget.calls()) {

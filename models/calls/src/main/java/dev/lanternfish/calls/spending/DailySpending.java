@@ -34,9 +34,9 @@ public interface DailySpending {
   /**
    * @param granted what it now holds
    * @param left what nobody has spent of the tightest limit
-   * @param role whose limit that is
+   * @param limit names that limit, and whose it is
    */
-  record Hold(double granted, double left, String role) {}
+  record Hold(double granted, double left, String limit) {}
 
   /**
    * The parts of a statement's budget that it may not spend now.

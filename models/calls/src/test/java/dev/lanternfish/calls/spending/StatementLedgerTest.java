@@ -91,14 +91,14 @@ class StatementLedgerTest {
   @Test
   void nodesAreToldWhileADailyLimitBindsTheStatement() {
     assertThat(hear(1, Health.IDLE, 0).costLimited()).isFalse();
-    dailyHold = new DailySpending.Hold(0, 10, "ana");
+    dailyHold = new DailySpending.Hold(0, 10, "daily_model_cost of \"ana\"");
     assertThat(hear(1, Health.IDLE, 1).costLimited()).isTrue();
   }
 
   @Test
   void whatASilentNodeHeldCountsAsSpentUntilItReportsAgain() {
     var ten = new Amount(1, 0, 10);
-    dailyHold = new DailySpending.Hold(10, 20, "ana");
+    dailyHold = new DailySpending.Hold(10, 20, "daily_model_cost of \"ana\"");
     var holding =
         new Reports.Report(
             "q", 1, List.of(), new Reports.Claim(Amount.ZERO, Amount.ZERO, ten, ten, null));
@@ -128,7 +128,7 @@ class StatementLedgerTest {
 
   @Test
   void whatANodeHeldCountsAsSpentIfTheStatementEndsWithoutItsLastReport() {
-    dailyHold = new DailySpending.Hold(20, 20, "ana");
+    dailyHold = new DailySpending.Hold(20, 20, "daily_model_cost of \"ana\"");
     hold(1, new Amount(1, 0, 10));
     hold(2, new Amount(1, 0, 5));
     ledger.settle(1, report(2, 0, Health.IDLE), 0);

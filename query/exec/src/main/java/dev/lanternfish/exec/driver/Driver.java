@@ -3,6 +3,7 @@ package dev.lanternfish.exec.driver;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.TaskContext;
@@ -70,13 +71,14 @@ final class Driver {
 
   private final AtomicLongArray rowsByNode;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
-  private final String statement;
+  private final StatementContext statement;
   private final TaskMemory memory;
   private final CompletableFuture<SqlException> stopped = new CompletableFuture<>();
+  private boolean held;
 
   Driver(Pipeline pipeline, int index, TaskContext task, AtomicLongArray rowsByNode) {
     this.rowsByNode = rowsByNode;
-    this.statement = task.statement().id();
+    this.statement = task.statement();
     this.memory = task.memory();
     for (Pipeline.Step step : pipeline.steps()) {
       OperatorContext context = new OperatorContext(task, index, step.minimumBytes());
@@ -84,8 +86,13 @@ final class Driver {
     }
   }
 
-  String statement() {
+  StatementContext statement() {
     return statement;
+  }
+
+  /** Set between turns. A driver that is held can still be stopped, and must be woken to go on. */
+  void setHeld(boolean held) {
+    this.held = held;
   }
 
   CompletableFuture<Void> done() {
@@ -124,6 +131,11 @@ final class Driver {
     try (var _ = CancellationCheck.begin(stopped)) {
       memory.checkOverdraft();
       while (!stopped.isDone() && !links.getLast().operator.isFinished()) {
+        if (held) {
+          // Its operators still get to see that they are idle, so that scans give up their readers.
+          mustWait(wake);
+          return Turn.BLOCKED;
+        }
         if (!movePages() && !pace() && mustWait(wake)) {
           return Turn.BLOCKED;
         }

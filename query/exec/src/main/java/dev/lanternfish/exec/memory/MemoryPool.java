@@ -42,6 +42,9 @@ public final class MemoryPool {
   /** Statements get past their own user's idle ones only this far, which leaves room for others. */
   private static final double OWN_IDLE_SHARE = 1.15;
 
+  /** However much other users hold, one may have this much, and the limits give way by as much. */
+  private static final double USER_SHARE = 0.1;
+
   private static final Duration LATELY = Duration.ofSeconds(5);
 
   record Holder(String statement, String user, boolean calling, Reserve reserve) {}
@@ -50,6 +53,7 @@ public final class MemoryPool {
 
   private final long capacity;
   private final Map<String, Long> bytesByStatement = new HashMap<>();
+  private final Map<String, Long> unreservedBytesByUser = new HashMap<>();
   private final Map<Cursors, Long> bytesByCursors = new HashMap<>();
 
   /** Those that hold any bytes. */
@@ -158,8 +162,23 @@ public final class MemoryPool {
     boolean modest = own == 0 || own + bytes <= capacity * STATEMENT_SHARE;
     return (alone && modest)
         || fits(holder, bytes)
+        || fitsUsersShare(holder, bytes)
         || (modest && wouldWaitForIdle(task, own, bytes))
         || refuse();
+  }
+
+  /**
+   * Whether a query of a user who holds little may pass those of users who have filled the pool.
+   */
+  private boolean fitsUsersShare(Holder holder, long bytes) {
+    long own = unreservedBytesByUser.getOrDefault(holder.user, 0L);
+    long unreserved =
+        bytesByReserve[Reserve.NONE.ordinal()] + bytesByReserve[Reserve.CURSOR.ordinal()];
+    return holder.reserve == Reserve.NONE
+        && (own == 0 || own + bytes <= capacity * USER_SHARE)
+        && usedBytes + bytes <= capacity * OVERDRAWN_SHARE
+        && unreserved <= capacity * (1 + USER_SHARE)
+        && (!holder.calling || callingBytes <= capacity * (CALLING_SHARE + USER_SHARE));
   }
 
   /**
@@ -233,6 +252,9 @@ public final class MemoryPool {
     callingBytes += holder.calling ? bytes : 0;
     bytesByReserve[holder.reserve.ordinal()] += bytes;
     count(bytesByStatement, holder.statement, bytes);
+    if (holder.reserve.share == 0) {
+      count(unreservedBytesByUser, holder.user, bytes);
+    }
     if (holder.reserve == Reserve.CURSOR) {
       count(bytesByCursors, new Cursors(holder.user, holder.calling), bytes);
     }

@@ -4,12 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemoryPoolTest {
   private static final long MB = 1 << 20;
   private final MemoryPool pool = new MemoryPool(100 * MB);
+
+  @Test
+  void aUserWhoHoldsLittleIsAdmittedPastOneWhoHasFilledThePool() {
+    assertThat(queriesAdmitted("ana")).isEqualTo(20);
+    assertThat(queriesAdmitted("bo")).isEqualTo(2);
+    IntStream.range(0, 50).forEach(user -> queriesAdmitted("user " + user));
+    assertThat(pool.usedBytes()).isLessThanOrEqualTo(115 * MB);
+  }
+
+  private int queriesAdmitted(String user) {
+    int admitted = 0;
+    while (pool.account(user + admitted, user, false, Reserve.NONE).tryAdmit(5 * MB)) {
+      admitted++;
+    }
+    return admitted;
+  }
 
   @Test
   void oneUsersCursorsLeaveRoomForOthers() {
@@ -138,7 +155,7 @@ class MemoryPoolTest {
     assertThat(pool.usedBytes()).isEqualTo(100 * MB);
 
     assertThat(admits("bo", Reserve.NONE, false, false)).isTrue();
-    assertThat(admits("cy", Reserve.NONE, false, false)).as("beside a busy one").isFalse();
+    assertThat(admits("cy", Reserve.CURSOR, false, false)).as("beside a busy one").isFalse();
     assertThat(admits("ana", Reserve.SMALL, true, false)).isTrue();
     assertThat(admits("cy", Reserve.SMALL, false, false)).isTrue();
     assertThat(admits("cy", Reserve.SMALL, false, false)).as("past the reserve").isFalse();

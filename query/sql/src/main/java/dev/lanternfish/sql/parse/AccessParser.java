@@ -2,6 +2,7 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.AccessStatement.Securable;
@@ -14,7 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Statements about users, roles and privileges. */
+/** Statements about users, roles, privileges and resource groups. */
 final class AccessParser {
   private static final Set<String> PRIVILEGE_WORDS =
       Keywords.words("all select insert update delete truncate usage create execute");
@@ -53,6 +54,19 @@ final class AccessParser {
     if (tokens.accept("alter", "system", "reset")) {
       return Optional.of(new AccessStatement.AlterSystem(OptionParser.settingName(tokens), null));
     }
+    if (tokens.accept("create", "resource", "group")) {
+      boolean ifNotExists = tokens.accept("if", "not", "exists");
+      return Optional.of(
+          new AccessStatement.CreateResourceGroup(
+              groupName(), ifNotExists, OptionParser.optionalWith(tokens)));
+    }
+    if (tokens.accept("alter", "resource", "group")) {
+      return Optional.of(alterGroup(groupName()));
+    }
+    if (tokens.accept("drop", "resource", "group")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return Optional.of(new AccessStatement.DropResourceGroup(groupName(), ifExists));
+    }
     String object = tokens.peek(1).is("user") ? "user" : "role";
     if (tokens.accept("create", object)) {
       String name = tokens.name();
@@ -70,6 +84,19 @@ final class AccessParser {
       return Optional.of(new AccessStatement.DropRoles(tokens.list(tokens::name), ifExists));
     }
     return Optional.empty();
+  }
+
+  private String groupName() {
+    return tokens.accept("default") ? Workload.DEFAULT_GROUP : tokens.name();
+  }
+
+  private Statement alterGroup(String name) {
+    if (tokens.accept("reset")) {
+      return new AccessStatement.AlterResourceGroup(
+          name, Map.of(), tokens.parenthesizedList(tokens::label));
+    }
+    tokens.expect("set");
+    return new AccessStatement.AlterResourceGroup(name, OptionParser.options(tokens), List.of());
   }
 
   private Statement alter(String name) {

@@ -77,6 +77,14 @@ public sealed interface AccessStatement extends Statement {
 
   record DropOwned(List<String> roles, boolean cascade) implements AccessStatement {}
 
+  record CreateResourceGroup(String name, boolean ifNotExists, Map<String, String> options)
+      implements AccessStatement {}
+
+  record AlterResourceGroup(String name, Map<String, String> options, List<String> reset)
+      implements AccessStatement {}
+
+  record DropResourceGroup(String name, boolean ifExists) implements AccessStatement {}
+
   /** {@code ALTER SYSTEM SET setting = value}, or with a null value, RESET. */
   record AlterSystem(String setting, @Nullable String value) implements AccessStatement {}
 }

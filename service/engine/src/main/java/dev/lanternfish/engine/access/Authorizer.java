@@ -2,6 +2,7 @@ package dev.lanternfish.engine.access;
 
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.AccessStatement;
@@ -136,6 +137,13 @@ public final class Authorizer {
       case AccessStatement.AlterRoleSetting alter
           when alter.setting().equals(RoleEntry.DAILY_MODEL_COST) ->
           administrator("set spending limits");
+      case AccessStatement.AlterRoleSetting alter
+          when alter.setting().equals(ResourceGroup.ROLE_OPTION) ->
+          administrator("set a role's resource group");
+      case AccessStatement.CreateResourceGroup _,
+          AccessStatement.AlterResourceGroup _,
+          AccessStatement.DropResourceGroup _ ->
+          administrator("define resource groups");
       case AccessStatement.AlterRoleSetting alter ->
           isSelf(alter.name()) ? Stream.of() : administrator("alter other roles");
       case AccessStatement.GrantRoles _, AccessStatement.RevokeRoles _ ->

@@ -9,15 +9,14 @@ import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
-import dev.lanternfish.catalog.Keyspace;
-import dev.lanternfish.catalog.Principal;
-import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,11 +29,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds each role, with all its members, to its {@code daily_model_cost} across coordinators. A
- * coordinator lets its statements hold only what it has reserved in the catalog, which is a few
- * seconds' worth. It tops that up as they run, and gives back the rest when they end or go idle. A
- * statement that finds the money reserved elsewhere waits, and fails only once it is spent. What a
- * lost coordinator reserved counts as spent. Thread-safe.
+ * Holds each role, with all its members, to its {@code daily_model_cost}, and each resource group
+ * to its {@code monthly_model_cost}, across coordinators. A coordinator lets its statements hold
+ * only what it has reserved in the catalog, which is a few seconds' worth. It tops that up as they
+ * run, and gives back the rest when they end or go idle. A statement that finds the money reserved
+ * elsewhere waits, and fails only once it is spent. What a lost coordinator reserved counts as
+ * spent. Thread-safe.
  */
 public final class DailyLimits implements DailySpending {
   private static final Logger LOG = LoggerFactory.getLogger(DailyLimits.class);
@@ -54,14 +54,14 @@ public final class DailyLimits implements DailySpending {
    * @param lacks what it last needed beyond that, and did not get
    */
   private static final class Claim {
-    final String user;
+    final Workload workload;
     double held;
     double lacks;
     long lackedAt;
     long activeAt = System.nanoTime();
 
-    Claim(String user) {
-      this.user = user;
+    Claim(Workload workload) {
+      this.workload = workload;
     }
   }
 
@@ -97,8 +97,9 @@ public final class DailyLimits implements DailySpending {
   /** How high this process's spending may go. Lowered before the catalog, and raised after it. */
   private final Map<RoleSpending.Key, Double> ceilings = new HashMap<>();
 
-  private final Map<String, List<RoleEntry>> rolesByUser = new HashMap<>();
-  private @Nullable CatalogSnapshot rolesReadFrom;
+  private final Map<Workload, Payers> payers = new HashMap<>();
+  private @Nullable CatalogSnapshot payersReadFrom;
+  private @Nullable LocalDate payersReadOn;
 
   public DailyLimits(Catalog catalog, Coordinators coordinators, UsageLedger ledger) {
     this.catalog = catalog;
@@ -110,10 +111,10 @@ public final class DailyLimits implements DailySpending {
   public void admit(TrackedStatement tracked) {
     abandoned.putIfAbsent(tracked.id(), Amount.ZERO);
     synchronized (this) {
-      claims.putIfAbsent(tracked.id(), new Claim(tracked.user()));
+      claims.putIfAbsent(tracked.id(), new Claim(workloadOf(tracked)));
     }
     unadmitted.add(tracked.id());
-    limitsOf(tracked.user()).forEach(this::adjust);
+    limitsOf(workloadOf(tracked)).forEach(this::adjust);
     unadmitted.remove(tracked.id());
   }
 
@@ -128,7 +129,7 @@ public final class DailyLimits implements DailySpending {
       return;
     }
     try {
-      limitsOf(tracked.user()).forEach(this::adjust);
+      limitsOf(workloadOf(tracked)).forEach(this::adjust);
     } catch (SqlException e) {
       LOG.warn("The usage of statement {} will be saved later: {}", tracked.id(), e.getMessage());
     }
@@ -142,30 +143,31 @@ public final class DailyLimits implements DailySpending {
     synchronized (this) {
       ceilings.keySet().removeIf(key -> !key.day().equals(UsageLedger.today()));
       limits.addAll(ceilings.keySet());
-      claims.values().forEach(claim -> limits.addAll(limitsOf(claim.user)));
+      claims.values().forEach(claim -> limits.addAll(limitsOf(claim.workload)));
     }
     limits.forEach(this::adjust);
   }
 
   @Override
   public synchronized void add(StatementContext statement, String model, CallStats more) {
-    ledger.add(statement, rolesOf(statement.user()), model, more);
+    ledger.add(statement, payersOf(statement.workload()).all(), model, more);
   }
 
   @Override
   public synchronized @Nullable Hold hold(StatementContext statement, Request request) {
-    Claim claim = requireNonNullElse(claims.remove(statement.id()), new Claim(statement.user()));
+    Claim claim =
+        requireNonNullElse(claims.remove(statement.id()), new Claim(statement.workload()));
     CatalogView cached = new CatalogView(catalog.cached());
     double room = Double.MAX_VALUE;
     double left = Double.MAX_VALUE;
     String tightest = null;
-    for (RoleSpending.Key key : limitsOf(statement.user())) {
+    for (RoleSpending.Key key : limitsOf(statement.workload())) {
       RoleSpending entry = ledger.current(cached, key);
       room = Math.min(room, reserved(entry) - demandOn(key).held());
       double unspent = limit(cached, key) - entry.total() - entry.reservedBy(this::isLost);
       if (unspent <= left) {
         left = unspent;
-        tightest = key.role();
+        tightest = key.limitName();
       }
     }
     if (tightest == null) {
@@ -185,7 +187,7 @@ public final class DailyLimits implements DailySpending {
 
   @Override
   public synchronized void forfeit(StatementContext statement, double more) {
-    ledger.charge(rolesOf(statement.user()), more);
+    ledger.charge(payersOf(statement.workload()).all(), more);
   }
 
   /** Until {@link #forget}. */
@@ -292,7 +294,7 @@ public final class DailyLimits implements DailySpending {
     boolean active = false;
     long now = System.nanoTime();
     for (Claim claim : claims.values()) {
-      if (limitsOf(claim.user).contains(key)) {
+      if (limitsOf(claim.workload).contains(key)) {
         held += claim.held;
         active |= now - claim.activeAt < IDLE_AFTER;
         if (claim.lacks > 0 && now - claim.lackedAt < SHORTAGE_LASTS) {
@@ -303,33 +305,28 @@ public final class DailyLimits implements DailySpending {
     return new Demand(held, Double.isFinite(least) ? held + least : held, active);
   }
 
-  /** Zero once the limit or the role is gone, since nothing then needs a reservation. */
+  /** Zero once the limit or its holder is gone, since nothing then needs a reservation. */
   private static double limit(CatalogView draft, RoleSpending.Key key) {
-    return draft.get(Keyspace.ROLES, key.role()).map(RoleEntry::dailyModelCost).orElse(0.0);
+    return key.limit(draft).orElse(0.0);
   }
 
-  private List<RoleSpending.Key> limitsOf(String user) {
-    return rolesOf(user).stream()
-        .filter(role -> role.dailyModelCost() != null)
-        .map(role -> new RoleSpending.Key(UsageLedger.today(), role.name(), role.id()))
-        .toList();
+  private List<RoleSpending.Key> limitsOf(Workload workload) {
+    return payersOf(workload).limited();
   }
 
-  /** The user, and every role that they belong to. */
-  private synchronized List<RoleEntry> rolesOf(String user) {
+  private Workload workloadOf(TrackedStatement tracked) {
+    return tracked.workload(new CatalogView(catalog.cached()));
+  }
+
+  private synchronized Payers payersOf(Workload workload) {
     CatalogSnapshot snapshot = catalog.cached();
-    if (snapshot != rolesReadFrom) {
-      rolesReadFrom = snapshot;
-      rolesByUser.clear();
+    LocalDate today = UsageLedger.today();
+    if (snapshot != payersReadFrom || !today.equals(payersReadOn)) {
+      payersReadFrom = snapshot;
+      payersReadOn = today;
+      payers.clear();
     }
-    CatalogView draft = new CatalogView(snapshot);
-    return rolesByUser.computeIfAbsent(
-        user,
-        _ ->
-            draft.contains(Keyspace.ROLES, user)
-                ? Principal.of(draft, user).roles().stream()
-                    .flatMap(role -> draft.get(Keyspace.ROLES, role).stream())
-                    .toList()
-                : List.of());
+    return payers.computeIfAbsent(
+        workload, _ -> Payers.of(new CatalogView(snapshot), workload, today));
   }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param activeSeconds how long a job has been advancing, which leaves out its pauses
  * @param waitingFor why it is not advancing
  * @param timeSpent a job's seconds, by what held it back
+ * @param group its resource group, or null if it has planned no query
  */
 public record Progress(
     double fraction,
@@ -33,7 +34,8 @@ public record Progress(
     Map<Answer.Reason, Long> failedRows,
     double activeSeconds,
     @Nullable String waitingFor,
-    Map<String, Double> timeSpent) {
+    Map<String, Double> timeSpent,
+    @Nullable String group) {
   private static final double LEAST_TELLING_FRACTION = 0.01;
 
   public static final Progress NONE = new Progress(0, 0, 0, CallStats.ZERO, Map.of(), 0, null);
@@ -52,17 +54,41 @@ public record Progress(
       double activeSeconds,
       @Nullable String waitingFor) {
     this(
-        fraction, rowsDone, estimatedCalls, calls, failedRows, activeSeconds, waitingFor, Map.of());
+        fraction,
+        rowsDone,
+        estimatedCalls,
+        calls,
+        failedRows,
+        activeSeconds,
+        waitingFor,
+        Map.of(),
+        null);
   }
 
   public Progress withTimeSpent(Map<String, Double> seconds) {
     return new Progress(
-        fraction, rowsDone, estimatedCalls, calls, failedRows, activeSeconds, waitingFor, seconds);
+        fraction,
+        rowsDone,
+        estimatedCalls,
+        calls,
+        failedRows,
+        activeSeconds,
+        waitingFor,
+        seconds,
+        group);
   }
 
   public Progress withFraction(double done) {
     return new Progress(
-        done, rowsDone, estimatedCalls, calls, failedRows, activeSeconds, waitingFor, timeSpent);
+        done,
+        rowsDone,
+        estimatedCalls,
+        calls,
+        failedRows,
+        activeSeconds,
+        waitingFor,
+        timeSpent,
+        group);
   }
 
   /** With other totals, and the same news of its packs. */
@@ -76,7 +102,8 @@ public record Progress(
         failedRows,
         activeSeconds,
         waitingFor,
-        timeSpent);
+        timeSpent,
+        group);
   }
 
   public double totalSeconds() {
@@ -84,7 +111,8 @@ public record Progress(
   }
 
   public Progress completed(long rows) {
-    return new Progress(1, rows, estimatedCalls, calls, failedRows, activeSeconds, null, timeSpent);
+    return new Progress(
+        1, rows, estimatedCalls, calls, failedRows, activeSeconds, null, timeSpent, group);
   }
 
   /**
@@ -99,7 +127,9 @@ public record Progress(
         calls,
         fraction == 0 ? earlier.failedRows : failedRows,
         earlier.activeSeconds + (waitingFor == null ? elapsed.toNanos() / 1e9 : 0),
-        waitingFor);
+        waitingFor,
+        Map.of(),
+        group);
   }
 
   /** At the pace so far, once there is one. */

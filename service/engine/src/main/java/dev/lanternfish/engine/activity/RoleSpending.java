@@ -2,15 +2,20 @@ package dev.lanternfish.engine.activity;
 
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ResourceGroup;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.model.CallStats;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 
 /**
- * What a role and all its members spent on one UTC day, which is what its daily_model_cost binds.
- * It is written as a {@link UsageEntry} is, and with it.
+ * What a role and all its members spent on one UTC day, which is what its daily_model_cost binds,
+ * or what a resource group spent in one month. It is written as a {@link UsageEntry} is, and with
+ * it.
  *
  * @param spent by each life of a coordinator
  * @param ceilings the total up to which each may go, while it runs statements under the limit
@@ -18,10 +23,40 @@ import java.util.function.LongPredicate;
 record RoleSpending(Key of, Map<Long, Double> spent, Map<Long, Double> ceilings) {
   static final Keyspace<RoleSpending> KEYSPACE = Keyspace.of("spending", RoleSpending.class);
 
-  /** With the role's id, so that a name that is used again inherits nothing. */
-  record Key(LocalDate day, String role, long id) {
+  /**
+   * With an id, so that a name that is used again inherits nothing.
+   *
+   * @param monthly whether {@code role} names a resource group, and {@code day} begins a month
+   */
+  record Key(LocalDate day, String role, long id, boolean monthly) {
+    static Key of(RoleEntry role, LocalDate day) {
+      return new Key(day, role.name(), role.id(), false);
+    }
+
+    static Key of(ResourceGroup group, LocalDate day) {
+      return new Key(day.withDayOfMonth(1), group.name(), group.id(), true);
+    }
+
+    boolean endedBefore(LocalDate other) {
+      return day.isBefore(monthly ? other.withDayOfMonth(1) : other);
+    }
+
+    /** Empty if it has none, or is gone. */
+    Optional<Double> limit(CatalogView catalog) {
+      return monthly
+          ? ResourceGroup.find(catalog, role).map(ResourceGroup::monthlyModelCost)
+          : catalog.get(Keyspace.ROLES, role).map(RoleEntry::dailyModelCost);
+    }
+
+    String limitName() {
+      return (monthly ? "monthly_model_cost of resource group" : "daily_model_cost of")
+          + " \""
+          + role
+          + '"';
+    }
+
     String path() {
-      return Keyspace.path(day.toString(), id + "-" + role);
+      return Keyspace.path((monthly ? YearMonth.from(day) : day).toString(), id + "-" + role);
     }
   }
 
@@ -32,7 +67,7 @@ record RoleSpending(Key of, Map<Long, Double> spent, Map<Long, Double> ceilings)
         .orElseGet(
             () -> {
               double earlier =
-                  key.id() != 0
+                  key.id() != 0 || key.monthly()
                       ? 0
                       : UsageEntry.read(catalog, key.day(), key.role(), 0)
                           .byModel()

@@ -5,14 +5,17 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -73,6 +76,10 @@ public final class TrackedStatement {
   private volatile @Nullable Supplier<CompletableFuture<?>> recordStart;
   private volatile @Nullable CompletableFuture<?> startRecord;
   private volatile @Nullable String waitingFor;
+  private volatile @Nullable Workload workload;
+  private final Object holding = new Object();
+  private volatile @Nullable String heldFor;
+  private volatile Demand ofEndedPlans = Demand.NONE;
   private Progress shown;
   private long shownNanos = System.nanoTime();
   private volatile @Nullable Failure failure;
@@ -118,6 +125,38 @@ public final class TrackedStatement {
 
   public boolean isJob() {
     return job != null;
+  }
+
+  /** For whom it runs. The first catalog that it is asked with decides that. */
+  public Workload workload(CatalogView catalog) {
+    Workload known = workload;
+    if (known == null) {
+      ResourceGroup group = ResourceGroup.of(catalog, user);
+      known = new Workload(group.name(), group.weight(), user, isJob());
+      workload = known;
+    }
+    return known;
+  }
+
+  /** That of its running plan, with what all its plans have used. */
+  Demand demand() {
+    Demand ended = ofEndedPlans;
+    return running instanceof Execution execution ? execution.demand().after(ended) : ended;
+  }
+
+  /** Whether any of its plans so far calls models. */
+  boolean isCalling() {
+    return runs.stream().anyMatch(run -> !run.plan().plan().callSites().isEmpty());
+  }
+
+  /** Holds its present and later plans for this reason, or with null lets them go on. */
+  void holdFor(@Nullable String reason) {
+    synchronized (holding) {
+      heldFor = reason;
+      if (running instanceof Execution execution) {
+        execution.setHeld(reason != null);
+      }
+    }
   }
 
   /** Notes something that the statement uses. */
@@ -231,7 +270,10 @@ public final class TrackedStatement {
   /** Follows an execution until {@link #detach}. */
   public void attach(PlannedQuery plan, Execution execution, Purpose purpose) {
     runs.add(new Run(plan, execution::stats, purpose));
-    running = execution;
+    synchronized (holding) {
+      running = execution;
+      execution.setHeld(heldFor != null);
+    }
     waitingFor = null;
     Supplier<CompletableFuture<?>> action = recordStart;
     if (action != null && StatementRecords.readsTable(plan, needs)) {
@@ -249,6 +291,7 @@ public final class TrackedStatement {
     if (execution != null) {
       running = null;
       execution.close();
+      ofEndedPlans = ofEndedPlans.after(execution.demand());
       ExecutionStats last = execution.stats();
       runs.set(
           runs.size() - 1, new Run(runs.getLast().plan(), () -> last, runs.getLast().purpose()));
@@ -336,7 +379,10 @@ public final class TrackedStatement {
       failedRows = run.plan().plan().callSites().isEmpty() ? failedRows : stats.failedRows();
       estimatedCalls = Math.max(estimatedCalls, run.plan().estimatedCalls());
     }
-    return new Progress(fraction, rowsDone, estimatedCalls, calls, failedRows, 0, waiting);
+    waiting = heldFor instanceof String reason ? reason : waiting;
+    String group = workload instanceof Workload known ? known.group() : null;
+    return new Progress(
+        fraction, rowsDone, estimatedCalls, calls, failedRows, 0, waiting, Map.of(), group);
   }
 
   /** What each call site has used, leaving out the earlier runs of a job. */
@@ -392,7 +438,7 @@ public final class TrackedStatement {
         user,
         job,
         sql,
-        state(stats != null && stats.queued()),
+        state(heldFor != null || (stats != null && stats.queued())),
         started,
         ended,
         rows,

@@ -2,7 +2,7 @@ package dev.lanternfish.engine.activity;
 
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
-import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.engine.coordination.Coordinators;
@@ -15,9 +15,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Adds up the statements' bills by day: for each user and model, and for each role. Thread-safe.
+ * Adds up the statements' bills by day: for each user and model, and for each role. It adds them up
+ * by month for each resource group. Thread-safe.
  */
 public final class UsageLedger {
   private static final int RETENTION_DAYS = 35;
@@ -60,7 +62,7 @@ public final class UsageLedger {
       // Yesterday's are kept, in case the clock steps back over midnight.
       LocalDate oldest = today().minusDays(1);
       byUser.keySet().removeIf(key -> key.day().isBefore(oldest) && !users.contains(key));
-      byRole.keySet().removeIf(key -> key.day().isBefore(oldest) && !roles.contains(key));
+      byRole.keySet().removeIf(key -> key.endedBefore(oldest) && !roles.contains(key));
     }
     if (users.isEmpty() && roles.isEmpty()) {
       return;
@@ -99,25 +101,31 @@ public final class UsageLedger {
               .filter(entry -> entry.day().isBefore(today.minusDays(RETENTION_DAYS)))
               .forEach(entry -> draft.remove(UsageEntry.KEYSPACE, entry.key()));
           ofRoles.stream()
-              .filter(entry -> entry.of().day().isBefore(today.minusDays(1)))
+              .filter(entry -> entry.of().endedBefore(today.minusDays(1)))
               .forEach(entry -> draft.remove(RoleSpending.KEYSPACE, entry.of().path()));
         };
     catalog.commit(expire::changeOf);
   }
 
-  /** {@code roles} are the user and all the roles that they belong to. */
+  /** What each resource group has spent this month, on the whole cluster and up to now. */
+  public ToDoubleFunction<ResourceGroup> spentThisMonth() {
+    coordinators.askAll(SAVE, true);
+    var newest = new CatalogView(catalog.snapshot());
+    return group -> RoleSpending.read(newest, RoleSpending.Key.of(group, today())).total();
+  }
+
+  /** {@code payers} are the user, all their roles, and the statement's resource group. */
   synchronized void add(
-      StatementContext statement, List<RoleEntry> roles, String model, CallStats more) {
+      StatementContext statement, List<RoleSpending.Key> payers, String model, CallStats more) {
     var day = new UserDay(today(), statement.user(), statement.models().userSalt());
     byUser.computeIfAbsent(day, _ -> new HashMap<>()).merge(model, more, CallStats::plus);
     unsavedUsers.add(day);
-    charge(roles, more.cost());
+    charge(payers, more.cost());
   }
 
-  /** Counts money against the roles' limits alone. */
-  synchronized void charge(List<RoleEntry> roles, double cost) {
-    for (RoleEntry role : roles) {
-      var key = new RoleSpending.Key(today(), role.name(), role.id());
+  /** Counts money against the payers' limits alone. */
+  synchronized void charge(List<RoleSpending.Key> payers, double cost) {
+    for (RoleSpending.Key key : payers) {
       byRole.merge(key, cost, Double::sum);
       byRole.merge(key, 0.0, Math::max);
       unsavedRoles.add(key);

@@ -12,6 +12,7 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.catalog.settings.Options;
@@ -54,6 +55,10 @@ public final class AccessCommands {
     return switch (statement) {
       case CreateRole create -> create(create);
       case AlterRole alter -> alter(alter);
+      case AlterRoleSetting alter when alter.setting().equals(ResourceGroup.ROLE_OPTION) -> {
+        new ResourceGroupCommands(scope).assign(alter.name(), alter.value());
+        yield "ALTER ROLE";
+      }
       case AlterRoleSetting alter -> alterSetting(alter);
       case DropRoles drop -> drop(drop);
       case Grant grant -> {
@@ -91,6 +96,11 @@ public final class AccessCommands {
         drop.roles().forEach(role -> new Ownership(scope).drop(role, drop.cascade()));
         yield "DROP OWNED";
       }
+      case AccessStatement.CreateResourceGroup create ->
+          new ResourceGroupCommands(scope).create(create);
+      case AccessStatement.AlterResourceGroup alter ->
+          new ResourceGroupCommands(scope).alter(alter);
+      case AccessStatement.DropResourceGroup drop -> new ResourceGroupCommands(scope).drop(drop);
       case AccessStatement.AlterSystem alter -> {
         scope.change(catalog -> ClusterSetting.named(alter.setting()).set(catalog, alter.value()));
         yield "ALTER SYSTEM";

@@ -58,6 +58,10 @@ public final class Coordinators {
     return membership.leader().filter(self().name()::equals).isPresent();
   }
 
+  public Optional<Peer> leader() {
+    return membership.leader().flatMap(membership::member).map(Member::peer);
+  }
+
   /** Fails at once, so that the client moves to another coordinator. */
   public void checkNotCutOff() {
     if (isCutOff()) {

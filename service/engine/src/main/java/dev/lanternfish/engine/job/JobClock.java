@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.job;
 
 import dev.lanternfish.calls.spending.Bottleneck;
+import dev.lanternfish.engine.activity.Admission;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -17,6 +18,7 @@ final class JobClock {
     STORE("the store"),
     WORKERS("a worker"),
     MEMORY("memory"),
+    QUEUE(Admission.WAIT),
     OTHER_WRITERS("other writers");
 
     /** How a reason for waiting begins. */

@@ -75,6 +75,7 @@ public record Executions(StatementScope scope) {
                     new RequiredPrivilege.AnswersKept(
                         model.name(), model.origin().generation(), model.cacheGeneration())));
     boolean looksUp = purpose.kind() == Purpose.Kind.LOOK_UP;
+    scope.services().admission().enter(scope.tracked(), scope.workload());
     if (asks && !looksUp) {
       scope.services().limits().admit(scope.tracked());
     }

@@ -4,6 +4,7 @@ import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.engine.activity.Admission;
 import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.activity.StatementTracker;
 import dev.lanternfish.engine.activity.UsageLedger;
@@ -31,6 +32,7 @@ public record Services(
     AuditLog audit,
     UsageLedger usage,
     DailyLimits limits,
+    Admission admission,
     SystemCatalog system) {
   /**
    * The statements that use them are stopped first, or one could end with two answers to a text.

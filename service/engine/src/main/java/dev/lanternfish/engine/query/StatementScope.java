@@ -15,6 +15,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.scheduler.Submitter;
@@ -191,6 +192,10 @@ public record StatementScope(
     return condition;
   }
 
+  Workload workload() {
+    return tracked.workload(caller.definitions());
+  }
+
   /** What the nodes are told about the statement, with the budgets that it has left. */
   public StatementContext context() {
     return context(caller.settings().models().cache());
@@ -202,8 +207,7 @@ public record StatementScope(
     return new StatementContext(
         tracked.id(),
         services.coordinators().self().name(),
-        user(),
-        tracked.isJob(),
+        workload(),
         caller.now(),
         settings.timeZone(),
         new ModelSettings(

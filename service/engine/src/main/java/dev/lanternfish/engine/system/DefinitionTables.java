@@ -124,7 +124,8 @@ final class DefinitionTables {
         .bool("can_login", RoleEntry::login)
         .bool("administrator", RoleEntry::superuser)
         .column("member_of", SqlType.arrayOf(SqlType.TEXT), role -> List.copyOf(role.memberOf()))
-        .number("daily_model_cost", RoleEntry::dailyModelCost);
+        .number("daily_model_cost", RoleEntry::dailyModelCost)
+        .text("resource_group", RoleEntry::resourceGroup);
   }
 
   private record Made(RelationInfo table, Provenance.Commit commit, Provenance.Call call) {}

@@ -8,6 +8,7 @@ import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.activity.Admission;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
@@ -32,6 +33,13 @@ final class SystemTables {
   private record Site(QueryInfo query, QueryInfo.SiteUsage usage) {}
 
   private record Job(JobEntry entry, String sql) {
+    boolean isQueued() {
+      return running()
+          .map(Progress::waitingFor)
+          .filter(why -> why.startsWith(Admission.WAIT))
+          .isPresent();
+    }
+
     Optional<Progress> running() {
       return Optional.of(entry.progress()).filter(_ -> entry.state() == JobEntry.State.RUNNING);
     }
@@ -47,7 +55,15 @@ final class SystemTables {
 
   static List<BuiltInTable<?>> all() {
     return List.of(
-        queries(), plans(), callSites(), jobs(), jobTime(), schedules(), nodes(), usage());
+        queries(),
+        plans(),
+        callSites(),
+        jobs(),
+        jobTime(),
+        schedules(),
+        nodes(),
+        usage(),
+        ResourceGroupTable.table());
   }
 
   private static List<QueryInfo> queries(StatementScope scope, boolean withPlans) {
@@ -67,7 +83,8 @@ final class SystemTables {
         .text("job", QueryInfo::job)
         .text("coordinator", QueryInfo::coordinator)
         .instant("started_at", QueryInfo::started)
-        .instant("ended_at", QueryInfo::ended);
+        .instant("ended_at", QueryInfo::ended)
+        .text("resource_group", query -> query.progress().group());
   }
 
   private static BuiltInTable<Job> jobs() {
@@ -77,7 +94,7 @@ final class SystemTables {
                 (scope, jobs) ->
                     jobs.stream().map(job -> new Job(job, Jobs.sql(scope, job))).toList())
             .text("name", job -> job.entry().name())
-            .text("state", job -> job.entry().state())
+            .text("state", job -> job.isQueued() ? QueryInfo.State.QUEUED : job.entry().state())
             .bigint(
                 "rows",
                 job ->
@@ -93,7 +110,8 @@ final class SystemTables {
         .instant("ended_at", job -> job.entry().ended())
         .text("waiting_for", job -> job.running().map(Progress::waitingFor).orElse(null))
         .number("active_seconds", job -> job.entry().progress().activeSeconds())
-        .number("seconds_left", job -> job.running().map(Progress::secondsLeft).orElse(null));
+        .number("seconds_left", job -> job.running().map(Progress::secondsLeft).orElse(null))
+        .text("resource_group", job -> job.entry().progress().group());
   }
 
   private static BuiltInTable<JobTime> jobTime() {

@@ -70,6 +70,7 @@ class JobEndingsTest {
           null,
           null,
           null,
+          null,
           null);
 
   private ScriptedCoordinator.Plan plan;

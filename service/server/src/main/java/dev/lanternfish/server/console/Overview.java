@@ -67,6 +67,8 @@ SELECT query_id, user_name, query_tag, job, left(sql, 300) AS sql, extract(epoch
 
   private static final String SPEND =
       "SELECT * FROM system.usage WHERE day = (now() AT TIME ZONE 'UTC')::date ORDER BY cost DESC, calls DESC";
+  private static final String GROUPS = "SELECT * FROM system.resource_groups ORDER BY name";
+
   private static final String NODES =
       "SELECT * FROM system.nodes ORDER BY role, length(name), name";
 
@@ -95,6 +97,8 @@ SELECT query_id, user_name, query_tag, job, left(sql, 300) AS sql, extract(epoch
           Rows.of(session.query(SCHEDULES)),
           "spend",
           Rows.of(session.query(SPEND)),
+          "groups",
+          Rows.of(session.query(GROUPS)),
           "nodes",
           Rows.of(session.query(NODES)),
           "missingNodes",

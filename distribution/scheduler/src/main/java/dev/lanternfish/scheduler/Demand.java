@@ -1,0 +1,37 @@
+package dev.lanternfish.scheduler;
+
+/**
+ * What a running plan asks of the cluster, by which its statement is admitted.
+ *
+ * @param processorSeconds how long its drivers have run, on all nodes together
+ * @param load the part of the cluster's cores, from 0 to 1, that it would keep busy if it were
+ *     alone
+ * @param unread whether its client has stopped taking rows
+ * @param expectedSeconds the processor time that all of it will take at its pace so far. It is 0
+ *     unless the plan reads much, and could begin again at no other cost
+ */
+public record Demand(
+    double processorSeconds,
+    double load,
+    long calls,
+    boolean lacksMemory,
+    boolean unread,
+    double expectedSeconds) {
+  public static final Demand NONE = new Demand(0, 0, 0, false, false, 0);
+
+  /** Whether it waits for something that may come only after other statements have ended. */
+  public boolean stalled() {
+    return lacksMemory || unread;
+  }
+
+  /** With what the statement's earlier plans used. */
+  public Demand after(Demand earlier) {
+    return new Demand(
+        processorSeconds + earlier.processorSeconds,
+        load,
+        calls + earlier.calls,
+        lacksMemory,
+        unread,
+        expectedSeconds);
+  }
+}

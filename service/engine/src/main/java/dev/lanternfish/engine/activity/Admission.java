@@ -1,0 +1,164 @@
+package dev.lanternfish.engine.activity;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ResourceGroup;
+import dev.lanternfish.core.statement.Workload;
+import dev.lanternfish.engine.activity.Places.Claim;
+import dev.lanternfish.engine.coordination.Coordinators;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.store.catalog.Catalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * Makes large statements take turns, across all coordinators. A statement starts at once, and
+ * claims one of the {@link Places} only when it has proved large. It is held if it gets none. A job
+ * claims its place before it starts.
+ *
+ * <p>The leader decides, from the claims of every coordinator, so a new leader has nothing to
+ * recover. A place belongs to the whole statement, so that none of its plans waits for another. A
+ * statement that waits for its client or for memory gives its place up, so no wait goes round in a
+ * circle. See journal/fair-shares.md. Thread-safe.
+ */
+public final class Admission {
+  public static final Duration INTERVAL = Duration.ofMillis(100);
+
+  /** How the reason begins for which a held statement waits. */
+  public static final String WAIT = "its turn";
+
+  private static final Method<Boolean, Boolean> DECIDE =
+      new Method<>("admission.decide", Boolean.class, Boolean.class, Coordinators.PATIENCE);
+  private static final Method<Boolean, Claim[]> CLAIMS =
+      new Method<>("admission.claims", Boolean.class, Claim[].class, Coordinators.TIMEOUT);
+  private static final Method<String[], Boolean> GRANT =
+      new Method<>("admission.grant", String[].class, Boolean.class, Coordinators.TIMEOUT);
+  private static final Method<Boolean, GroupUse[]> USE =
+      new Method<>("admission.use", Boolean.class, GroupUse[].class, Coordinators.TIMEOUT);
+
+  private final Catalog catalog;
+  private final Coordinators coordinators;
+  private final Map<TrackedStatement, Applicant> applicants = new ConcurrentHashMap<>();
+  private final Object deciding = new Object();
+
+  public Admission(Catalog catalog, Coordinators coordinators) {
+    this.catalog = catalog;
+    this.coordinators = coordinators;
+    coordinators.answer(DECIDE, _ -> decide());
+    coordinators.answer(
+        CLAIMS,
+        _ ->
+            applicants.values().stream()
+                .flatMap(each -> each.claim().stream())
+                .toArray(Claim[]::new));
+    coordinators.answer(GRANT, ids -> place(Set.copyOf(List.of(ids))));
+    coordinators.answer(
+        USE,
+        _ ->
+            total(applicants.values().stream().map(Applicant::use))
+                .values()
+                .toArray(GroupUse[]::new));
+  }
+
+  /** Call it before each of a statement's plans. It blocks while a job has no place. */
+  public void enter(TrackedStatement tracked, Workload workload) {
+    if (applicants.containsKey(tracked)) {
+      return;
+    }
+    var applicant = new Applicant(tracked, workload);
+    applicants.put(tracked, applicant);
+    tracked.whenEnded(() -> applicants.remove(tracked));
+    if (workload.job() && maxRunning(workload.group()) == Integer.MAX_VALUE) {
+      applicant.place();
+    } else if (workload.job()) {
+      applicant.hold(reasonToWait(workload));
+      tracked.await(applicant.firstPlaced());
+    }
+  }
+
+  /** What each group that has statements is using, on all coordinators. Blocks. */
+  public Map<String, GroupUse> use() {
+    return total(coordinators.askEvery(USE, true).stream().flatMap(Arrays::stream));
+  }
+
+  private static Map<String, GroupUse> total(Stream<GroupUse> parts) {
+    return parts.collect(toMap(GroupUse::group, use -> use, GroupUse::plus));
+  }
+
+  /**
+   * Finds the statements that need a place, asks for those, and holds the ones that get none. One
+   * thread calls it, every {@link #INTERVAL}.
+   */
+  public void review() {
+    List<Applicant> all = new ArrayList<>(applicants.values());
+    all.forEach(Applicant::measure);
+    // A user's head start goes to the statements that have used least.
+    all.sort(Comparator.comparingDouble(Applicant::processorSeconds));
+    Map<String, Double> secondsByUser = new HashMap<>();
+    for (Applicant each : all) {
+      each.judge(secondsByUser.merge(each.workload.user(), each.processorSeconds(), Double::sum));
+    }
+    all.removeIf(each -> !each.lacksPlace());
+    if (all.isEmpty()) {
+      return;
+    }
+    boolean decided =
+        coordinators
+            .leader()
+            .flatMap(leader -> coordinators.ask(leader, DECIDE, true).join())
+            .orElse(false);
+    for (Applicant each : all) {
+      // Without a leader, only a limit that an administrator has set holds anything back.
+      if (decided || maxRunning(each.workload.group()) < Integer.MAX_VALUE) {
+        each.hold(reasonToWait(each.workload));
+      }
+    }
+  }
+
+  private boolean decide() {
+    synchronized (deciding) {
+      List<Claim> claims =
+          coordinators.askEvery(CLAIMS, true).stream().flatMap(Arrays::stream).toList();
+      if (!coordinators.isLeader()) {
+        return false;
+      }
+      Map<String, Integer> limits = new HashMap<>();
+      List<String> granted =
+          Places.grant(claims, group -> limits.computeIfAbsent(group, this::maxRunning));
+      if (!granted.isEmpty()) {
+        coordinators.askEvery(GRANT, granted.toArray(String[]::new));
+      }
+      return true;
+    }
+  }
+
+  private boolean place(Set<String> ids) {
+    applicants.forEach(
+        (tracked, applicant) -> {
+          if (ids.contains(tracked.id())) {
+            applicant.place();
+          }
+        });
+    return true;
+  }
+
+  private int maxRunning(String group) {
+    return ResourceGroup.find(new CatalogView(catalog.cached()), group)
+        .map(ResourceGroup::maxRunning)
+        .orElse(Integer.MAX_VALUE);
+  }
+
+  private static String reasonToWait(Workload workload) {
+    return "%s among the large statements and jobs of resource group \"%s\""
+        .formatted(WAIT, workload.group());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.lanternfish.engine.activity;
+
+import dev.lanternfish.core.statement.HeadStart;
+import dev.lanternfish.core.statement.Workload;
+import dev.lanternfish.scheduler.Demand;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** One statement, as {@link Admission} follows it. Thread-safe. */
+final class Applicant {
+
+  /** One that makes no calls, and has used no core for so long, waits for its client's input. */
+  private static final long UNUSED_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The timers of a statement that does nothing come to less load than this. */
+  private static final double NO_LOAD = 1e-4;
+
+  /**
+   * Of its load, at each review. It fades slowly, since one that resumes takes a while to report.
+   */
+  private static final double LOAD_KEPT = 0.98;
+
+  private enum State {
+    /** It is small, or stalled, and needs no place. */
+    FREE,
+    /** It needs a place, and runs on until it is refused one. */
+    CLAIMING,
+    HELD,
+    PLACED
+  }
+
+  final Workload workload;
+  private final TrackedStatement tracked;
+  private final CompletableFuture<Void> firstPlaced = new CompletableFuture<>();
+  private State state;
+  private Demand demand = Demand.NONE;
+  private boolean large;
+
+  /** The highest load that it has had lately, or before it was held. */
+  private double load;
+
+  private long busyNanos = System.nanoTime();
+
+  Applicant(TrackedStatement tracked, Workload workload) {
+    this.tracked = tracked;
+    this.workload = workload;
+    state = workload.job() ? State.CLAIMING : State.FREE;
+  }
+
+  void measure() {
+    Demand latest = tracked.demand();
+    synchronized (this) {
+      demand = latest;
+      if (state == State.HELD || latest.load() > NO_LOAD || tracked.isCalling()) {
+        busyNanos = System.nanoTime();
+      }
+      if (state != State.HELD) {
+        load = Math.max(latest.load(), load * LOAD_KEPT);
+      }
+    }
+  }
+
+  synchronized double processorSeconds() {
+    return demand.processorSeconds();
+  }
+
+  /**
+   * Decides whether it needs a place.
+   *
+   * @param usersSeconds the processor time of this statement and its user's smaller ones. Once that
+   *     is a whole head start, it is enough that this one is on course to be large
+   */
+  synchronized void judge(double usersSeconds) {
+    if (workload.job()) {
+      return;
+    }
+    large |=
+        demand.calls() >= HeadStart.CALLS
+            || demand.processorSeconds() >= HeadStart.PROCESSOR_SECONDS
+            || Math.min(usersSeconds, demand.expectedSeconds()) >= HeadStart.PROCESSOR_SECONDS;
+    boolean stalled = demand.stalled() || System.nanoTime() - busyNanos > UNUSED_NANOS;
+    if (stalled && state != State.HELD) {
+      state = State.FREE;
+    } else if (large && state == State.FREE) {
+      state = State.CLAIMING;
+    }
+  }
+
+  synchronized boolean lacksPlace() {
+    return state == State.CLAIMING || (state == State.HELD && !demand.stalled());
+  }
+
+  synchronized Optional<Places.Claim> claim() {
+    return lacksPlace() || state == State.PLACED
+        ? Optional.of(new Places.Claim(tracked.id(), workload, load, state == State.PLACED))
+        : Optional.empty();
+  }
+
+  synchronized void place() {
+    state = State.PLACED;
+    tracked.holdFor(null);
+    firstPlaced.complete(null);
+  }
+
+  /** Does nothing if it has got a place meanwhile. */
+  synchronized void hold(String reason) {
+    if (state == State.CLAIMING) {
+      state = State.HELD;
+      tracked.holdFor(reason);
+    }
+  }
+
+  CompletableFuture<Void> firstPlaced() {
+    return firstPlaced;
+  }
+
+  synchronized GroupUse use() {
+    int queued = state == State.HELD || demand.lacksMemory() ? 1 : 0;
+    return new GroupUse(
+        workload.group(),
+        1 - queued,
+        state == State.PLACED ? 1 : 0,
+        queued,
+        demand.processorSeconds(),
+        demand.calls());
+  }
+}

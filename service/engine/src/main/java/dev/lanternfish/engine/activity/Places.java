@@ -1,0 +1,116 @@
+package dev.lanternfish.engine.activity;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import dev.lanternfish.core.statement.Workload;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+
+/**
+ * Decides which large statements may run, from all that ask to. It keeps nothing between decisions.
+ *
+ * <p>A group runs at most its {@code max_running}. Within that, a user may start statements until
+ * those would keep the user's share of the cores busy a few times over. More would only hold memory
+ * and put off the end of each. A user who runs none may always start one.
+ */
+final class Places {
+
+  /** How many times over the running statements could use the cores. */
+  static final double OVERCOMMIT = 4;
+
+  /** A statement with less load than this waits for something else, such as a gateway. */
+  static final double SLIGHT_LOAD = 0.01;
+
+  /**
+   * A large statement or a job.
+   *
+   * @param id of two, the lesser was submitted earlier, or in the same second
+   * @param load see {@link dev.lanternfish.scheduler.Demand#load}
+   * @param placed whether it has been allowed to run
+   */
+  record Claim(String id, Workload workload, double load, boolean placed) {
+    private String group() {
+      return workload.group();
+    }
+
+    private String user() {
+      return workload.user();
+    }
+
+    private boolean needsCores() {
+      return load >= SLIGHT_LOAD && !workload.job();
+    }
+  }
+
+  private final Multiset<String> runningByGroup = HashMultiset.create();
+  private final Multiset<String> runningByUser = HashMultiset.create();
+  private final Map<String, Double> loadByUser = new HashMap<>();
+
+  /** The groups that need cores, with their weights and with their users who do. */
+  private final Map<String, Integer> weights = new HashMap<>();
+
+  private final SetMultimap<String, String> users = HashMultimap.create();
+
+  private Places(Collection<Claim> claims) {
+    for (Claim claim : claims) {
+      if (claim.needsCores()) {
+        weights.put(claim.group(), claim.workload.weight());
+        users.put(claim.group(), claim.user());
+      }
+      if (claim.placed) {
+        count(claim);
+      }
+    }
+  }
+
+  /**
+   * The ids of the claims that get a place now. A group's free place goes to the user who runs
+   * fewest, and then to the oldest claim.
+   */
+  static List<String> grant(Collection<Claim> claims, ToIntFunction<String> maxRunning) {
+    Places places = new Places(claims);
+    List<Claim> waiting = new ArrayList<>(claims);
+    List<String> granted = new ArrayList<>();
+    Comparator<Claim> order =
+        Comparator.<Claim>comparingInt(claim -> places.runningByUser.count(claim.user()))
+            .thenComparing(Claim::id);
+    while (true) {
+      waiting.removeIf(
+          claim -> claim.placed || !places.hasRoomFor(claim, maxRunning.applyAsInt(claim.group())));
+      if (waiting.isEmpty()) {
+        return granted;
+      }
+      Claim next = Collections.min(waiting, order);
+      waiting.remove(next);
+      places.count(next);
+      granted.add(next.id);
+    }
+  }
+
+  private void count(Claim claim) {
+    runningByGroup.add(claim.group());
+    runningByUser.add(claim.user());
+    if (claim.needsCores()) {
+      loadByUser.merge(claim.user(), claim.load, Double::sum);
+    }
+  }
+
+  private boolean hasRoomFor(Claim claim, int maxRunning) {
+    return runningByGroup.count(claim.group()) < maxRunning
+        && (!claim.needsCores()
+            || loadByUser.getOrDefault(claim.user(), 0.0) < OVERCOMMIT * shareOfUser(claim));
+  }
+
+  private double shareOfUser(Claim claim) {
+    double allWeights = weights.values().stream().mapToDouble(Integer::doubleValue).sum();
+    return claim.workload.weight() / allWeights / users.get(claim.group()).size();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.lanternfish.engine.system;
+
+import com.google.common.base.Suppliers;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.ResourceGroup;
+import dev.lanternfish.engine.activity.GroupUse;
+import dev.lanternfish.engine.query.StatementScope;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+
+/** system.resource_groups. A user sees their own group, and an administrator all of them. */
+final class ResourceGroupTable {
+
+  /** The figures cost a question to every coordinator, so they are fetched only if wanted. */
+  private record Row(
+      ResourceGroup group,
+      Supplier<Map<String, GroupUse>> uses,
+      Supplier<ToDoubleFunction<ResourceGroup>> spent) {
+    GroupUse use() {
+      return uses.get().getOrDefault(group.name(), GroupUse.none(group.name()));
+    }
+  }
+
+  private ResourceGroupTable() {}
+
+  static BuiltInTable<?> table() {
+    return BuiltInTable.inSystem("resource_groups", ResourceGroupTable::rows)
+        .text("name", row -> row.group().name())
+        .integer("weight", row -> row.group().weight())
+        .integer("max_running", row -> row.group().maxRunning())
+        .number("monthly_model_cost", row -> row.group().monthlyModelCost())
+        .number("cost_this_month", row -> row.spent().get().applyAsDouble(row.group()))
+        .integer("running", row -> row.use().running())
+        .integer("running_large", row -> row.use().large())
+        .integer("queued", row -> row.use().queued())
+        .number("processor_seconds", row -> row.use().processorSeconds())
+        .bigint("calls", row -> row.use().calls());
+  }
+
+  private static List<Row> rows(StatementScope scope) {
+    Principal viewer = scope.principal();
+    List<ResourceGroup> groups =
+        viewer.administrator()
+            ? ResourceGroup.all(scope.catalog())
+            : List.of(ResourceGroup.of(scope.catalog(), viewer.name()));
+    var uses = Suppliers.memoize(scope.services().admission()::use);
+    var spent = Suppliers.memoize(scope.services().usage()::spentThisMonth);
+    return groups.stream().map(group -> new Row(group, uses, spent)).toList();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.lanternfish.engine.activity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.statement.Workload;
+import dev.lanternfish.engine.activity.Places.Claim;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PlacesTest {
+  private final List<Claim> claims = new ArrayList<>();
+
+  private void claim(Workload workload, int placed, int waiting, double load) {
+    for (int i = 0; i < placed + waiting; i++) {
+      claims.add(new Claim(workload.user() + i, workload, load, i < placed));
+    }
+  }
+
+  private static Workload user(String name) {
+    return new Workload("team", 1, name, false);
+  }
+
+  private List<String> granted(int maxRunning) {
+    return Places.grant(claims, _ -> maxRunning);
+  }
+
+  @Test
+  void onlyAFewScansThatEachFillTheCoresRunAtOnce() {
+    claim(user("ana"), 1, 8, 1);
+    assertThat(granted(100)).containsExactly("ana1", "ana2", "ana3");
+  }
+
+  @Test
+  void aUserGetsTheirShareOfPlacesHoweverManyOthersHold() {
+    claim(user("ana"), 4, 5, 1);
+    claim(new Workload("heavy", 3, "bo", false), 0, 9, 1);
+    assertThat(granted(100)).containsExactly("bo0", "bo1", "bo2");
+  }
+
+  @Test
+  void jobsAndStatementsThatWaitForAGatewayNeedNoCores() {
+    claim(user("ana"), 4, 0, 1);
+    claims.add(new Claim("calling", user("ana"), 0.001, false));
+    claims.add(new Claim("job", new Workload("team", 1, "ana", true), 1, false));
+    assertThat(granted(100)).containsExactly("calling", "job");
+    assertThat(granted(4)).isEmpty();
+  }
+
+  @Test
+  void aGroupsFreePlacesGoToTheUsersWhoRunFewest() {
+    claim(user("ana"), 2, 5, 0);
+    claim(user("bo"), 0, 5, 0);
+    assertThat(granted(5)).containsExactly("bo0", "bo1", "ana2");
+  }
+}

@@ -1,0 +1,257 @@
+package dev.lanternfish.acceptance.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.fakemodel.Answers;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Resource groups, and the turns that large statements take, on two coordinators. */
+@Timeout(180)
+class ResourceGroupsTest {
+  private static final String ENDLESS =
+      "SELECT count(*) FROM tickets, generate_series(1, 1000000 + id) n WHERE md5(body || n) = ''";
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 2).withModels(3000);
+  private static final Rig rig = new Rig(cluster);
+
+  @AutoClose private Sql admin;
+  private final List<Sql> sessions = new ArrayList<>();
+
+  @BeforeAll
+  static void load() throws Exception {
+    rig.createTickets("tickets", 8, 25_000);
+    cluster.gateway().configure(Map.of("tail_share", 0));
+    try (Sql sql = cluster.connect()) {
+      sql.run("GRANT SELECT ON tickets TO PUBLIC; GRANT USAGE ON MODEL small TO PUBLIC");
+      sql.run("GRANT CREATE ON SCHEMA public TO PUBLIC");
+    }
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
+    admin = cluster.connect();
+  }
+
+  @AfterEach
+  void endSessions() throws Exception {
+    for (Sql session : sessions) {
+      end(session);
+    }
+    Rig.eventually()
+        .until(
+            () -> admin.number("SELECT count(*) FROM system.queries WHERE ended_at IS NULL") == 1);
+  }
+
+  private static void end(Sql session) throws SQLException {
+    session.connection().abort(Runnable::run);
+  }
+
+  private Sql login(String user, int coordinator) throws Exception {
+    String port = cluster.nodes().clientEnvironment(coordinator).get("PGPORT");
+    sessions.add(
+        new Sql(
+            DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + port + "/lanternfish", user, user)));
+    return sessions.getLast();
+  }
+
+  /** A user in a group of the same name. */
+  private void createUser(String name, String groupOptions) throws SQLException {
+    admin.run(
+        """
+        CREATE RESOURCE GROUP %1$s WITH (%2$s); CREATE USER %1$s PASSWORD '%1$s';
+        ALTER USER %1$s SET resource_group = '%1$s'"""
+            .formatted(name, groupOptions));
+  }
+
+  private static Future<List<List<String>>> start(Sql session, String query) {
+    return Rig.inBackground(() -> session.rows(query));
+  }
+
+  private void awaitGroup(String name, int large, int queued) {
+    String use =
+        "SELECT running_large, queued FROM system.resource_groups WHERE name = "
+            + Sql.literal(name);
+    Rig.eventually()
+        .untilAsserted(
+            () -> assertThat(admin.rows(use)).containsExactly(List.of("" + large, "" + queued)));
+  }
+
+  private static void assertFails(Sql session, String sql, String state, String words) {
+    assertThatThrownBy(() -> session.run(sql))
+        .hasMessageContaining(words)
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
+  }
+
+  @Test
+  void aUserHasTheirOwnGroupOrElseThatOfTheirNearestRole() throws Exception {
+    admin.run(
+        """
+        CREATE RESOURCE GROUP far WITH (weight = 3, max_running = 2); CREATE RESOURCE GROUP near;
+        CREATE ROLE company; CREATE ROLE team; CREATE USER ana PASSWORD 'ana';
+        GRANT company TO team; GRANT team TO ana""");
+    Sql ana = login("ana", 1);
+    String own =
+        "SELECT q.resource_group, g.weight, g.max_running FROM system.queries q, system.resource_groups g WHERE q.ended_at IS NULL";
+    assertThat(ana.rows(own)).hasToString("[[default, 1, null]]");
+    admin.run("ALTER ROLE company SET resource_group = 'far'");
+    assertThat(ana.rows(own)).hasToString("[[far, 3, 2]]");
+    admin.run("ALTER ROLE team SET resource_group = near");
+    assertThat(ana.rows(own)).hasToString("[[near, 1, null]]");
+    admin.run(
+        "ALTER USER ana SET resource_group = 'far'; ALTER RESOURCE GROUP far RESET (max_running)");
+    assertThat(ana.rows(own)).hasToString("[[far, 3, null]]");
+
+    assertFails(ana, "ALTER USER ana RESET resource_group", "42501", "administrator");
+    assertFails(ana, "SET resource_group = 'near'", "42704", "resource_group");
+    assertFails(admin, "DROP RESOURCE GROUP near", "2BP01", "team");
+    admin.run("ALTER ROLE team RESET resource_group; DROP RESOURCE GROUP near");
+    assertFails(admin, "ALTER ROLE team SET resource_group = near", "42704", "near");
+    assertFails(admin, "DROP RESOURCE GROUP default", "2BP01", "default");
+    assertFails(admin, "CREATE RESOURCE GROUP default", "42710", "default");
+    assertFails(admin, "ALTER RESOURCE GROUP far SET (weight = 0)", "22023", "weight");
+    assertFails(admin, "ALTER RESOURCE GROUP far RESET (height)", "22023", "height");
+  }
+
+  @Test
+  void maxRunningHoldsAcrossCoordinatorsForLargeStatementsAndJobs() throws Exception {
+    createUser("bo", "max_running = 1");
+    Sql first = login("bo", 0);
+    Sql second = login("bo", 1);
+    start(first, ENDLESS);
+    awaitGroup("bo", 1, 0);
+    start(second, ENDLESS);
+    awaitGroup("bo", 1, 1);
+
+    Sql third = login("bo", 1);
+    third.run("SUBMIT JOB copying AS CREATE TABLE copied AS SELECT id FROM tickets");
+    awaitGroup("bo", 1, 2);
+    assertThat(third.rows("SELECT state, resource_group FROM system.jobs"))
+        .containsExactly(List.of("queued", "bo"));
+    assertThat(third.number("SELECT count(*) FROM tickets WHERE body <> ''")).isEqualTo(200_000);
+
+    end(first);
+    awaitGroup("bo", 1, 1);
+    admin.run("ALTER RESOURCE GROUP bo SET (max_running = 2)");
+    assertThat(third.rows("WAIT FOR JOB copying"))
+        .containsExactly(List.of("copying", "committed", "200000"));
+    awaitGroup("bo", 1, 0);
+  }
+
+  @Test
+  void aStatementThatCallsModelsPausesAndPaysForNothingTwice() throws Exception {
+    createUser("cy", "max_running = 1");
+    Sql blocker = login("cy", 0);
+    blocker.run("CREATE TABLE held (id bigint, summary text)");
+    admin.run(
+        """
+        CREATE GATEWAY slow WITH (url = '%s/', requests_per_minute = 1);
+        CREATE MODEL slow WITH (gateway = 'slow'); GRANT USAGE ON MODEL slow TO cy"""
+            .formatted(cluster.gateway().url()));
+    blocker.run(
+        "SUBMIT JOB slow AS CREATE TABLE slow AS SELECT ai_complete(body, model => 'slow') FROM tickets WHERE id < 100");
+    awaitGroup("cy", 1, 0);
+
+    Sql session = login("cy", 1);
+    session.run("SET model_cache = 'off'; SET model_hedging = off");
+    var rows =
+        start(
+            session,
+            "SELECT id, ai_complete('[tag:paused] ' || body) FROM tickets WHERE id <= 12000");
+    awaitGroup("cy", 1, 1);
+    assertThat(Rig.settled(() -> cluster.gateway().stats().tag("paused").arrivals))
+        .isLessThan(12_000);
+
+    blocker.run("CANCEL JOB slow");
+    assertThat(rows.get())
+        .hasSize(12_000)
+        .allMatch(
+            row -> row.get(1).equals(Answers.to("[tag:paused] ticket " + row.getFirst()).text()));
+    assertThat(cluster.gateway().stats().tag("paused").arrivals).isEqualTo(12_000);
+  }
+
+  @Test
+  void aWriteThatMadeWayBeginsAgainAndCommitsEachRowOnce() throws Exception {
+    createUser("di", "max_running = 1");
+    Sql blocker = login("di", 0);
+    start(blocker, ENDLESS);
+    awaitGroup("di", 1, 0);
+
+    // The work doubles until, on this machine, it is large.
+    Sql writer = login("di", 1);
+    String queued = "SELECT queued FROM system.resource_groups WHERE name = 'di'";
+    for (int times = 16; !blocker.connection().isClosed(); times *= 2) {
+      String write =
+          """
+          CREATE TABLE counts%1$d AS SELECT id %% 10 AS digit, count(*) AS found
+          FROM tickets, generate_series(id, id + %1$d - 1) n WHERE md5(body || n) <> '' GROUP BY 1"""
+              .formatted(times);
+      Future<?> written =
+          Rig.inBackground(
+              () -> {
+                writer.run(write);
+                return true;
+              });
+      Rig.eventually().until(() -> written.isDone() || admin.number(queued) == 1);
+      if (!written.isDone()) {
+        end(blocker);
+      }
+      written.get();
+      assertThat(writer.rows("SELECT found FROM counts" + times))
+          .hasSize(10)
+          .containsOnly(List.of("" + 20_000 * times));
+    }
+  }
+
+  @Test
+  void aCursorThatIsNotReadGivesUpItsPlaceToItsOwnSession() throws Exception {
+    createUser("ed", "max_running = 1");
+    Sql session = login("ed", 1);
+    session.run("BEGIN; DECLARE answers CURSOR FOR SELECT id, ai_summarize(body) FROM tickets");
+    Rig.assertOwnAnswers(session.rows("FETCH 4100 FROM answers"));
+    start(session, ENDLESS);
+    String large =
+        "SELECT count(*) FROM system.resource_groups WHERE name = 'ed' AND running = 2 AND running_large = 1 AND processor_seconds > 10";
+    Rig.eventually().until(() -> admin.number(large) == 1);
+  }
+
+  @Test
+  void aGroupsMembersTogetherStayWithinItsMonthlyCost() throws Exception {
+    admin.run(
+        """
+        CREATE MODEL priced WITH (gateway = 'main', input_price = 100, output_price = 100, max_output_tokens = 50);
+        GRANT USAGE ON MODEL priced TO PUBLIC""");
+    createUser("flo", "monthly_model_cost = 2");
+    admin.run("CREATE USER gus PASSWORD 'gus'; ALTER USER gus SET resource_group = flo");
+    String query =
+        "SELECT count(ai_complete(current_user || body, model => 'priced')) FROM tickets";
+    for (var rows : List.of(start(login("flo", 0), query), start(login("gus", 1), query))) {
+      assertThatThrownBy(rows::get)
+          .hasMessageContaining("monthly_model_cost of resource group \"flo\"");
+    }
+    double spent = admin.number("SELECT sum(cost) FROM system.usage WHERE model = 'priced'");
+    assertThat(spent).isBetween(1.5, 2.0);
+    assertThat(
+            admin.number("SELECT cost_this_month FROM system.resource_groups WHERE name = 'flo'"))
+        .isCloseTo(spent, within(1e-6));
+
+    admin.run("ALTER RESOURCE GROUP flo SET (monthly_model_cost = 3)");
+    assertThat(login("gus", 0).number(query + " WHERE id % 20000 = 0")).isEqualTo(10);
+  }
+}
