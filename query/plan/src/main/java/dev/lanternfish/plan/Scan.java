@@ -20,14 +20,24 @@ public record Scan(ScanSource source, List<Integer> columns, @Nullable Expr filt
   /** The hidden bigint column of a table that gives each row's position in its file, from 0. */
   public static final int ROW_POSITION = -2;
 
+  /**
+   * The hidden text column that names the file to which a row was first written. With {@link
+   * #FIRST_POSITION} it is the row's identity, which lasts until the row itself is changed. See
+   * journal/row-identity.md.
+   */
+  public static final int FIRST_FILE = -3;
+
+  /** The hidden bigint column that gives a row's position in its {@link #FIRST_FILE}. */
+  public static final int FIRST_POSITION = -4;
+
   @Override
   public List<SqlType> types() {
     return columns.stream()
         .map(
             column ->
                 switch (column) {
-                  case FILE_PATH -> SqlType.TEXT;
-                  case ROW_POSITION -> SqlType.BIGINT;
+                  case FILE_PATH, FIRST_FILE -> SqlType.TEXT;
+                  case ROW_POSITION, FIRST_POSITION -> SqlType.BIGINT;
                   default -> source.columns().get(column).type();
                 })
         .toList();

@@ -1,8 +1,10 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.planner.calls.KeyRandomAnswers;
 import dev.lanternfish.planner.explain.CallReport;
 import dev.lanternfish.planner.explain.InputSample;
 import dev.lanternfish.planner.explain.PlanText;
@@ -57,6 +59,13 @@ public final class PlannedQuery {
   /** Changes the plan as it stood after a phase, and runs the later phases on the result. */
   public PlannedQuery resume(Phase after, UnaryOperator<Rel> decision) {
     return resume.apply(after, decision);
+  }
+
+  /** See {@link KeyRandomAnswers}. */
+  public PlannedQuery withRandomAnswersKeyedByRow() {
+    return plan.callSites().stream().allMatch(CallSite::repeats)
+        ? this
+        : resume(Phase.PACE, KeyRandomAnswers::apply);
   }
 
   /** The requests expected if no answer is stored, or 0 if that would tell of hidden rows. */

@@ -7,15 +7,12 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.OriginDraws;
 import dev.lanternfish.planner.algebra.RowOrigins;
-import dev.lanternfish.planner.algebra.Terms;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the queries that look at one text of some rows before their statement runs.
@@ -77,7 +74,7 @@ public final class RowSampler {
     List<Term> taken = new ArrayList<>();
     List<Term> outputs = new ArrayList<>(List.of(text.variable()));
     for (Draw draw : draws) {
-      drawn.add(Assignment.of("draw", draw(from.keys(), draw.salt)));
+      drawn.add(Assignment.of("draw", OriginDraws.draw(from.keys(), draw.salt)));
       outputs.add(drawn.getLast().variable());
       taken.add(
           Logic.compare(outputs.getLast(), "<", new Term.Literal(SqlType.DOUBLE, draw.share)));
@@ -86,42 +83,6 @@ public final class RowSampler {
         new Query(
             withText(new Rel.Filter(new Rel.Compute(from.rel(), drawn), Logic.or(taken))),
             outputs));
-  }
-
-  /**
-   * Takes the keys a name and a position at a time, and each pair's draw is the next one's salt.
-   */
-  private static Term draw(List<Variable> origin, long salt) {
-    Term unnamed = new Term.Literal(SqlType.TEXT, "");
-    Deque<Variable> keys = new ArrayDeque<>(origin);
-    Term draw = new Term.Literal(SqlType.DOUBLE, (double) salt);
-    do {
-      Term name =
-          keys.isEmpty() || isPosition(keys.peek())
-              ? unnamed
-              : Logic.coalesce(nameOf(keys.remove()), unnamed);
-      Term position =
-          isPosition(keys.peek())
-              ? Logic.coalesce(keys.remove(), Terms.bigint(-1))
-              : Terms.bigint(0);
-      Term stream = new Term.Call("sample_stream", List.of(name, draw), SqlType.BIGINT);
-      draw = new Term.Call("sample_draw", List.of(stream, position), SqlType.DOUBLE);
-    } while (!keys.isEmpty());
-    return draw;
-  }
-
-  private static boolean isPosition(@Nullable Variable key) {
-    return key != null && key.type().equals(SqlType.BIGINT);
-  }
-
-  /** A stream reads only the last part of a path, so any other key is hashed whole first. */
-  private static Term nameOf(Variable key) {
-    return RowOrigins.isFile(key)
-        ? key
-        : new Term.Call(
-            "md5",
-            List.of(new Term.Call("quote_nullable", List.of(key), SqlType.TEXT)),
-            SqlType.TEXT);
   }
 
   private Rel withText(Rel input) {

@@ -92,7 +92,8 @@ public sealed interface BoundStatement {
     Query positionsIn(List<String> files);
 
     /**
-     * The rows to add, in parts to write one by one, shaped as for {@link Append}.
+     * The rows to add, in parts to write one by one, shaped as for {@link Append}. A part with rows
+     * that only move ends with their identity.
      *
      * @param rewritten the files that they replace
      * @param marked the other files with rows to change, from which those are deleted

@@ -11,6 +11,7 @@ import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.Marking;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.PartitioningOption;
+import dev.lanternfish.tables.iceberg.RowIdentity;
 import dev.lanternfish.tables.iceberg.SmallFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.iceberg.TableScanner;
@@ -87,6 +88,15 @@ public final class Table {
             new TableSink.Descriptor(
                 entry.metadataLocation(), names, metadata.spec().isPartitioned()));
     return new WriteTarget(name().name(), schema().plainColumns(), new String(descriptor, UTF_8));
+  }
+
+  /** For rows that come with their {@link RowIdentity}, which is NULL for a new row. */
+  public WriteTarget rewriteTarget() {
+    WriteTarget plain = writeTarget();
+    return new WriteTarget(
+        plain.name(),
+        Stream.concat(plain.columns().stream(), RowIdentity.COLUMNS.stream()).toList(),
+        plain.descriptor());
   }
 
   public long rows() {

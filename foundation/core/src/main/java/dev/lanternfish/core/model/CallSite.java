@@ -1,5 +1,7 @@
 package dev.lanternfish.core.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param agreement null if every row must have the model's own answer
  * @param proxy the key in the store of the learned proxy that keeps that agreement, once it has one
  * @param original if the plan has several copies of the expression, the id of the first
+ * @param keyedByRow whether its random answers outlast the statement. Each call then has one more
+ *     argument, a float8 that tells its row from all others.
  */
 public record CallSite(
     int id,
@@ -15,7 +19,8 @@ public record CallSite(
     Model model,
     @Nullable Agreement agreement,
     @Nullable String proxy,
-    @Nullable Integer original) {
+    @Nullable Integer original,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyedByRow) {
   /** In the column for a failure's reason, it marks an answer as the proxy's. */
   public static final String FROM_PROXY = "proxy";
 
@@ -29,11 +34,11 @@ public record CallSite(
       Model model,
       @Nullable Agreement agreement,
       @Nullable String proxy) {
-    this(id, function, model, agreement, proxy, null);
+    this(id, function, model, agreement, proxy, null, false);
   }
 
   public CallSite asCopyOf(int first) {
-    return new CallSite(id, function, model, agreement, proxy, first);
+    return new CallSite(id, function, model, agreement, proxy, first, keyedByRow);
   }
 
   /** The share of its answers that packing may change. */
@@ -42,10 +47,23 @@ public record CallSite(
   }
 
   public CallSite withModel(Model other) {
-    return new CallSite(id, function, other, agreement, proxy, original);
+    return new CallSite(id, function, other, agreement, proxy, original, keyedByRow);
   }
 
   public CallSite withProxy(@Nullable String key) {
-    return new CallSite(id, function, model, agreement, key, original);
+    return new CallSite(id, function, model, agreement, key, original, keyedByRow);
+  }
+
+  public CallSite withRowKeys() {
+    return new CallSite(id, function, model, agreement, proxy, original, true);
+  }
+
+  public <T> List<T> withoutRowKey(List<T> arguments) {
+    return keyedByRow ? arguments.subList(0, arguments.size() - 1) : arguments;
+  }
+
+  /** Whether a later statement with the same plan finds this site's stored answers. */
+  public boolean repeats() {
+    return keyedByRow || model.reuseAnswers();
   }
 }

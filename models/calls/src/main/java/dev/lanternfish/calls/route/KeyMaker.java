@@ -43,14 +43,15 @@ final class KeyMaker {
       hash.update(("within " + site.packingTolerance()).getBytes(UTF_8));
     }
     if (sampled) {
-      hash.update((site.id() + " " + statement.id()).getBytes(UTF_8));
+      hash.update(
+          (site.id() + " " + (site.keyedByRow() ? "by row" : statement.id())).getBytes(UTF_8));
     } else if (site.model().sharing() == Model.Sharing.USER) {
       hash.update(("user " + statement.asker()).getBytes(UTF_8));
     }
     digest = hash.digest();
   }
 
-  /** A random answer belongs to one row of one statement, where a replay finds it again. */
+  /** A random answer belongs to one row of one statement or view, where a replay finds it again. */
   CallKey key(Slice text, long draw) {
     MessageDigest hash = SHA_256.get();
     hash.update(digest);

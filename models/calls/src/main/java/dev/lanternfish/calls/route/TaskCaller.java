@@ -43,7 +43,9 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   }
 
   @Override
-  public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long draw) {
+  public CompletableFuture<Answer> ask(CallSite site, List<Object> given, long rowNumber) {
+    List<Object> arguments = site.withoutRowKey(given);
+    long draw = site.keyedByRow() ? Double.doubleToLongBits((Double) given.getLast()) : rowNumber;
     SiteCaller caller = callerAt(site);
     try {
       KeyMaker keys = caller.keys(arguments.subList(1, arguments.size()));

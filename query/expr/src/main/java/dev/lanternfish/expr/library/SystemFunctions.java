@@ -21,7 +21,8 @@ final class SystemFunctions {
   static void declare(Library library) {
     // The number keeps two equal expressions from being taken for one.
     library.add("numbered_draw(T, int4) T", row -> row.value(0));
-    // A repeatable sample draws by a row's place. A file keeps its own name when its store moves.
+    // A repeatable sample draws by a row's identity. A file keeps its own name when its store
+    // moves.
     library.add(
         "sample_stream(text, float8) bigint",
         row ->

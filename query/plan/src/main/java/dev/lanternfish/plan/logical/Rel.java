@@ -256,6 +256,8 @@ public sealed interface Rel {
    * true.
    *
    * @param written as in {@link Term.ModelAnswer}
+   * @param rowKey a float8 that tells the row from all others, if the site is {@link
+   *     CallSite#keyedByRow}
    */
   record CallValue(
       CallSite site,
@@ -263,5 +265,10 @@ public sealed interface Rel {
       List<Term> arguments,
       Variable answer,
       Variable error,
-      int written) {}
+      int written,
+      @Nullable Term rowKey) {
+    public CallValue at(CallSite other, @Nullable Term key) {
+      return new CallValue(other, guard, arguments, answer, error, written, key);
+    }
+  }
 }

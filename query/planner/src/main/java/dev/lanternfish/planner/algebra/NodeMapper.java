@@ -158,7 +158,8 @@ record NodeMapper(
         all(call.arguments(), terms),
         definitions.apply(call.answer()),
         definitions.apply(call.error()),
-        call.written());
+        call.written(),
+        optional(call.rowKey(), terms));
   }
 
   private static <T> List<T> all(List<T> items, UnaryOperator<T> replace) {

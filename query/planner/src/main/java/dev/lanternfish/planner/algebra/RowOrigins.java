@@ -25,8 +25,8 @@ import java.util.stream.IntStream;
 
 /**
  * Says where each row of a relation comes from, in variables that tell it from every other row and
- * are the same in every run: file and position for a scan, left and then right for a join, and the
- * keys for a group. Lists break their ties by it, and samples draw by it.
+ * are the same in every run: the row's {@link Scan#FIRST_FILE identity} for a scan, left and then
+ * right for a join, and the keys for a group. Lists break their ties by it, and samples draw by it.
  */
 public final class RowOrigins {
   /** The same rows, with the variables of their origin. A single row needs none. */
@@ -95,8 +95,8 @@ public final class RowOrigins {
       case Rel.Scan scan when hasPlaces(scan.source()) ->
           Optional.of(
               withHidden(
-                  withHidden(new Traced(scan, List.of()), Scan.FILE_PATH, FILE.fresh()),
-                  Scan.ROW_POSITION,
+                  withHidden(new Traced(scan, List.of()), Scan.FIRST_FILE, FILE.fresh()),
+                  Scan.FIRST_POSITION,
                   position()));
       case Rel.Rows rows -> Optional.of(numbered(rows));
       case Rel.Shared reader -> ofReader(reader);
@@ -133,8 +133,14 @@ public final class RowOrigins {
     };
   }
 
-  /** Whether a key is the path of a scanned file. */
-  public static boolean isFile(Variable key) {
+  /** Adds the rows' identity to the outputs of a query that copies the rows of one table. */
+  public static Query withIdentity(Query copy) {
+    Traced rows = acrossRuns().of(copy.rel()).orElseThrow();
+    return new Query(rows.rel, concat(copy.outputs(), rows.keys));
+  }
+
+  /** Whether a key names a scanned file. */
+  static boolean isFile(Variable key) {
     return key.origin() == FILE;
   }
 

@@ -133,7 +133,8 @@ final class CallChain {
             call.arguments(),
             new Variable("answer#" + site.id(), call.type()),
             new Variable("error#" + site.id(), SqlType.TEXT),
-            call.written());
+            call.written(),
+            null);
     schedule(value);
     Answers now =
         earlier == null

@@ -31,15 +31,7 @@ public final class CallSites {
   private static Rel.CallStep map(Rel.CallStep step, UnaryOperator<CallSite> change) {
     return new Rel.CallStep(
         step.calls().stream()
-            .map(
-                call ->
-                    new Rel.CallValue(
-                        change.apply(call.site()),
-                        call.guard(),
-                        call.arguments(),
-                        call.answer(),
-                        call.error(),
-                        call.written()))
+            .map(call -> call.at(change.apply(call.site()), call.rowKey()))
             .toList(),
         step.keep());
   }

@@ -220,7 +220,7 @@ record NodeText(Annotations annotations, ZoneId zone) {
 
   /** Each named argument follows the positional ones as a name and a value. */
   private static String arguments(Ask ask, ExprText text) {
-    List<Expr> all = ask.arguments();
+    List<Expr> all = ask.site().withoutRowKey(ask.arguments());
     int positional = Math.min(all.size(), ask.site().function().parameterTypes().size());
     StringBuilder list = new StringBuilder(text.list(all.subList(0, positional)));
     for (int i = positional; i < all.size(); i += 2) {

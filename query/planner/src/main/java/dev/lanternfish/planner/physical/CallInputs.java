@@ -102,7 +102,7 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
   private static boolean takesRandomAnswers(Rel.Calls calls) {
     return calls.steps().stream()
         .flatMap(step -> step.calls().stream())
-        .anyMatch(call -> !call.site().model().reuseAnswers());
+        .anyMatch(call -> !call.site().repeats());
   }
 
   /** Whether the scan's own operator puts out the node's rows, and so can number them. */

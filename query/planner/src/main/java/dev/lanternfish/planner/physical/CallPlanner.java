@@ -51,7 +51,7 @@ record CallPlanner(FlowBuilder flows) {
                     new Ask(
                         call.site(),
                         call.guard().equals(Logic.TRUE) ? null : Terms.toExpr(call.guard(), wide),
-                        call.arguments().stream()
+                        Stream.concat(call.arguments().stream(), Stream.ofNullable(call.rowKey()))
                             .map(argument -> Terms.toExpr(argument, wide))
                             .toList()))
             .toList();

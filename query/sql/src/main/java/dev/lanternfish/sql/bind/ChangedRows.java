@@ -158,6 +158,7 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
 
   private Query replacedInPlace(List<String> files) {
     StoredRows old = StoredRows.scan(target, null);
+    Query identified = old.inFiles(files);
     Term samePlace =
         Terms.and(
             List.of(
@@ -166,15 +167,17 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
     Rel joined =
         new Rel.Join(
             JoinKind.LEFT,
-            old.inFiles(files),
+            identified.rel(),
             new Rel.Filter(stored.rel(), Terms.not(Terms.isNull(file()))),
             samePlace);
     Term untouched = Terms.isNull(deleted());
+    // A changed row is a new one, as it is when its old version is only marked.
+    List<Term> noIdentity = List.of(Terms.nullOf(SqlType.TEXT), Terms.nullOf(SqlType.BIGINT));
     return new Query(
         new Rel.Filter(joined, Terms.not(Terms.coalesce(List.of(deleted(), Terms.FALSE)))),
         Streams.zip(
-                old.values().stream(),
-                newRow().stream(),
+                Terms.concat(old.values(), identified.outputs()).stream(),
+                Terms.concat(newRow(), noIdentity).stream(),
                 (before, after) -> Terms.choose(List.of(untouched, before), after))
             .toList());
   }
@@ -185,6 +188,7 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
    */
   private Query untouched(List<String> files) {
     StoredRows old = StoredRows.scan(target, null);
+    Query identified = old.inFiles(files);
     Assignment file = Assignment.of("file", file());
     Assignment word = Assignment.of("word", word(position()));
     Variable bits = new Variable("bits", SqlType.BIGINT);
@@ -203,7 +207,8 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
                 Terms.compare(
                     "<>", typing().call("&", bits, bit(old.position())), Terms.bigint(0))));
     return new Query(
-        new Rel.Join(JoinKind.ANTI, old.inFiles(files), removed, isRemoved), old.values());
+        new Rel.Join(JoinKind.ANTI, identified.rel(), removed, isRemoved),
+        Terms.concat(old.values(), identified.outputs()));
   }
 
   private Term word(Term position) {

@@ -3,6 +3,7 @@ package dev.lanternfish.sql.bind;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -23,25 +24,34 @@ record StoredRows(
     Rel.Scan scan = (Rel.Scan) columns.rel();
     Variable file = new Variable("file", SqlType.TEXT);
     Variable position = new Variable("position", SqlType.BIGINT);
-    Rel placed = withPlaces(scan, file, position);
+    Rel placed =
+        withHidden(scan, List.of(file, position), List.of(Scan.FILE_PATH, Scan.ROW_POSITION));
     Source source =
         Source.of(columns.over(placed).first(target.table().named()), target.table().name(), alias);
     return new StoredRows(target, source, columns.values(), file, position);
   }
 
-  static Rel withPlaces(Rel.Scan scan, Variable file, Variable position) {
+  static Rel withIdentity(Rel.Scan scan, Variable file, Variable position) {
+    return withHidden(scan, List.of(file, position), List.of(Scan.FIRST_FILE, Scan.FIRST_POSITION));
+  }
+
+  private static Rel withHidden(Rel.Scan scan, List<Variable> variables, List<Integer> columns) {
     return new Rel.Scan(
         scan.source(),
-        Terms.concat(scan.variables(), List.of(file, position)),
-        Terms.concat(scan.positions(), List.of(Scan.FILE_PATH, Scan.ROW_POSITION)));
+        Terms.concat(scan.variables(), variables),
+        Terms.concat(scan.positions(), columns));
   }
 
   Rel all() {
     return source.rel();
   }
 
-  Rel inFiles(List<String> files) {
-    return new Rel.Filter(all(), isOneOf(file, files));
+  /** The rows of some files, with their identity as the outputs. */
+  Query inFiles(List<String> files) {
+    Variable firstFile = new Variable("first_file", SqlType.TEXT);
+    Variable firstPosition = new Variable("first_position", SqlType.BIGINT);
+    Rel rows = withIdentity((Rel.Scan) all(), firstFile, firstPosition);
+    return new Query(new Rel.Filter(rows, isOneOf(file, files)), List.of(firstFile, firstPosition));
   }
 
   static Term isOneOf(Term file, List<String> files) {

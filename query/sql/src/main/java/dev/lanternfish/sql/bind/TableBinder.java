@@ -117,7 +117,7 @@ final class TableBinder {
     }
     Output drawn =
         sample.seed() instanceof Expression seed
-            ? drawByPlace(table.rel(), seed, scope)
+            ? drawByIdentity(table.rel(), seed, scope)
             : new Output(table.rel(), List.of(new Field("draw", typing.call("random"))));
     // A condition that reads no column could be tested once for all rows, or after a join.
     Assignment draw =
@@ -130,8 +130,8 @@ final class TableBinder {
         table.tables());
   }
 
-  /** A number from 0 to 1 that stays the same while a row stays where it is. */
-  private static Output drawByPlace(Rel table, Expression written, Scope scope) {
+  /** A number from 0 to 1 that stays the same until its row is changed. */
+  private static Output drawByIdentity(Rel table, Expression written, Scope scope) {
     if (!(table instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Table)) {
       throw SqlException.unsupported("a REPEATABLE sample of anything but a stored table");
     }
@@ -147,7 +147,7 @@ final class TableBinder {
     Variable position = new Variable("position", SqlType.BIGINT);
     Term draw = typing.call("sample_draw", typing.call("sample_stream", file, seed), position);
     return new Output(
-        StoredRows.withPlaces(scan, file, position), List.of(new Field("draw", draw)));
+        StoredRows.withIdentity(scan, file, position), List.of(new Field("draw", draw)));
   }
 
   static Relation find(QualifiedName name, Environment environment) {

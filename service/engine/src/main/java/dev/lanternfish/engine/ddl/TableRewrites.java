@@ -14,6 +14,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.List;
@@ -34,7 +35,7 @@ final class TableRewrites {
     Query rows = queries.binder().bindLoad(StatementCatalog.stored(after), before.source()).query();
     List<String> files = before.files();
     if (!files.isEmpty()) {
-      List<WrittenFile> written = queries.write(rows, after, Map.of());
+      List<WrittenFile> written = queries.write(RowOrigins.withIdentity(rows), after, Map.of());
       scope.transaction().changeTables().replace(after.name(), files, written);
     }
   }

@@ -8,6 +8,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.ArrayList;
@@ -56,7 +57,9 @@ public final class Compaction {
     files.forEach(name -> candidates.add(new Term.Literal(SqlType.TEXT, name)));
     var small = new Rel.Filter(scan, new Term.Special(Expr.Form.IN, candidates, SqlType.BOOLEAN));
     List<WrittenFile> written =
-        new Queries(scope).write(new Query(small, List.copyOf(columns)), table, Map.of());
+        new Queries(scope)
+            .write(
+                RowOrigins.withIdentity(new Query(small, List.copyOf(columns))), table, Map.of());
     scope.transaction().changeTables().replace(table.name(), files, written);
   }
 }

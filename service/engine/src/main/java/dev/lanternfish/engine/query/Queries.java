@@ -2,6 +2,7 @@ package dev.lanternfish.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.WriteTarget;
@@ -76,7 +77,14 @@ public final class Queries {
   }
 
   public PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
-    return executions.plan(query, target, rowLimit);
+    PlannedQuery plan = executions.plan(query, target, rowLimit);
+    return scope
+            .refreshing()
+            .flatMap(RelationEntry::materialized)
+            .filter(new ViewFiles(scope.services())::keysAnswersByRow)
+            .isPresent()
+        ? plan.withRandomAnswersKeyedByRow()
+        : plan;
   }
 
   private PlannedQuery planToRun(Query query, @Nullable WriteTarget target, long rowLimit) {
@@ -101,10 +109,15 @@ public final class Queries {
   /**
    * Writes a query's rows to files that no table holds yet.
    *
+   * @param query gives the table's columns, and then the rows' identity if they are to keep it
    * @param inputs the rows of the sources that only this statement has, by name
    */
   public List<WrittenFile> write(Query query, Table table, Map<String, Iterator<Page>> inputs) {
-    return collect(planToRun(query, table.writeTarget(), Long.MAX_VALUE), inputs).stream()
+    WriteTarget target =
+        query.outputs().size() > table.columns().size()
+            ? table.rewriteTarget()
+            : table.writeTarget();
+    return collect(planToRun(query, target, Long.MAX_VALUE), inputs).stream()
         .map(
             row ->
                 new WrittenFile(

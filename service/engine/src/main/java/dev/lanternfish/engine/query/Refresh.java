@@ -6,10 +6,10 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.prepare.ViewDecisions;
 import dev.lanternfish.planner.PlannedQuery;
-import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -100,10 +100,8 @@ public final class Refresh implements Submitter, CarryOver {
             Sets.difference(present.get(), byLocation.keySet()),
             List.copyOf(
                 Maps.filterKeys(byLocation, file -> !present.get().contains(file)).values()));
-    boolean repeatable =
-        new ColumnLineage(bound.query())
-            .calls().stream().allMatch(call -> call.model().reuseAnswers());
-    var pieces = new ViewFiles.Pieces(madeLineage, made, repeatable, decisions().toKeep());
+    var pieces =
+        new ViewFiles.Pieces(madeLineage, made, !withData || isRepeatable(), decisions().toKeep());
     var refreshed =
         new RelationEntry.Stored(
             view.refreshed(files.write(pieces), withData, scope.context().asker()));
@@ -128,6 +126,11 @@ public final class Refresh implements Submitter, CarryOver {
     long rows = all.stream().mapToLong(WrittenFile::rows).sum();
     Provenances.record(scope, entry.qualifiedName(), bound.query(), rows);
     return rows;
+  }
+
+  /** Whether computing its rows again would give the same answers. */
+  private boolean isRepeatable() {
+    return plan().plan().callSites().stream().allMatch(CallSite::repeats);
   }
 
   private List<WrittenFile> write() {

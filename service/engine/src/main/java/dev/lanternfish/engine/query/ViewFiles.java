@@ -2,6 +2,7 @@ package dev.lanternfish.engine.query;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -73,12 +74,16 @@ public final class ViewFiles {
    *
    * @param view its key. A generation that new views no longer take has one that no view can have.
    * @param askers for each user who has refreshed under another's name, that name
+   * @param byRow whether its random answers are keyed by their rows' identities. In a generation
+   *     from before rows had those they are not, since changing the keys would buy every answer
+   *     again.
    */
   record Answers(
       String view,
       long generation,
       Instant claimed,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> askers) {
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> askers,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byRow) {
     static final Keyspace<Answers> KEYSPACE = Keyspace.of("view-answers", Answers.class);
 
     boolean isSetAside() {
@@ -89,7 +94,7 @@ public final class ViewFiles {
     void setAside(CatalogView catalog) {
       String key = view + suffix();
       catalog.remove(KEYSPACE, view);
-      catalog.put(KEYSPACE, key, new Answers(key, generation, claimed, askers));
+      catalog.put(KEYSPACE, key, new Answers(key, generation, claimed, askers, byRow));
     }
 
     boolean isForAnyOf(Set<String> names) {
@@ -161,9 +166,19 @@ public final class ViewFiles {
           Optional<Answers> kept = catalog.get(Answers.KEYSPACE, key);
           long generation = kept.map(Answers::generation).orElse(fresh);
           Map<String, String> askers = kept.map(Answers::askers).orElse(Map.of());
-          catalog.put(Answers.KEYSPACE, key, new Answers(key, generation, Instant.now(), askers));
+          catalog.put(
+              Answers.KEYSPACE,
+              key,
+              new Answers(
+                  key, generation, Instant.now(), askers, kept.map(Answers::byRow).orElse(true)));
         };
     return new CatalogView(log.commit(claim::changeOf)).require(Answers.KEYSPACE, key).generation();
+  }
+
+  boolean keysAnswersByRow(RelationEntry.Materialized view) {
+    return new CatalogView(log.cached())
+        .list(Answers.KEYSPACE).stream()
+            .anyMatch(answers -> answers.generation() == view.answers() && answers.byRow());
   }
 
   /** Notes that a user's refresh has kept its answers under another's name. */
@@ -175,7 +190,7 @@ public final class ViewFiles {
         catalog.put(
             Answers.KEYSPACE,
             answers.view(),
-            new Answers(answers.view(), generation, answers.claimed(), askers));
+            new Answers(answers.view(), generation, answers.claimed(), askers, answers.byRow()));
       }
     }
   }

@@ -191,11 +191,17 @@ public final class TableScanner implements Scanner {
             columns,
             Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table)));
     List<Channel> channels =
-        Channel.of(scan, columns).stream()
-            .map(
-                channel ->
-                    channel instanceof FileColumn column ? values(table, split, column) : channel)
-            .toList();
+        (TableSchema.isOurs(table)
+                ? RowIdentity.channels(
+                    scan, columns, parquet.footer(split.file()), split.file().uri())
+                : Channel.of(scan, columns))
+            .stream()
+                .map(
+                    channel ->
+                        channel instanceof FileColumn column
+                            ? values(table, split, column)
+                            : channel)
+                .toList();
     Loss loss = ((ScanSource.Table) scan.source()).lossy() ? Loss.ALLOWED : Loss.REFUSED;
     return split.deletes().isEmpty()
         ? parquet.read(split.file(), rowGroups, channels, loss)

@@ -60,6 +60,7 @@ public final class TableSink implements PageSink {
   private final Locations locations;
   private final TableMetadata table;
   private final TableSchema schema;
+  private final boolean keepsIdentity;
   private final FileNames names;
   private final Partitioner partitioner;
   private final Map<List<@Nullable Object>, OpenFile> open = new HashMap<>();
@@ -72,6 +73,7 @@ public final class TableSink implements PageSink {
     this.locations = locations;
     table = metadata.table(descriptor.metadataLocation());
     schema = TableSchema.of(table);
+    keepsIdentity = target.columns().size() > schema.columns().size();
     names = descriptor.names();
     partitioner = new Partitioner(table.spec(), schema);
   }
@@ -132,12 +134,16 @@ public final class TableSink implements PageSink {
     private @Nullable ParquetFileWriter writer;
     private long retainedBytes;
     private long lastPage;
+    private long rows;
 
     OpenFile(List<@Nullable Object> key) {
       this.key = key;
     }
 
-    void append(Page page) {
+    void append(Page given) {
+      Page page =
+          keepsIdentity ? RowIdentity.complete(given, schema.columns().size(), uri, rows) : given;
+      rows += page.getPositionCount();
       lastPage = pages;
       waiting.add(page);
       retainedBytes += page.getRetainedSizeInBytes();
@@ -151,7 +157,10 @@ public final class TableSink implements PageSink {
     private ParquetFileWriter write() {
       if (writer == null) {
         Location location = locations.resolve(uri);
-        writer = new ParquetFileWriter(location.store().create(location.key()), schema);
+        writer =
+            new ParquetFileWriter(
+                location.store().create(location.key()),
+                keepsIdentity ? RowIdentity.addTo(schema) : schema);
         unclaimed.add(location);
       }
       waiting.forEach(writer::append);

@@ -19,13 +19,21 @@ public sealed interface Channel
     ROW_NUMBER
   }
 
+  /** For a file whose rows have never been anywhere else. */
   static List<Channel> of(Scan scan, List<FileColumn> columns) {
+    return of(scan, columns, Hidden.FILE_PATH, Hidden.ROW_NUMBER);
+  }
+
+  static List<Channel> of(
+      Scan scan, List<FileColumn> columns, Channel firstFile, Channel firstPosition) {
     return scan.columns().stream()
         .<Channel>map(
             position ->
                 switch (position) {
                   case Scan.FILE_PATH -> Hidden.FILE_PATH;
                   case Scan.ROW_POSITION -> Hidden.ROW_NUMBER;
+                  case Scan.FIRST_FILE -> firstFile;
+                  case Scan.FIRST_POSITION -> firstPosition;
                   default -> columns.get(position);
                 })
         .toList();

@@ -7,7 +7,6 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +113,6 @@ class ProxySamplesTest {
   }
 
   @Test
-  @KnownBug("Z780")
   void aViewsRowsKeepTheirDrawsWhenTheirFileIsRewritten() throws Exception {
     createView("moved", "true");
 

@@ -4,14 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.base.Splitter;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -108,7 +110,6 @@ class MaterializedViewsTest {
   }
 
   @Test
-  @KnownBug("Z781")
   void aViewKeepsItsRandomAnswersWhenItsTableIsCompacted() throws Exception {
     sql.run("CREATE MODEL IF NOT EXISTS sampler WITH (gateway = 'main', temperature = 0.7)");
     sql.run("INSERT INTO tickets VALUES (201, 'new')");
@@ -118,6 +119,49 @@ class MaterializedViewsTest {
     sql.run("OPTIMIZE tickets");
 
     assertThat(callsOf("REFRESH MATERIALIZED VIEW jokes")).isZero();
+  }
+
+  @Test
+  void rowsKeepTheirDrawsAndRandomAnswersThroughAnyRewriteOfTheirFiles() throws Exception {
+    sql.run("CREATE MODEL IF NOT EXISTS sampler WITH (gateway = 'main', temperature = 0.7)");
+    String joke = "ai_complete('Tell a joke', model => 'sampler')";
+    String create =
+        "CREATE MATERIALIZED VIEW pairs AS SELECT id, region, %s AS a, %s AS b FROM tickets JOIN regions ON n = id %% 3";
+    assertThat(callsOf(create.formatted(joke, joke)))
+        .as("a call for each row and site")
+        .isEqualTo(400);
+    String answers = "SELECT id, a, b FROM pairs WHERE id % 10 > 0 ORDER BY id";
+    String sample =
+        "SELECT id FROM tickets TABLESAMPLE BERNOULLI (50) REPEATABLE (1) WHERE id % 10 > 0 ORDER BY id";
+    var firstAnswers = sql.rows(answers);
+    var firstSample = sql.rows(sample);
+    List<Map.Entry<String, Integer>> changesAndCalls =
+        new ArrayList<>(
+            List.of(
+                Map.entry("UPDATE tickets SET body = 'changed' WHERE id IN (10, 160)", 4),
+                Map.entry("DELETE FROM tickets WHERE id IN (20, 70)", 0),
+                Map.entry(
+                    "MERGE INTO tickets USING (VALUES (30), (210)) s(k) ON id = k WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (k, 'new')",
+                    2),
+                Map.entry("INSERT INTO tickets VALUES (220, 'new'); OPTIMIZE tickets", 2),
+                Map.entry("VACUUM tickets RETAIN '0 hours'; OPTIMIZE pairs", 0),
+                Map.entry("ALTER TABLE tickets ADD COLUMN priority int DEFAULT 1", 0),
+                Map.entry(
+                    "INSERT INTO regions SELECT n, 'far' FROM generate_series(3, 5000) n; OPTIMIZE regions",
+                    0)));
+    Collections.shuffle(changesAndCalls);
+
+    for (Map.Entry<String, Integer> change : changesAndCalls) {
+      for (String statement : Splitter.on("; ").split(change.getKey())) {
+        sql.run(statement);
+      }
+      String step = change + " of " + changesAndCalls;
+      assertThat(callsOf("REFRESH MATERIALIZED VIEW pairs"))
+          .as(step)
+          .isEqualTo((long) change.getValue());
+      assertThat(sql.rows(answers)).as(step).isEqualTo(firstAnswers);
+      assertThat(sql.rows(sample)).as(step).isEqualTo(firstSample);
+    }
   }
 
   @ParameterizedTest
