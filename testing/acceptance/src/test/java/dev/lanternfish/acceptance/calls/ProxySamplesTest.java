@@ -123,9 +123,12 @@ class ProxySamplesTest {
   void aViewKeepsItsPromiseAndItsLabelsWhenNewRowsMisleadItsProxy() throws Exception {
     createView("drifting", "true");
 
-    callsToRefresh(
-        "drifting", "INSERT INTO drifting_rows SELECT -1 - id, md5(id::text) FROM tickets");
+    sql.run("INSERT INTO drifting_rows SELECT -1 - id, md5(id::text) FROM tickets");
+    sql.run("SUBMIT JOB drift AS REFRESH MATERIALIZED VIEW drifting");
+    sql.run("WAIT FOR JOB drift");
 
+    assertThat(sql.rows("TABLE system.provenance")).asString().contains("more of the new texts");
+    assertThat(callsToRefresh("drifting", "OPTIMIZE drifting_rows")).isZero();
     assertThat(
             sql.number(
                 "SELECT avg((left(label, 1) = ai_classify(body, ARRAY['a', 'b', 'c']))::int) FROM drifting"))
