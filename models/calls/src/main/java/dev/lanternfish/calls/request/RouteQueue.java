@@ -272,21 +272,26 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
         : calls.queued;
   }
 
+  /** Whether it is down, and the site's rows wait at other routes, which may be down too. */
+  private boolean couldRelieveAnother(long now) {
+    return role != Role.DROPPED
+        && now - lastSentAt >= SLOW_PACE
+        && !(inUse && rowsWait())
+        && !works(now)
+        && siblings.anyRowsWait();
+  }
+
   /** A probe goes when no row can show that the model works, and none that is open soon will. */
   boolean isProbeDue(long now) {
     Evidence.Suspect suspect = attribution.awaitingProof();
     boolean proof =
         attribution.needsControl(now) && (nextQueue(now).isEmpty() || monitor.isTooHeavy());
-    boolean wanted =
+    boolean forOwnRows =
         inUse
-            ? proof
+            && (proof
                 || site.standing().awaitsValue()
-                || (rowsWait() && (monitor.breaker.isOpen() || monitor.isThrottled(now)))
-            : role != Role.DROPPED
-                && !works(now)
-                && now - lastSentAt >= SLOW_PACE
-                && siblings.anyRowsWait();
-    if (!wanted || !monitor.breaker.mayProbe(now)) {
+                || (rowsWait() && (monitor.breaker.isOpen() || monitor.isThrottled(now))));
+    if (!(forOwnRows || couldRelieveAnother(now)) || !monitor.breaker.mayProbe(now)) {
       return false;
     }
     long since = suspect == null ? Long.MIN_VALUE : suspect.failedAt() + Evidence.PERIOD;

@@ -101,6 +101,19 @@ class PoolTest extends Simulated {
     assertThat(pooled(world.job(rows("row", 50))).finish().error).hasMessageContaining("401");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowGetsThroughWhicheverOfTwoDeadGatewaysReturns(boolean mainReturns) {
+    fail(gateway, 500);
+    fail(spare, 500);
+    Run job = pooled(world.job(List.of("row"))).start();
+    world.time.run(20);
+
+    (mainReturns ? gateway : spare).failShare = 0;
+
+    assertThat(job.finish().assertRight().seconds).isLessThan(30);
+  }
+
   @Test
   void badRowsFailAloneWhicheverGatewayMeetsThem() {
     pooled(world.job(with(rows("row", 2000), Service.BAD_WORDS.toArray(String[]::new))))
