@@ -32,3 +32,14 @@ Putting the stored answers' protocol into the simulation came first.
 ## What it costs
 A lost worker now redoes all of a job's open pieces that call models, and not only its own. A query that has returned rows fails with 40001 if it needs a lost home, though it had no task there.
 A running statement keeps a second copy of its distinct answers in the store.
+
+`./lanternfish bench job --submit --rows 200000 --workers 3 --quota 5000 --again`, alternately with seeds 1 to 3, on 8 cores that other builds were using. The figures are the cluster's seconds of CPU:
+
+| run | 3c73b383, without the table | da8132d3, with it |
+|---|---|---|
+| Cold, 143,000 calls | 89.9, 88.2, 86.3 | 94.3, 94.4, 94.0 |
+| Again, from stored answers | 6.5, 8.0, 8.8 | 8.1, 9.0, 9.4 |
+| Again, on wiped workers | 30.2, 36.0, 33.4 | 39.3, 37.6, 39.4 |
+
+The cold run costs 7% more, against a spread of 4% among the runs without the table. It took 33.7 to 35.4 s either way. The other two cost about 15% more, against spreads of 17 to 30%.
+These JVMs were new, so the figures include compiling. The cost at full scale, and the time lost to the wider redo, were not measured.

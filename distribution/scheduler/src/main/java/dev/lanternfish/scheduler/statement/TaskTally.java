@@ -1,6 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CopiedFailures;
 import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -11,7 +12,6 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 
@@ -26,8 +26,7 @@ final class TaskTally {
   private final Set<Integer> answeredSites = new HashSet<>();
   private final Map<Integer, Long> failedBySite = new HashMap<>();
 
-  /** For each input, its failed rows by the copy of the expression. */
-  private final Map<SiteOutcomes.FailedInput, Map<Integer, Long>> failedInCopies = new HashMap<>();
+  private final CopiedFailures inCopies = new CopiedFailures(Integer.MAX_VALUE);
 
   TaskTally(DistributedPlan plan) {
     rowsByNode =
@@ -63,11 +62,7 @@ final class TaskTally {
   private void add(SiteOutcomes sites) {
     answeredSites.addAll(sites.answered());
     sites.failedRows().forEach((site, rows) -> failedBySite.merge(site, rows, Long::sum));
-    for (SiteOutcomes.CopiedFailure failure : sites.inCopies()) {
-      failedInCopies
-          .computeIfAbsent(failure.input(), _ -> new HashMap<>())
-          .merge(failure.site(), failure.rows(), Long::sum);
-    }
+    sites.inCopies().forEach(inCopies::add);
   }
 
   long bufferedBytes() {
@@ -99,12 +94,7 @@ final class TaskTally {
   Map<Answer.Reason, Long> failedRows() {
     Map<Answer.Reason, Long> once = new EnumMap<>(Answer.Reason.class);
     once.putAll(failedRows);
-    failedInCopies.forEach(
-        (input, byCopy) -> {
-          LongSummaryStatistics rows =
-              byCopy.values().stream().mapToLong(Long::longValue).summaryStatistics();
-          once.merge(input.reason(), rows.getMax() - rows.getSum(), Long::sum);
-        });
+    inCopies.repeatedRows().forEach((reason, rows) -> once.merge(reason, -rows, Long::sum));
     return once;
   }
 

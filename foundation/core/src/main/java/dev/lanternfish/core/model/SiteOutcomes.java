@@ -24,7 +24,10 @@ public record SiteOutcomes(
    */
   public record FailedInput(int original, long hash, Answer.Reason reason) {}
 
-  public record CopiedFailure(int site, FailedInput input, long rows) {}
+  /**
+   * @param halvings how often its task has halved the sample in {@link CopiedFailures}
+   */
+  public record CopiedFailure(int site, FailedInput input, long rows, int halvings) {}
 
   /** What an earlier release stored has no failures in copies. */
   public SiteOutcomes {

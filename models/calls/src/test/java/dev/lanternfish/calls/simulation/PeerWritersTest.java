@@ -18,6 +18,7 @@ class PeerWritersTest extends Simulated {
     for (int worker : List.of(2, 0)) {
       moveShardsTo(worker);
       world.query(rows("earlier", 10)).finish();
+      world.time.run(15);
     }
     gateway.slowdown = arrival -> arrival.isProbe() ? 0 : 30;
     world.network.lost = Set.of("answers.claim", "answers.deliver");

@@ -2,6 +2,7 @@ package dev.lanternfish.exec.call;
 
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.CopiedFailures;
 import dev.lanternfish.core.model.SiteOutcomes;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -13,12 +14,10 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** What a task's call operators have done so far. Any thread may read it. */
 public final class CallCounters {
-  /** They are in every report. Further ones are counted in each copy. */
+  /** They are in every report. */
   private static final int MOST_IN_COPIES = 4096;
 
-  private record InCopy(int site, SiteOutcomes.FailedInput input) {}
-
-  private final Map<InCopy, Long> inCopies = new HashMap<>();
+  private final CopiedFailures inCopies = new CopiedFailures(MOST_IN_COPIES);
   private final Map<Answer.Reason, Long> failedRows = new EnumMap<>(Answer.Reason.class);
   private final Map<Integer, Long> failedBySite = new HashMap<>();
   private final Set<Integer> answeredSites = ConcurrentHashMap.newKeySet();
@@ -96,10 +95,9 @@ public final class CallCounters {
    */
   synchronized void failed(CallSite site, long hash, Answer.Reason reason) {
     if (site.original() instanceof Integer original) {
-      var copy = new InCopy(site.id(), new SiteOutcomes.FailedInput(original, hash, reason));
-      if (inCopies.size() < MOST_IN_COPIES || inCopies.containsKey(copy)) {
-        inCopies.merge(copy, 1L, Long::sum);
-      }
+      inCopies.add(
+          new SiteOutcomes.CopiedFailure(
+              site.id(), new SiteOutcomes.FailedInput(original, hash, reason), 1, 0));
     }
     failedRows.merge(reason, 1L, Long::sum);
     if (reason != Answer.Reason.NOT_STORED) {
@@ -112,15 +110,7 @@ public final class CallCounters {
   }
 
   public synchronized SiteOutcomes sites() {
-    return new SiteOutcomes(
-        Set.copyOf(answeredSites),
-        Map.copyOf(failedBySite),
-        inCopies.entrySet().stream()
-            .map(
-                each ->
-                    new SiteOutcomes.CopiedFailure(
-                        each.getKey().site(), each.getKey().input(), each.getValue()))
-            .toList());
+    return new SiteOutcomes(Set.copyOf(answeredSites), Map.copyOf(failedBySite), inCopies.toList());
   }
 
   void received(int rows) {
