@@ -5,6 +5,7 @@ import dev.lanternfish.fakemodel.Traffic.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Records arrivals and their outcomes, and decides which are within the quota. */
 final class ArrivalLedger {
@@ -45,6 +46,19 @@ final class ArrivalLedger {
 
   synchronized void answered(Question question, Behavior behavior) {
     end(question, Outcome.ANSWERED);
+    bill(question, behavior);
+  }
+
+  synchronized void answeredInBatch(Question question, Behavior behavior) {
+    stats.batches.billedLines++;
+    bill(question, behavior);
+  }
+
+  synchronized void countBatches(Consumer<BatchStats> change) {
+    change.accept(stats.batches);
+  }
+
+  private void bill(Question question, Behavior behavior) {
     answered.addAll(question);
     question.tags.forEach(this::countRepeats);
     stats.inputTokens += question.inputTokens;

@@ -270,6 +270,70 @@ public final class Behavior {
       description = "The share that the flex tier or a batch takes off the price.")
   double batchDiscount = 0.5;
 
+  @Option(names = "--no-batches", arity = "0..1", description = "Serve neither batch API.")
+  boolean noBatches;
+
+  @Option(
+      names = "--batch-median",
+      converter = DurationText.class,
+      description = "Median time that a batch takes.")
+  Duration batchMedian = Duration.ofSeconds(2);
+
+  @Option(names = "--batch-sigma", description = "Spread of that log-normal time.")
+  double batchSigma = 0.5;
+
+  @Option(names = "--batch-max-requests", description = "Most requests in a batch.")
+  int batchMaxRequests = 50_000;
+
+  @Option(
+      names = "--batch-queue-tokens",
+      description = "Most prompt tokens in open batches; 0 for no limit.")
+  long batchQueueTokens;
+
+  @Option(
+      names = "--batch-stall-every",
+      description = "One batch in so many runs until it is cancelled or expires; 0 for none.")
+  int batchStallEvery;
+
+  @Option(
+      names = "--batch-expiry",
+      converter = DurationText.class,
+      description = "When an unfinished batch expires.")
+  Duration batchExpiry = Duration.ofDays(1);
+
+  @Option(
+      names = "--batch-cancel-delay",
+      converter = DurationText.class,
+      description = "How long a cancel takes.")
+  Duration batchCancelDelay = Duration.ofMillis(200);
+
+  @Option(
+      names = "--batch-list-lag",
+      converter = DurationText.class,
+      description = "How long a new batch is missing from the list.")
+  Duration batchListLag = Duration.ZERO;
+
+  @Option(
+      names = "--share-done-at-cancel",
+      description = "Share of its lines that a cancelled or expired batch has answered.")
+  double shareDoneAtCancel;
+
+  @Option(
+      names = "--share-creations-lost",
+      description = "Share of uploads and creations that succeed, but whose reply is lost.")
+  double shareCreationsLost;
+
+  @Option(names = "--share-lines-failed", description = "Share of lines that fail unbilled.")
+  double shareLinesFailed;
+
+  @Option(names = "--share-lines-missing", description = "Share of lines left out of the results.")
+  double shareLinesMissing;
+
+  @Option(
+      names = "--share-lines-repeated",
+      description = "Share of lines that are in the results twice.")
+  double shareLinesRepeated;
+
   @Option(
       names = "--flex-delay",
       converter = DurationText.class,

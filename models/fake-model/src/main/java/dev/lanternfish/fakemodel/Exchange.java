@@ -19,6 +19,8 @@ abstract class Exchange {
     this.thread = thread;
   }
 
+  abstract String method();
+
   /** Empty if the request has none. The name is in lower case. */
   abstract String header(String name);
 

@@ -15,8 +15,10 @@ public final class FakeModel implements AutoCloseable {
 
   private final Transport threads;
   private final URI url;
+  private final ModelService service;
 
-  private FakeModel(Transport threads, URI url) {
+  private FakeModel(Transport threads, URI url, ModelService service) {
+    this.service = service;
     this.threads = threads;
     this.url = url;
   }
@@ -49,7 +51,7 @@ public final class FakeModel implements AutoCloseable {
                 });
     Channel listener = Transport.listen(server, host, port, "model requests");
     int boundPort = ((InetSocketAddress) listener.localAddress()).getPort();
-    return new FakeModel(threads, URI.create("http://" + host + ":" + boundPort + "/v1"));
+    return new FakeModel(threads, URI.create("http://" + host + ":" + boundPort + "/v1"), service);
   }
 
   /** What CREATE GATEWAY takes as its url. */
@@ -64,5 +66,6 @@ public final class FakeModel implements AutoCloseable {
   @Override
   public void close() {
     threads.close();
+    service.close();
   }
 }

@@ -34,12 +34,18 @@ final class Http1Handler extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
     boolean retire = ++requests == service.behavior().requestsPerConnection;
     HttpHeaders headers = request.headers();
+    String method = request.method().name();
     open =
         new Exchange(
             request.uri(),
             ArrivalClock.arrivalNanos(context.channel()),
             false,
             context.executor()) {
+          @Override
+          String method() {
+            return method;
+          }
+
           @Override
           String header(String name) {
             return headers.get(name, "");

@@ -103,6 +103,11 @@ final class Http2Handler extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    String method() {
+      return String.valueOf(requestHeaders.method());
+    }
+
+    @Override
     String header(String name) {
       return requestHeaders.get(name, "").toString();
     }

@@ -12,13 +12,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** Decides what happens to each request, whichever protocol brought it. */
-final class ModelService {
+final class ModelService implements AutoCloseable {
   private static final long STALL_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Logins logins = new Logins();
   private final PromptCache cache = new PromptCache();
   private volatile Behavior behavior;
   private volatile ArrivalLedger ledger = new ArrivalLedger();
+  private final BatchEndpoints batches =
+      new BatchEndpoints(new BatchQueue(() -> ledger, cache), logins);
 
   ModelService(Behavior behavior) {
     this.behavior = behavior;
@@ -47,8 +49,15 @@ final class ModelService {
         exchange.send(old.report());
       }
       case "/config" -> exchange.send(configure(body));
+      case String _ when BatchRequest.isOne(exchange) ->
+          batches.handle(new BatchRequest(exchange, body, behavior));
       default -> exchange.send(Refusal.NOT_FOUND.reply(Gateway.Api.OPENAI, behavior, ""));
     }
+  }
+
+  @Override
+  public void close() {
+    batches.close();
   }
 
   private synchronized Reply configure(byte[] body) {

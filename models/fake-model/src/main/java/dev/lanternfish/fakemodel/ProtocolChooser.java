@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 /** Lets HTTP/1.1 and HTTP/2 by prior knowledge share a port. */
 final class ProtocolChooser extends ByteToMessageDecoder {
   private static final String HTTP_2_START = "PRI ";
-  private static final int MAX_BODY_BYTES = 32 << 20;
+  private static final int MAX_BODY_BYTES = 256 << 20;
 
   private final ModelService service;
 

@@ -52,6 +52,7 @@ public final class Stats extends Traffic {
   /** The microseconds that requests were open in each second, added when they end. */
   public List<Long> openMicrosPerSecond = new ArrayList<>();
 
+  public BatchStats batches = new BatchStats();
   public long arrivalsHttp2;
   public double now;
 

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import com.anthropic.client.AnthropicClient;
-import com.anthropic.client.okhttp.AnthropicOkHttpClient;
 import com.anthropic.errors.AnthropicServiceException;
 import com.anthropic.models.messages.CacheControlEphemeral;
 import com.anthropic.models.messages.Message;
@@ -14,8 +12,6 @@ import com.anthropic.models.messages.StopReason;
 import com.anthropic.models.messages.TextBlockParam;
 import com.anthropic.models.messages.Usage;
 import com.google.common.primitives.Floats;
-import com.openai.client.OpenAIClient;
-import com.openai.client.okhttp.OpenAIOkHttpClient;
 import com.openai.errors.RateLimitException;
 import com.openai.models.chat.completions.ChatCompletion;
 import com.openai.models.chat.completions.ChatCompletionContentPartText;
@@ -25,14 +21,12 @@ import com.openai.models.completions.CompletionUsage.PromptTokensDetails;
 import com.openai.models.embeddings.EmbeddingCreateParams;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The providers' own SDKs write the requests, and check the replies against their types. */
-class OfficialClientsTest {
-  private static final String KEY = "sk-test";
+class OfficialClientsTest extends OfficialClients {
   private static final String INSTRUCTION = "word".repeat(2000);
 
   public enum Topic {
@@ -44,31 +38,6 @@ class OfficialClientsTest {
 
   private static final Ticket TICKET =
       new Ticket(Answers.to("abc").choice(List.of(Topic.values())), Answers.to("abc").yes(20));
-
-  private final FakeModel model =
-      FakeModel.start(Map.of("median", "1ms", "tail_share", 0, "sigma", 0, "api_key", KEY));
-  private final OpenAIClient openAi =
-      OpenAIOkHttpClient.builder()
-          .baseUrl(model.url().toString())
-          .apiKey(KEY)
-          .maxRetries(0)
-          .responseValidation(true)
-          .build();
-  private final AnthropicClient anthropic =
-      AnthropicOkHttpClient.builder()
-          .baseUrl("http://" + model.url().getAuthority())
-          .apiKey(KEY)
-          .openTelemetry(false)
-          .maxRetries(0)
-          .responseValidation(true)
-          .build();
-
-  @AfterEach
-  void stop() {
-    openAi.close();
-    anthropic.close();
-    model.close();
-  }
 
   @Test
   void openAiGetsProseSchemasAndEmbeddings() {

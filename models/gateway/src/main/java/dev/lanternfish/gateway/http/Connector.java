@@ -245,7 +245,7 @@ final class Connector {
     }
   }
 
-  private static SslContext tls(Gateway gateway) throws Unusable {
+  static SslContext tls(Gateway gateway) throws Unusable {
     List<String> protocols =
         gateway.http() == Gateway.Http.HTTP_1_1
             ? List.of(ApplicationProtocolNames.HTTP_1_1)

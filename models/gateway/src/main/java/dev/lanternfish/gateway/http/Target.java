@@ -41,6 +41,13 @@ public final class Target {
     return paths.computeIfAbsent(post.operation(), this::join);
   }
 
+  /** Any thread. The operation may have a query of its own. */
+  URI uri(String operation) {
+    String[] parts = operation.split("\\?", 2);
+    String query = parts.length == 1 ? "" : (base.getRawQuery() == null ? "?" : "&") + parts[1];
+    return URI.create(scheme + "://" + authority + join(parts[0]) + query);
+  }
+
   /** The base URL's query, such as Azure's api-version, is kept. */
   private AsciiString join(String operation) {
     String query = base.getRawQuery() == null ? "" : "?" + base.getRawQuery();

@@ -1,0 +1,190 @@
+package dev.lanternfish.gateway.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.google.common.collect.Iterables;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.gateway.batch.BatchException.Kind;
+import dev.lanternfish.gateway.http.BlockingClient;
+import dev.lanternfish.gateway.http.Reply;
+import dev.lanternfish.net.Transport;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The requests that both batch APIs are made of. */
+record BatchHttp(Path scratch, BlockingClient client) {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(15);
+
+  /** A batch that is listed as this much older than our request may still be its result. */
+  static final Duration CLOCK_SKEW = Duration.ofMinutes(15);
+
+  static BatchException failure(Kind kind, IOException cause) {
+    return new BatchException(
+        kind,
+        cause instanceof JsonProcessingException
+            ? "its reply is not JSON"
+            : Transport.reason(cause));
+  }
+
+  static String escape(String id) {
+    return URLEncoder.encode(id, UTF_8);
+  }
+
+  static Reply success(JsonNode body) {
+    return new Reply(200, Duration.ZERO, false, Json.write(body));
+  }
+
+  static String id(JsonNode object) {
+    if (!object.path("id").isTextual()) {
+      throw new BatchException(Kind.IN_DOUBT, "its reply has no id");
+    }
+    return object.path("id").asText();
+  }
+
+  JsonNode get(String path) {
+    return json(path, HttpRequest.newBuilder(), TIMEOUT, () -> Kind.TRANSIENT);
+  }
+
+  void post(String path) {
+    var _ =
+        json(
+            path,
+            HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.noBody()),
+            TIMEOUT,
+            () -> Kind.TRANSIENT);
+  }
+
+  JsonNode create(String path, Object body) {
+    var request =
+        HttpRequest.newBuilder()
+            .header("content-type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(body)));
+    return json(path, request, TIMEOUT, () -> Kind.IN_DOUBT);
+  }
+
+  /**
+   * @param ifLost what it means if all was sent, and no clear reply came
+   */
+  JsonNode upload(String path, String contentType, Upload upload, Kind ifLost) {
+    var request = HttpRequest.newBuilder().header("content-type", contentType).POST(upload.body());
+    return json(
+        path, request, TRANSFER_TIMEOUT, () -> upload.mayBeWhole() ? ifLost : Kind.TRANSIENT);
+  }
+
+  /** Passes over what is already gone. */
+  void delete(String path) {
+    try {
+      var _ = json(path, HttpRequest.newBuilder().DELETE(), TIMEOUT, () -> Kind.TRANSIENT);
+    } catch (BatchException e) {
+      if (e.kind() != Kind.MISSING) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Fetches pages as the stream is read.
+   *
+   * @param cursor the parameter that takes the last id of the page before
+   */
+  Stream<JsonNode> list(String pathAndQuery, String cursor) {
+    return Stream.iterate(
+            page(pathAndQuery),
+            page -> !page.path("data").isEmpty(),
+            page ->
+                page.path("has_more").asBoolean()
+                    ? page(
+                        pathAndQuery
+                            + "&"
+                            + cursor
+                            + "="
+                            + escape(id(Iterables.getLast(page.path("data")))))
+                    : Json.MAPPER.missingNode())
+        .flatMap(page -> page.path("data").valueStream());
+  }
+
+  /** A list that cannot be read must not pass for one that lacks a batch. */
+  private JsonNode page(String path) {
+    try {
+      JsonNode page = get(path);
+      if (page.path("data").isArray()) {
+        return page;
+      }
+    } catch (BatchException e) {
+      if (e.kind() != Kind.MISSING) {
+        throw e;
+      }
+    }
+    throw new BatchException(Kind.REFUSED, "it gives no list");
+  }
+
+  /** Downloads JSON lines. */
+  void lines(String path, Consumer<JsonNode> action) {
+    Path file = scratch.resolve(UUID.randomUUID() + ".jsonl");
+    try {
+      try {
+        int status =
+            client
+                .send(
+                    path,
+                    HttpRequest.newBuilder(),
+                    HttpResponse.BodyHandlers.ofFile(file),
+                    TRANSFER_TIMEOUT)
+                .statusCode();
+        check(status, Kind.TRANSIENT);
+        try (MappingIterator<JsonNode> lines =
+            Json.MAPPER.readerFor(JsonNode.class).readValues(file.toFile())) {
+          while (lines.hasNextValue()) {
+            action.accept(lines.nextValue());
+          }
+        }
+      } finally {
+        Files.deleteIfExists(file);
+      }
+    } catch (IOException e) {
+      throw failure(Kind.TRANSIENT, e);
+    }
+  }
+
+  private JsonNode json(
+      String path, HttpRequest.Builder request, Duration timeout, Supplier<Kind> ifLost) {
+    try {
+      HttpResponse<byte[]> response =
+          client.send(path, request, HttpResponse.BodyHandlers.ofByteArray(), timeout);
+      check(response.statusCode(), ifLost.get());
+      return Json.MAPPER.readTree(response.body());
+    } catch (SqlException noCredentials) {
+      throw new BatchException(Kind.REFUSED, String.valueOf(noCredentials.getMessage()));
+    } catch (IOException e) {
+      throw failure(e instanceof ConnectException ? Kind.TRANSIENT : ifLost.get(), e);
+    }
+  }
+
+  /** A proxy's 5xx or 408 does not say what the provider behind it has done. */
+  private static void check(int status, Kind ifLost) {
+    if (status / 100 != 2) {
+      Kind kind =
+          switch (status) {
+            case 404, 410 -> Kind.MISSING;
+            case 409, 429 -> Kind.TRANSIENT;
+            default -> status >= 500 || status == 408 ? ifLost : Kind.REFUSED;
+          };
+      throw new BatchException(kind, "HTTP " + status);
+    }
+  }
+}

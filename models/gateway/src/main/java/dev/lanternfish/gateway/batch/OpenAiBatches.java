@@ -1,0 +1,163 @@
+package dev.lanternfish.gateway.batch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.gateway.batch.BatchException.Kind;
+import dev.lanternfish.gateway.batch.RemoteBatch.Stage;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** OpenAI's files and batches. The tag is in the batch's metadata, and in its file's name. */
+record OpenAiBatches(BatchHttp http) implements BatchApi {
+  private static final String TAG = "lanternfish";
+
+  @Override
+  public RemoteBatch create(
+      String tag, String operation, BatchApi.Bodies bodies, BooleanSupplier wanted) {
+    String endpoint = "/v1/" + operation;
+    String boundary = UUID.randomUUID().toString();
+    String part = "--" + boundary + "\r\nContent-Disposition: form-data; name=";
+    try (var upload = new Upload(http.scratch(), wanted)) {
+      upload.add(part + "\"purpose\"\r\n\r\nbatch\r\n");
+      upload.add(part + "\"file\"; filename=\"" + fileName(tag) + "\"\r\n");
+      upload.add("Content-Type: application/jsonl\r\n\r\n");
+      var requests = new AtomicInteger();
+      bodies.forEach(
+          body -> {
+            String id = LineIds.of(tag, requests.getAndIncrement());
+            upload.add("{\"custom_id\":\"" + id + "\",\"method\":\"POST\",");
+            upload.add("\"url\":\"" + endpoint + "\",\"body\":");
+            upload.add(body);
+            upload.add("}\n");
+          });
+      upload.add("\r\n--" + boundary + "--\r\n");
+      JsonNode file =
+          http.upload("files", "multipart/form-data; boundary=" + boundary, upload, Kind.TRANSIENT);
+      upload.checkWanted();
+      return read(
+          http.create(
+              "batches",
+              Map.of(
+                  "input_file_id",
+                  BatchHttp.id(file),
+                  "endpoint",
+                  endpoint,
+                  "completion_window",
+                  "24h",
+                  "metadata",
+                  Map.of(TAG, tag))));
+    }
+  }
+
+  @Override
+  public RemoteBatch find(String tag, int requests, Instant since, Set<String> others) {
+    long oldest = since.minus(BatchHttp.CLOCK_SKEW).getEpochSecond();
+    // A gateway that translates for another provider may drop the metadata.
+    List<String> files = uploads(tag);
+    return http.list("batches?limit=100", "after")
+        .takeWhile(batch -> batch.path("created_at").asLong(oldest) >= oldest)
+        .filter(
+            batch ->
+                batch.path("metadata").path(TAG).asText().equals(tag)
+                    || files.contains(batch.path("input_file_id").asText()))
+        .findFirst()
+        .map(OpenAiBatches::read)
+        .orElseThrow(
+            () ->
+                new BatchException(
+                    Kind.MISSING, "a batch whose creation got no reply is not listed"));
+  }
+
+  @Override
+  public RemoteBatch get(String id) {
+    return read(http.get(path(id)));
+  }
+
+  @Override
+  public void cancel(String id) {
+    http.post(path(id) + "/cancel");
+  }
+
+  @Override
+  public void results(String tag, String id, BatchApi.Results results) {
+    for (String file : files(id, "output_file_id", "error_file_id")) {
+      http.lines(
+          file + "/content",
+          line -> {
+            JsonNode response = line.path("response");
+            boolean billed = response.path("status_code").asInt() == 200;
+            LineIds.requestOf(tag, line)
+                .ifPresent(
+                    request ->
+                        results.accept(
+                            request, billed ? BatchHttp.success(response.path("body")) : null));
+          });
+    }
+  }
+
+  @Override
+  public void delete(String id) {
+    files(id, "input_file_id", "output_file_id", "error_file_id").forEach(http::delete);
+  }
+
+  @Override
+  public void discard(String tag) {
+    uploads(tag).forEach(file -> http.delete("files/" + BatchHttp.escape(file)));
+  }
+
+  @Override
+  public void close() {
+    http.client().close();
+  }
+
+  private List<String> uploads(String tag) {
+    return http.list("files?purpose=batch", "after")
+        .filter(file -> file.path("filename").asText().equals(fileName(tag)))
+        .map(BatchHttp::id)
+        .toList();
+  }
+
+  /** The paths of the files that a batch names in these fields. */
+  private List<String> files(String id, String... fields) {
+    return Stream.of(fields)
+        .map(http.get(path(id))::path)
+        .map(file -> file.asText(""))
+        .filter(file -> !file.isEmpty())
+        .map(file -> "files/" + BatchHttp.escape(file))
+        .toList();
+  }
+
+  private static String path(String id) {
+    return "batches/" + BatchHttp.escape(id);
+  }
+
+  private static String fileName(String tag) {
+    return TAG + "-" + tag + ".jsonl";
+  }
+
+  private static RemoteBatch read(JsonNode batch) {
+    String state = batch.path("status").asText();
+    Stage stage =
+        switch (state) {
+          case "completed", "expired", "cancelled" -> Stage.ENDED;
+          case "cancelling" -> Stage.CANCELLING;
+          case "failed" -> failure(batch);
+          default -> Stage.RUNNING;
+        };
+    return new RemoteBatch(BatchHttp.id(batch), state, stage);
+  }
+
+  private static Stage failure(JsonNode batch) {
+    if (!batch.path("output_file_id").asText("").isEmpty()) {
+      return Stage.ENDED;
+    }
+    return batch.path("errors").findValuesAsText("code").contains("token_limit_exceeded")
+        ? Stage.QUEUE_FULL
+        : Stage.INVALID;
+  }
+}

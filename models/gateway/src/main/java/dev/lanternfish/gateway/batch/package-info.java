@@ -1,0 +1,2 @@
+/** Clients for the batch APIs of OpenAI and Anthropic. */
+package dev.lanternfish.gateway.batch;

@@ -1,0 +1,114 @@
+package dev.lanternfish.gateway.http;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.net.Transport;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.JdkSslContext;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.ProxySelector;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Sends a gateway the few, large requests that its quota does not count. It has the credentials,
+ * authorities and proxy that calls have.
+ */
+public final class BlockingClient implements AutoCloseable {
+  private static final Duration LOGIN_PATIENCE = Duration.ofSeconds(15);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final Credentials credentials;
+  private final Semaphore tokenNews = new Semaphore(0);
+  private final HttpClient http;
+
+  /**
+   * @param transport has one thread
+   */
+  public BlockingClient(Transport transport, Gateway gateway, Map<String, String> environment)
+      throws IOException {
+    HttpClient.Builder client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .executor(Thread::startVirtualThread);
+    URI url = gateway.url();
+    if (url.getScheme().equalsIgnoreCase("https")) {
+      try {
+        client.sslContext(((JdkSslContext) Connector.tls(gateway)).context());
+        int port = url.getPort() < 0 ? 443 : url.getPort();
+        if (ForwardProxy.to(Connector.host(url), port, System.getenv())
+            instanceof ForwardProxy proxy) {
+          client.proxy(ProxySelector.of(new InetSocketAddress(proxy.host, proxy.port)));
+        }
+      } catch (Connector.Unusable | IllegalArgumentException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+    }
+    http = client.build();
+    loop = transport.group().next();
+    credentials = new Credentials(transport, gateway, environment, tokenNews::release);
+  }
+
+  /**
+   * @param operation the path below the gateway's URL, with any query
+   * @param timeout for the whole exchange
+   * @throws ConnectException if nothing was sent
+   */
+  public <T> HttpResponse<T> send(
+      String operation,
+      HttpRequest.Builder request,
+      HttpResponse.BodyHandler<T> body,
+      Duration timeout)
+      throws IOException {
+    Target target = awaitTarget();
+    target.headers.forEach((name, value) -> request.header(name.toString(), value.toString()));
+    var exchange = http.sendAsync(request.uri(target.uri(operation)).build(), body);
+    try {
+      HttpResponse<T> response = Uninterruptibles.getUninterruptibly(exchange, timeout);
+      loop.execute(() -> target.onStatus.accept(response.statusCode()));
+      return response;
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } catch (TimeoutException e) {
+      exchange.cancel(true);
+      throw new IOException("no reply within " + timeout.toSeconds() + " s", e);
+    }
+  }
+
+  private Target awaitTarget() throws ConnectException {
+    try {
+      for (var waited = Stopwatch.createStarted();
+          waited.elapsed().compareTo(LOGIN_PATIENCE) < 0; ) {
+        if (CompletableFuture.supplyAsync(() -> credentials.target(System.nanoTime()), loop).join()
+            instanceof Target target) {
+          return target;
+        }
+        var _ = Uninterruptibles.tryAcquireUninterruptibly(tokenNews, LOGIN_PATIENCE);
+      }
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
+    throw new ConnectException("no access token was issued");
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+    loop.execute(credentials::close);
+  }
+}
