@@ -1,8 +1,15 @@
 package dev.lanternfish.calls;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.DiskAnswers;
+import dev.lanternfish.calls.batch.BatchSteps;
+import dev.lanternfish.calls.batch.BatchTask;
+import dev.lanternfish.calls.batch.Delivery;
+import dev.lanternfish.calls.batch.OwnerDeliveries;
+import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.calls.flight.VectorSpaces;
@@ -25,6 +32,7 @@ import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.gateway.batch.BatchApis;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
@@ -37,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's model calls: the {@link CallPath} on a real thread, with real sockets and disks. */
@@ -96,6 +105,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
       var node =
           new AnswerStore.Node(
               loop, flusher, rpc, new Detours(rpc, cluster.membership()), cluster.membership());
+      var shortfalls = new Shortfalls(store, Thread::startVirtualThread);
+      serveBatches(shortfalls, config);
       var kept =
           new AnswerStore(
               node, new DiskAnswers(config.directory(), limits, store, node), limits, spool);
@@ -106,15 +117,13 @@ public final class CallService implements ModelCalls, AutoCloseable {
               kept,
               new VectorSpaces(store, Thread::startVirtualThread),
               homes,
+              shortfalls,
               (gateway, onReady) ->
                   new HttpTransmitter(transport, gateway, config.environment(), onReady),
               spool,
               config.queueBytes() - uploadBytes);
-      rpc.handle(
-          ERASE,
-          (_, namespace) ->
-              CompletableFuture.supplyAsync(() -> kept.erase(namespace), thread)
-                  .thenCompose(Function.identity()));
+      rpc.handle(Delivery.AWAIT_UPLOAD, (_, _) -> onLoop(kept::uploaded));
+      rpc.handle(ERASE, (_, namespace) -> onLoop(() -> kept.erase(namespace)));
 
     } else {
       answers = null;
@@ -124,6 +133,33 @@ public final class CallService implements ModelCalls, AutoCloseable {
     path = new CallPath(rpc, cluster, loop, flusher, spool, worker);
     rpc.receive(Frames.TOPIC, path, thread);
     cluster.membership().onChange(_ -> loop.execute(path::assignmentsChanged));
+  }
+
+  private void serveBatches(Shortfalls shortfalls, Config config) {
+    Path scratch = config.directory().resolveSibling(config.directory().getFileName() + "-texts");
+    var steps =
+        new BatchSteps(
+            store,
+            new BatchApis(transport, config.environment(), scratch)::open,
+            () -> new OwnerDeliveries(rpc, cluster.membership()),
+            scratch);
+    rpc.handleBlocking(
+        BatchTask.RUN,
+        (from, task) ->
+            steps.run(
+                task,
+                () ->
+                    rpc.call(from, BatchTask.MAY_SEND, task.tag())
+                        .exceptionally(_ -> false)
+                        .join()));
+    rpc.handle(Shortfalls.FINISH, (_, survey) -> onLoop(() -> shortfalls.finish(survey)));
+    rpc.handle(
+        Delivery.KEEP, (_, delivery) -> onLoop(() -> requireNonNull(path.owner).keep(delivery)));
+    loop.repeat(shortfalls::closeAbandoned, Duration.ofMinutes(1).toNanos());
+  }
+
+  private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> start) {
+    return CompletableFuture.supplyAsync(start, thread).thenCompose(Function.identity());
   }
 
   @Override

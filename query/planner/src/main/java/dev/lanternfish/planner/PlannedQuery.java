@@ -73,6 +73,11 @@ public final class PlannedQuery {
     return text.showsRows() ? plan.estimatedCalls() : 0;
   }
 
+  /** For each call site, if no answer is stored. It reads samples of the tables. */
+  public List<SiteEstimate> estimates() {
+    return report.apply(_ -> OptionalDouble.empty()).sites();
+  }
+
   /**
    * @param storedShare says how much of a sample has its answers stored, if it can
    */

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine;
 
 import dev.lanternfish.calls.ModelCalls;
+import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.DroppedRelation;
@@ -17,9 +18,12 @@ import dev.lanternfish.engine.activity.SpendingMeters;
 import dev.lanternfish.engine.activity.StatementTracker;
 import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.audit.AuditLog;
+import dev.lanternfish.engine.batch.BatchDriver;
+import dev.lanternfish.engine.batch.BatchWorkers;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.coordination.Periodic;
+import dev.lanternfish.engine.job.JobBatches;
 import dev.lanternfish.engine.job.JobMeters;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
@@ -81,6 +85,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   private final Services services;
   private final Jobs jobs;
   private final Schedules schedules;
+  private final BatchDriver batches;
   private final JobMeters jobMeters;
   private final SpendingMeters spendingMeters = new SpendingMeters();
   private final Sessions sessions;
@@ -123,6 +128,14 @@ public final class Coordinator implements Backend, AutoCloseable {
     lostCommits = new LostCommits(catalog, coordinators);
     jobs = new Jobs(services);
     schedules = new Schedules(services, jobs);
+    batches =
+        new BatchDriver(
+            catalog,
+            new JobBatches(),
+            new BatchWorkers(rpc, cluster.membership()),
+            limits::add,
+            InstantSource.system());
+    coordinators.answer(BatchTask.MAY_SEND, batches::maySend);
     jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
     revocations = new Revocations(services, sessions);
@@ -172,6 +185,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("confirm-jobs", Jobs.INTERVAL, jobs::confirmWithoutStore));
     tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));
     tasks.add(new Periodic("start-scheduled-jobs", Schedules.INTERVAL, this::startScheduledJobs));
+    tasks.add(new Periodic("drive-batches", BatchDriver.INTERVAL, this::driveBatches));
     tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
     tasks.add(new Periodic("give-up-if-cut-off", LIMIT_INTERVAL, sessions::giveUpIfCutOff));
     tasks.add(new Periodic("admit", Admission.INTERVAL, services.admission()::review));
@@ -263,6 +277,12 @@ public final class Coordinator implements Backend, AutoCloseable {
     var catalog = new CatalogView(services.catalog().cached());
     jobMeters.count(catalog);
     spendingMeters.count(catalog);
+  }
+
+  private void driveBatches() {
+    if (services.coordinators().isLeader()) {
+      batches.advance();
+    }
   }
 
   private void tidyRecords() {

@@ -65,7 +65,8 @@ public final class PieceLineage {
     return Optional.of(hash.hash().toString());
   }
 
-  private static boolean repeats(PlanNode node) {
+  /** Whether the node surely makes the same rows of the same input. */
+  public static boolean repeats(PlanNode node) {
     return switch (node) {
       case Scan scan -> scan.source() instanceof ScanSource.Table;
       case Filter filter -> repeats(filter.condition());

@@ -21,6 +21,8 @@ public sealed interface Answer {
     OFF_SCHEMA,
     ATTEMPTS_USED_UP,
     /** Under {@link ModelSettings.Cache#ONLY}. It never fails a statement. */
-    NOT_STORED
+    NOT_STORED,
+    /** A {@link Deferral.Survey} has set the call aside for a batch. No result holds it. */
+    DEFERRED
   }
 }

@@ -75,6 +75,12 @@ public record CallStats(
         Sets.union(gatewaysDown, other.gatewaysDown));
   }
 
+  /** Without the counts of rows that cost nothing. */
+  public CallStats paidPart() {
+    return new CallStats(
+        calls, retries, hedges, 0, 0, inputTokens, outputTokens, cost, packsCutTo, 0, gatewaysDown);
+  }
+
   public CallStats minus(CallStats other) {
     return new CallStats(
         calls - other.calls,

@@ -56,9 +56,23 @@ public record Gateway(
    * The terms for work that can wait.
    *
    * @param discount the share that the flex tier or a batch takes off the price
+   * @param flex whether jobs with a deadline use the flex tier
+   * @param batch whether they use the batch API
+   * @param queueTokens the most prompt tokens in open batches, or {@link Quota#NONE}
    */
-  public record Batching(double discount) {
-    public static final Batching DEFAULT = new Batching(0.5);
+  public record Batching(
+      double discount,
+      boolean flex,
+      boolean batch,
+      Duration poll,
+      int maxRequests,
+      long queueTokens) {
+    public static final Batching DEFAULT =
+        new Batching(0.5, false, false, Duration.ofSeconds(30), 50_000, Quota.NONE);
+
+    public boolean queueHolds(long tokens) {
+      return queueTokens == Quota.NONE || tokens <= queueTokens;
+    }
   }
 
   /** A stored definition lacks the options that are newer than it. */

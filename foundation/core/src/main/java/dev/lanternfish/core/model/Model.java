@@ -169,6 +169,11 @@ public record Model(
         origin);
   }
 
+  /** Whether a job with a deadline may ask for the flex tier on this route. */
+  public boolean hasFlexTier() {
+    return kind == Kind.CHAT && gateway().batching().flex();
+  }
+
   public double inputPrice() {
     return prices().input();
   }

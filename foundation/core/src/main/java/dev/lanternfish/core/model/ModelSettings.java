@@ -21,13 +21,37 @@ public record ModelSettings(
     int run,
     boolean showRows,
     long userSalt,
-    @Nullable String answersOf) {
+    @Nullable String answersOf,
+    Deferral deferral) {
   public static final ModelSettings DEFAULT =
       new ModelSettings(ErrorPolicy.ERROR, Cache.ON, true, 16, Budget.UNLIMITED);
 
   public ModelSettings(
       ErrorPolicy errorPolicy, Cache cache, boolean hedging, int subBatch, Budget budget) {
     this(errorPolicy, cache, hedging, subBatch, budget, 0, false, 0, null);
+  }
+
+  public ModelSettings(
+      ErrorPolicy errorPolicy,
+      Cache cache,
+      boolean hedging,
+      int subBatch,
+      Budget budget,
+      int run,
+      boolean showRows,
+      long userSalt,
+      @Nullable String answersOf) {
+    this(
+        errorPolicy,
+        cache,
+        hedging,
+        subBatch,
+        budget,
+        run,
+        showRows,
+        userSalt,
+        answersOf,
+        Deferral.NONE);
   }
 
   /** Whether a row whose call fails gets NULL, and is counted, rather than fail the statement. */

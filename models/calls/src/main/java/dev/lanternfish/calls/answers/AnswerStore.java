@@ -33,6 +33,8 @@ public final class AnswerStore implements AutoCloseable {
   /** The worker's loop, and its ways to the others. */
   public record Node(Loop loop, Flusher flusher, Rpc rpc, Detours detours, Membership membership) {}
 
+  private static final long UPLOAD_POLL_NANOS = 50_000_000;
+
   final Node node;
   final AnswerDisk disk;
   final Replicas replicas;
@@ -153,6 +155,21 @@ public final class AnswerStore implements AutoCloseable {
   public CompletableFuture<Void> replicate() {
     namespaces.values().forEach(OpenNamespace::flush);
     return replicated.thenRunAsync(() -> {}, node.loop());
+  }
+
+  /** Completes on the loop, once the store has all puts so far. */
+  public CompletableFuture<Void> uploaded() {
+    var done = new CompletableFuture<Void>();
+    replicate().thenRun(() -> awaitUpload(node.loop().nanos(), done));
+    return done;
+  }
+
+  private void awaitUpload(long since, CompletableFuture<Void> done) {
+    if (disk.uploadedAtNanos() > since) {
+      done.complete(null);
+    } else {
+      node.loop().schedule(() -> awaitUpload(since, done), UPLOAD_POLL_NANOS);
+    }
   }
 
   long replicaBytes() {

@@ -323,7 +323,7 @@ final class Flight implements Pursuit {
         lookUp(0);
       } else if (awaitedBuyer() instanceof Flight buyer) {
         lookAgainAfter(buyer);
-      } else {
+      } else if (!defers(text)) {
         twin = null;
         submitted = true;
         if (!inCommon().equals(key)) {
@@ -337,6 +337,25 @@ final class Flight implements Pursuit {
           waiters.forEach(Waiter::departed);
         }
       }
+    }
+
+    /** Whether a survey takes the call, so that it is not to be sent. */
+    private boolean defers(Texts.Text input) {
+      if (submitted || !(site.survey() instanceof SiteSurvey survey)) {
+        return false;
+      }
+      try {
+        switch (survey.offer(this, key, input)) {
+          case BUY -> {
+            return false;
+          }
+          case WAIT -> loop.schedule(this::missed, LOOK_AGAIN_NANOS);
+          case SET_ASIDE -> found(SiteSurvey.SET_ASIDE, Frame.Source.PAID);
+        }
+      } catch (SqlException diskFailed) {
+        unreadable(diskFailed);
+      }
+      return true;
     }
 
     private void lookUp(int queued) {

@@ -5,10 +5,12 @@ import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.SqlException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call site of one statement at its owner.
  *
+ * @param survey null unless its calls are being set aside for batches
  * @param share the statement's memory, and so the same for all its sites
  * @param fed hears when a call joins the queue
  * @param fail ends the statement
@@ -18,6 +20,7 @@ record OwnedSite(
     SiteTally tally,
     StatementAnswers answers,
     Precedent precedent,
+    @Nullable SiteSurvey survey,
     Room.Share share,
     boolean takesOthersAnswers,
     LongConsumer fed,

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.request.QueueHost;
 import dev.lanternfish.calls.request.RemoteModel;
@@ -16,6 +17,7 @@ import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.gateway.provider.Prompt;
@@ -42,6 +44,7 @@ final class OwnedStatement implements Account.Spender {
       AnswerStore storage,
       VectorSpaces vectorSpaces,
       Homes homes,
+      Shortfalls shortfalls,
       Senders senders,
       Membership membership,
       Function<Model, RemoteModel> remoteModels) {}
@@ -104,6 +107,10 @@ final class OwnedStatement implements Account.Spender {
         account.tally(site),
         stored,
         precedent,
+        account.statement().models().deferral().survey() instanceof Deferral.Survey survey
+                && survey.routes().containsKey(site.id())
+            ? new SiteSurvey(services.shortfalls(), survey, site, queue)
+            : null,
         share,
         account.statement().models().cache() != ModelSettings.Cache.OFF,
         now -> fedAt = now,

@@ -2,6 +2,8 @@ package dev.lanternfish.calls.flight;
 
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.answers.AnswerStore;
+import dev.lanternfish.calls.batch.Delivery;
+import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.send.Senders;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A node's owning side. It takes asks for any shard, up to a bound in bytes. */
@@ -50,6 +53,7 @@ public final class Owner {
       AnswerStore storage,
       VectorSpaces vectorSpaces,
       Homes homes,
+      Shortfalls shortfalls,
       Transmitter.Factory transmitters,
       Spool spool,
       long memoryBytes) {}
@@ -74,6 +78,7 @@ public final class Owner {
             resources.storage(),
             resources.vectorSpaces(),
             resources.homes(),
+            resources.shortfalls(),
             new Senders(loop, cluster, resources.transmitters(), resources.storage()::isImpaired),
             cluster.membership(),
             model ->
@@ -90,6 +95,16 @@ public final class Owner {
   /** Any thread. */
   public long bufferedBytes() {
     return room.bytes();
+  }
+
+  public CompletableFuture<Void> keep(Delivery delivery) {
+    var answers =
+        new StatementAnswers(
+            services,
+            delivery.purchase().statement(),
+            room.new Share(),
+            delivery.purchase().model());
+    return new BatchAnswers(delivery, answers, flights).keep();
   }
 
   public void assignmentsChanged() {

@@ -53,6 +53,10 @@ public abstract class Call extends Chain.Element<Call> {
   Set<Way> tooLongFor = Set.of();
 
   State state = State.NEW;
+
+  /** Whether its latest request asked for that tier, where being slow is no reason to hedge. */
+  boolean inFlexTier;
+
   long queuedAt;
 
   /** When this site first sent it. */

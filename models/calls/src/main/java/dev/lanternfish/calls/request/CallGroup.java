@@ -40,6 +40,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
 
   long sentAt;
   long number;
+  boolean flex;
   private final Prompt prompt;
   private final TokenLoad load;
   private final SiteTally.Purpose purpose;
@@ -117,6 +118,11 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   }
 
   @Override
+  public boolean isFlex() {
+    return flex;
+  }
+
+  @Override
   public boolean isOptional() {
     return !isProbe() && calls.getFirst().state == Call.State.SENT;
   }
@@ -152,6 +158,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
     listener.sent(this, now);
     for (Call call : calls) {
       call.ownRequests++;
+      call.inFlexTier = flex;
       call.departed(this, now);
     }
   }

@@ -53,6 +53,14 @@ final class CheckedPacks {
     return latestCheck;
   }
 
+  RequestForm form(Prompt prompt, int mostRows, int mostBytes) {
+    PackCheck check = check(prompt);
+    return check == null
+        ? new RequestForm(prompt, mostRows, mostBytes, true)
+        : new RequestForm(
+            prompt, check.size, mostBytes, check.size == 1 || check.isTrusted(tolerance));
+  }
+
   /**
    * The most rows in the request that {@code first} leads. A trial needs packs of nearly their full
    * size, and asks twice, which a LIMIT does not allow.

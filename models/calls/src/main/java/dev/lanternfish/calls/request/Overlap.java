@@ -9,7 +9,7 @@ import java.util.Map;
  * The words that each of some answers shares with each of some texts. A word weighs more the fewer
  * texts have it, so an answer scores highest with the text that it is about.
  */
-final class Overlap {
+public final class Overlap {
   private static final int SHORTEST_NUMBER = 3;
 
   private static final class Word {
@@ -26,7 +26,7 @@ final class Overlap {
   private final BitSet withStrayNumbers = new BitSet();
 
   /** All are UTF-8. */
-  Overlap(List<byte[]> answers, List<byte[]> texts) {
+  public Overlap(List<byte[]> answers, List<byte[]> texts) {
     Map<Integer, Word> words = new HashMap<>();
     for (int i = 0; i < answers.size(); i++) {
       int answer = i;
@@ -60,7 +60,7 @@ final class Overlap {
    * Where each answer is meant for the text at its position: those that would fit better if two
    * were exchanged, or that hold a number which only other texts have.
    */
-  BitSet suspects() {
+  public BitSet suspects() {
     BitSet suspects = (BitSet) withStrayNumbers.clone();
     for (int i = 0; i < scores.length; i++) {
       for (int j = 0; j < i; j++) {

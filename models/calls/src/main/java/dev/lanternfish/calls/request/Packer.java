@@ -99,7 +99,7 @@ final class Packer {
   }
 
   /** A pack's texts share one context. Each text to embed has its own. */
-  private int mostBytes() {
+  int mostBytes() {
     if (model.kind() == Model.Kind.EMBEDDING) {
       return EMBEDDING_REQUEST_BYTES;
     }

@@ -7,7 +7,6 @@ import com.google.common.collect.Comparators;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer.Reason;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import java.time.Duration;
@@ -60,17 +59,10 @@ final class Replies {
         && group.check == null) {
       for (int i = 0; i < group.calls.size(); i++) {
         if (answered.results().get(i) instanceof Result.Value value) {
-          group.calls.get(i).answered(value, servedBy(group, answered));
+          group.calls.get(i).answered(value, answered.servedBy(group.prompt().model()));
         }
       }
     }
-  }
-
-  /** A reply that echoes its route's own name for the model does not say which model that is. */
-  private static String servedBy(CallGroup group, Outcome.Answered answered) {
-    Model model = group.prompt().model();
-    boolean hasOwnName = !model.remoteName().equals(model.pool().baseName());
-    return hasOwnName && answered.servedBy().equals(model.remoteName()) ? "" : answered.servedBy();
   }
 
   /** A call that is left as it was goes back to the head of the queue. */
@@ -80,6 +72,8 @@ final class Replies {
     switch (outcome) {
       case Outcome.Answered _, Outcome.BadPack _ -> replied(group, outcome, now);
       case Outcome.Reworded _ -> {}
+      case Outcome.Throttled refusal when group.isFlex() ->
+          attribution.delay(calls, refusal.retryAfter());
       case Outcome.Throttled(Duration retryAfter, String detail) -> {
         monitor.throttled(group, detail, now);
         turnedAway(group, "HTTP 429", retryAfter, now);
@@ -231,8 +225,10 @@ final class Replies {
       group.calls.forEach(call -> call.groupLimit = 1);
       requireNonNull(group.check).replied(false);
     } else {
-      tally.took(now - group.sentAt);
-      habits.took(now - group.sentAt);
+      if (!group.isFlex()) {
+        tally.took(now - group.sentAt);
+        habits.took(now - group.sentAt);
+      }
       tokens.observe(group.load(), group.calls.size(), group.fullCap, answered.usage());
       deliver(group, answered);
     }
@@ -264,7 +260,7 @@ final class Replies {
           if (call.split != null) {
             call.split.answered();
           }
-          call.answered(value, servedBy(group, answered));
+          call.answered(value, answered.servedBy(group.prompt().model()));
         }
         case Result.Failure failure -> failedRows.fail(call, failure);
       }

@@ -16,6 +16,7 @@ import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
@@ -93,9 +94,11 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
   private final CheckedPacks packs;
   private final Packer packer;
   private final Replies replies;
+  private final FlexBackoff flexBackoff = new FlexBackoff();
   private long lastSentAt = Long.MIN_VALUE / 2;
   private long firstSentAt;
   private int openProbes;
+  private boolean flexIsOver;
 
   /**
    * @param model as seen by this route
@@ -143,6 +146,10 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
 
   int groupLimit() {
     return packer.groupLimit();
+  }
+
+  RequestForm form(Question question) {
+    return packs.form(probes.promptOf(question), groupLimit(), packer.mostBytes());
   }
 
   Health.@Nullable Trouble trouble(long now) {
@@ -434,11 +441,29 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
     }
     boolean paused =
         !inUse || monitor.breaker.isOpen() || tally().isInDoubt() || !site.host().mayBuy();
-    return paused ? null : nextUnbought(now, heaviest);
+    boolean flex = usesFlex();
+    CallGroup group =
+        paused || (flex && flexBackoff.holds(now)) ? null : nextUnbought(now, heaviest);
+    if (group != null) {
+      group.flex = flex;
+    }
+    return group;
+  }
+
+  private boolean usesFlex() {
+    return model.hasFlexTier() && site.loop().epochMillis() < flexUntilMillis();
+  }
+
+  private long flexUntilMillis() {
+    return account().statement().models().deferral().flexUntilMillis();
   }
 
   /** Gives up the calls that another route should send. */
   void tick(long now) {
+    if (model.hasFlexTier() && !flexIsOver && flexUntilMillis() > 0 && !usesFlex()) {
+      flexIsOver = true;
+      open.stream().filter(CallGroup::isFlex).toList().forEach(CallGroup::abort);
+    }
     attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
     if (!inUse) {
       for (Call call :
@@ -460,16 +485,19 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
 
   @Override
   public void sent(CallGroup group, long now) {
+    // A flex request that takes minutes is no sign of a silent gateway.
+    Silence silence = group.flex ? new Silence() : remote.silence;
     group.leaves(
-        monitor.breaker.send(),
-        evidence.periodOf(now),
-        site.standing().run.periodOf(now),
-        remote.silence);
+        monitor.breaker.send(), evidence.periodOf(now), site.standing().run.periodOf(now), silence);
     open.add(group);
     firstSentAt = group.number == 1 ? now : firstSentAt;
     lastSentAt = now;
-    remote.refusals.sent();
-    remote.silence.sent(now);
+    if (group.flex) {
+      flexBackoff.sent(now);
+    } else {
+      remote.refusals.sent();
+    }
+    silence.sent(now);
     attribution.sent(group, now);
     openProbes += group.isProbe() ? 1 : 0;
     for (Call call : group.calls) {
@@ -488,7 +516,9 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
   @Override
   public void ended(CallGroup group, Outcome outcome, long now) {
     boolean answered = outcome instanceof Outcome.Answered;
-    if (outcome instanceof Outcome.Throttled) {
+    if (group.flex) {
+      flexBackoff.replied(outcome);
+    } else if (outcome instanceof Outcome.Throttled) {
       remote.refusals.refused(now);
     } else {
       remote.refusals.taken(group.sentAt);

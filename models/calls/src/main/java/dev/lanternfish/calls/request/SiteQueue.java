@@ -101,6 +101,11 @@ public final class SiteQueue {
     return routes.all().stream().map(route -> route.probes.promptOf(question)).toList().getFirst();
   }
 
+  /** Null if the gateway has left the pool. */
+  public @Nullable RequestForm formOn(String gateway, Question asked) {
+    return routes.through(gateway) instanceof RouteQueue route ? route.form(asked) : null;
+  }
+
   private Prompt sitePrompt() {
     return routes.all().getFirst().probes.sitePrompt();
   }

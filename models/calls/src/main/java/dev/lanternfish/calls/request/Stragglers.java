@@ -96,6 +96,7 @@ final class Stragglers {
     return now - call.lastSentAt() > (call.hedges == 0 ? after : after * 2 / 3)
         && call.state == Call.State.SENT
         && call.hedges < MOST_HEDGES
+        && !call.inFlexTier
         && call.isWanted()
         && !call.hasReply();
   }

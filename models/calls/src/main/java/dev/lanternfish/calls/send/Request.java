@@ -14,6 +14,9 @@ public interface Request {
 
   SiteTally.Purpose purpose();
 
+  /** Whether it asks for the flex tier. */
+  boolean isFlex();
+
   /** Whether its rows have another request open, and so can do without it. */
   boolean isOptional();
 

@@ -13,6 +13,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
@@ -328,7 +329,10 @@ public final class Sender {
 
   private static Prompt.@Nullable Encoded encode(Source source, Request request) {
     try {
-      return request.prompt().encode(request.texts(), request.load().cap());
+      return request
+          .prompt()
+          .encode(
+              request.texts(), request.load().cap(), request.isFlex() ? Tier.FLEX : Tier.STANDARD);
     } catch (SqlException diskFailed) {
       source.fail(diskFailed);
       return null;
@@ -369,7 +373,8 @@ public final class Sender {
       if (limited) {
         meters.throttled();
       }
-      return limited && !request.isShutOut(now) && !modelLimits.refused(model);
+      // A full flex tier says nothing of the quota.
+      return limited && !request.isFlex() && !request.isShutOut(now) && !modelLimits.refused(model);
     }
 
     @Override

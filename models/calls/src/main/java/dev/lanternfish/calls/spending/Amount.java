@@ -1,8 +1,14 @@
 package dev.lanternfish.calls.spending;
 
+import dev.lanternfish.core.model.CallStats;
+
 /** A quantity of each thing that a statement can have a budget for. */
 public record Amount(long calls, long tokens, double cost) {
   public static final Amount ZERO = new Amount(0, 0, 0);
+
+  public static Amount of(CallStats used) {
+    return new Amount(used.calls(), used.inputTokens() + used.outputTokens(), used.cost());
+  }
 
   public Amount plus(Amount other) {
     return new Amount(calls + other.calls, tokens + other.tokens, cost + other.cost);

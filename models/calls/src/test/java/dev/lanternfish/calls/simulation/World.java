@@ -5,6 +5,7 @@ import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Pursuit;
 import dev.lanternfish.calls.answers.SimulatedDisk;
 import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpaces;
 import dev.lanternfish.calls.outcomes.HomeDirectories;
@@ -176,6 +177,7 @@ final class World implements AutoCloseable {
                 answers,
                 new VectorSpaces(objects, this::useStore),
                 homes,
+                new Shortfalls(new InMemoryStore(), loop),
                 (gateway, _) -> (gateway.name().equals("main") ? main : spare).connect(name, loop),
                 spool,
                 MEMORY_BYTES);

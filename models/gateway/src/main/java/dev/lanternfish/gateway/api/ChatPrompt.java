@@ -15,6 +15,7 @@ import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes chat requests, and adapts them to the model. Texts are never decoded. */
 final class ChatPrompt implements Prompt {
+  private static final Duration FLEX_TIMEOUT = Duration.ofMinutes(15);
   private static final int MAX_OUTPUT_TOKENS = 16_000;
   private static final int REASONING_TOKENS = 4096;
   private static final int PACKED_ROW_TOKENS = 12;
@@ -167,7 +169,11 @@ final class ChatPrompt implements Prompt {
             tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex);
     int replyBytes = Math.clamp((long) cap * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
     return new Encoded(
-        new Post(api.operation(), api.write(request), replyBytes),
+        new Post(
+            api.operation(),
+            api.write(request),
+            replyBytes,
+            request.flex() ? FLEX_TIMEOUT : Duration.ZERO),
         new Sent(
             request, tier, texts.size(), inputTokens(texts.size(), textBytes), thoughts(texts)));
   }

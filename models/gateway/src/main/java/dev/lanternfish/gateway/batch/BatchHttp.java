@@ -1,6 +1,11 @@
 package dev.lanternfish.gateway.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,11 +18,13 @@ import dev.lanternfish.gateway.http.BlockingClient;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.net.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -113,7 +120,7 @@ record BatchHttp(Path scratch, BlockingClient client) {
                             + "&"
                             + cursor
                             + "="
-                            + escape(id(Iterables.getLast(page.path("data")))))
+                            + escape(id(requireNonNull(Iterables.getLast(page.path("data"))))))
                     : Json.MAPPER.missingNode())
         .flatMap(page -> page.path("data").valueStream());
   }
@@ -135,29 +142,42 @@ record BatchHttp(Path scratch, BlockingClient client) {
 
   /** Downloads JSON lines. */
   void lines(String path, Consumer<JsonNode> action) {
-    Path file = scratch.resolve(UUID.randomUUID() + ".jsonl");
-    try {
-      try {
-        int status =
-            client
-                .send(
-                    path,
-                    HttpRequest.newBuilder(),
-                    HttpResponse.BodyHandlers.ofFile(file),
-                    TRANSFER_TIMEOUT)
-                .statusCode();
-        check(status, Kind.TRANSIENT);
-        try (MappingIterator<JsonNode> lines =
-            Json.MAPPER.readerFor(JsonNode.class).readValues(file.toFile())) {
-          while (lines.hasNextValue()) {
-            action.accept(lines.nextValue());
-          }
+    try (var file =
+        FileChannel.open(
+            scratch.resolve(UUID.randomUUID().toString()),
+            CREATE_NEW,
+            READ,
+            WRITE,
+            DELETE_ON_CLOSE)) {
+      int status =
+          client
+              .send(
+                  path,
+                  HttpRequest.newBuilder(),
+                  HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                      part -> part.ifPresent(bytes -> append(file, bytes))),
+                  TRANSFER_TIMEOUT)
+              .statusCode();
+      check(status, Kind.TRANSIENT);
+      try (MappingIterator<JsonNode> lines =
+          Json.MAPPER
+              .readerFor(JsonNode.class)
+              .readValues(Channels.newInputStream(file.position(0)))) {
+        while (lines.hasNextValue()) {
+          action.accept(lines.nextValue());
         }
-      } finally {
-        Files.deleteIfExists(file);
       }
+
     } catch (IOException e) {
       throw failure(Kind.TRANSIENT, e);
+    }
+  }
+
+  private static void append(FileChannel file, byte[] bytes) {
+    try {
+      Channels.newOutputStream(file).write(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

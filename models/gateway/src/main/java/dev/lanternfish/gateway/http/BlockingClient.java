@@ -1,5 +1,7 @@
 package dev.lanternfish.gateway.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
@@ -79,7 +81,8 @@ public final class BlockingClient implements AutoCloseable {
     target.headers.forEach((name, value) -> request.header(name.toString(), value.toString()));
     var exchange = http.sendAsync(request.uri(target.uri(operation)).build(), body);
     try {
-      HttpResponse<T> response = Uninterruptibles.getUninterruptibly(exchange, timeout);
+      HttpResponse<T> response =
+          requireNonNull(Uninterruptibles.getUninterruptibly(exchange, timeout));
       loop.execute(() -> target.onStatus.accept(response.statusCode()));
       return response;
     } catch (ExecutionException e) {

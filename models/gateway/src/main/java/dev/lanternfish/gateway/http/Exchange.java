@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class Exchange {
   final long sentAt = System.nanoTime();
   final int maxReplyBytes;
   private final Target target;
+  final Duration leastTimeout;
   private final Listener listener;
   private final Runnable onArrival;
   private final Set<Exchange> open;
@@ -52,6 +54,7 @@ public final class Exchange {
     this.target = target;
     this.onArrival = onArrival;
     maxReplyBytes = post.maxReplyBytes();
+    leastTimeout = post.leastTimeout();
     this.listener = listener;
     this.open = open;
     this.habits = habits;

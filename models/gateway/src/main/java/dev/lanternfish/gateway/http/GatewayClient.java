@@ -350,6 +350,7 @@ public final class GatewayClient implements AutoCloseable {
     reconnects.review(now);
     open.stream()
         .takeWhile(exchange -> now - exchange.sentAt > timeout.toNanos())
+        .filter(exchange -> now - exchange.sentAt > exchange.leastTimeout.toNanos())
         .toList()
         .forEach(late -> late.timeOut("no reply within " + timeout.toMillis() / 1000.0 + " s"));
     for (Connection connection : List.copyOf(connections)) {

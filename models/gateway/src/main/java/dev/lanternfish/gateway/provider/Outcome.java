@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.provider;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Model;
 import java.time.Duration;
 import java.util.List;
 
@@ -22,7 +23,13 @@ public sealed interface Outcome {
    * @param results one for each input, in the inputs' order
    * @param servedBy the model that the reply names, or empty
    */
-  record Answered(List<Result> results, TokenUsage usage, String servedBy) implements Outcome {}
+  record Answered(List<Result> results, TokenUsage usage, String servedBy) implements Outcome {
+    /** A reply that echoes its route's own name for the model does not say which model that is. */
+    public String servedBy(Model asked) {
+      boolean hasOwnName = !asked.remoteName().equals(asked.pool().baseName());
+      return hasOwnName && servedBy.equals(asked.remoteName()) ? "" : servedBy;
+    }
+  }
 
   /** A packed reply that cannot be trusted: each row must be asked about alone. */
   record BadPack(TokenUsage usage) implements Outcome {}

@@ -304,6 +304,9 @@ final class CallOperator implements Operator {
         counters.gotValue(site.id());
         continue;
       }
+      if (failure.reason() == Answer.Reason.DEFERRED) {
+        continue;
+      }
       if (settings.failuresBecomeNull()) {
         counters.failed(site, row.hashes == null ? 0 : row.hashes[i], failure.reason());
         continue;

@@ -55,7 +55,7 @@ final class Route {
     zone = statement.timeZone();
     wideTypes = node.wideTypes();
     inputColumns = node.input().types().size();
-    order = new StepOrder(node);
+    order = new StepOrder(node, statement.models().deferral().fixedOrder());
     nulls = wideTypes.stream().<Block>map(type -> type.blockType().createNullBlock()).toList();
     int column = inputColumns;
     for (ModelCall.Step step : node.steps()) {

@@ -37,7 +37,13 @@ final class StepOrder {
 
   private final List<Step> steps = new ArrayList<>();
 
-  StepOrder(ModelCall node) {
+  private final boolean fixed;
+
+  /**
+   * @param fixed whether the plan's order always stands
+   */
+  StepOrder(ModelCall node, boolean fixed) {
+    this.fixed = fixed;
     int firstAnswer = node.input().types().size();
     List<Integer> stepOfColumn = new ArrayList<>();
     for (ModelCall.Step planned : node.steps()) {
@@ -68,7 +74,7 @@ final class StepOrder {
   }
 
   boolean hasChoice() {
-    return steps.stream().filter(step -> step.filters).count() > 1;
+    return !fixed && steps.stream().filter(step -> step.filters).count() > 1;
   }
 
   /** The columns that the steps not yet done will read. */
@@ -92,7 +98,7 @@ final class StepOrder {
         index < steps.size();
         index = done.nextClearBit(index + 1)) {
       Step step = steps.get(index);
-      if (step.filters) {
+      if (step.filters && !fixed) {
         BitSet missing = (BitSet) step.needs.clone();
         missing.andNot(done);
         double rank = costPerRejection(step, missing);

@@ -71,7 +71,7 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
   }
 
   /** Gateways work side by side, each at its tightest limit. */
-  private static double secondsAtQuota(List<SiteEstimate> sites) {
+  public static double secondsAtQuota(List<SiteEstimate> sites) {
     return sites.stream()
         .flatMap(site -> site.byRoute().stream())
         .collect(
@@ -124,7 +124,7 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
         cost);
   }
 
-  private static String duration(double seconds) {
+  public static String duration(double seconds) {
     if (seconds < 120) {
       return String.format(Locale.ROOT, "%.1f s", seconds);
     }

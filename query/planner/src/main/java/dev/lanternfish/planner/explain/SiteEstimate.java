@@ -6,6 +6,7 @@ import com.google.common.primitives.Doubles;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.model.Route;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -105,17 +106,19 @@ public record SiteEstimate(
    * The part that each gateway of the pool would take: all for the cheapest if it has room at once,
    * and else as much as its quota is of the whole.
    */
-  List<SiteEstimate> byRoute() {
-    List<SiteEstimate> alone =
-        site.model().pool().mainRoutes().stream()
-            .map(route -> part(site.withModel(site.model().via(route)), 1))
-            .toList();
+  public List<SiteEstimate> byRoute() {
+    List<SiteEstimate> alone = site.model().pool().mainRoutes().stream().map(this::on).toList();
     SiteEstimate cheapest = Collections.min(alone, comparingDouble(SiteEstimate::costOnRoute));
     if (alone.size() == 1 || cheapest.secondsOnRoute() <= AT_ONCE_SECONDS) {
       return List.of(cheapest);
     }
     double speed = alone.stream().mapToDouble(SiteEstimate::speedOnRoute).sum();
     return alone.stream().map(each -> part(each.site, each.speedOnRoute() / speed)).toList();
+  }
+
+  /** As if that route took all the calls. */
+  public SiteEstimate on(Route route) {
+    return part(site.withModel(site.model().via(route)), 1);
   }
 
   private double speedOnRoute() {
@@ -161,7 +164,7 @@ public record SiteEstimate(
     return byRoute().stream().mapToDouble(SiteEstimate::costOnRoute).sum();
   }
 
-  private double costOnRoute() {
+  public double costOnRoute() {
     return site.model().cost((long) inputTokens, (long) cachedTokens, (long) outputTokens);
   }
 }

@@ -235,6 +235,7 @@ public final class StatementParser {
     if (tokens.accept("submit", "job")) {
       String name = tokens.name();
       String schedule = tokens.accept("schedule") ? tokens.string() : null;
+      String deadline = tokens.accept("deadline") ? tokens.string() : null;
       tokens.expect("as");
       DataStatement statement = dataOrCreateTableAs("SUBMIT JOB");
       if (statement.returnsRows()) {
@@ -242,7 +243,7 @@ public final class StatementParser {
             SqlState.SYNTAX_ERROR,
             "a job must write its result: use INSERT, CREATE TABLE AS, UPDATE, DELETE, MERGE or REFRESH, without RETURNING");
       }
-      return Optional.of(new JobStatement.SubmitJob(name, schedule, statement));
+      return Optional.of(new JobStatement.SubmitJob(name, schedule, deadline, statement));
     }
     if (tokens.accept("wait", "for", "job")) {
       return Optional.of(new JobStatement.WaitForJob(tokens.name()));
@@ -284,6 +285,12 @@ public final class StatementParser {
       analyze = tokens.acceptAny("analyze", "analyse");
       tokens.accept("verbose");
     }
-    return Optional.of(new UtilityStatement.Explain(dataOrCreateTableAs("EXPLAIN"), analyze));
+    if (tokens.at("submit") && job().orElse(null) instanceof JobStatement.SubmitJob job) {
+      if (analyze) {
+        throw SqlException.unsupported("EXPLAIN ANALYZE of SUBMIT JOB");
+      }
+      return Optional.of(new UtilityStatement.Explain(job.statement(), false, job));
+    }
+    return Optional.of(new UtilityStatement.Explain(dataOrCreateTableAs("EXPLAIN"), analyze, null));
   }
 }

@@ -8,9 +8,11 @@ public sealed interface JobStatement extends Statement {
 
   /**
    * @param schedule a cron expression, or null to run once
+   * @param deadline an interval
    * @param statement a write, never a plain query
    */
-  record SubmitJob(String name, @Nullable String schedule, DataStatement statement)
+  record SubmitJob(
+      String name, @Nullable String schedule, @Nullable String deadline, DataStatement statement)
       implements JobStatement {}
 
   record WaitForJob(String name) implements JobStatement {}

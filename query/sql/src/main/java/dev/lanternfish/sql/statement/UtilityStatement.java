@@ -16,7 +16,11 @@ public sealed interface UtilityStatement extends Statement {
   record CopyTo(DataStatement.Query query, @Nullable String path, Map<String, String> options)
       implements UtilityStatement {}
 
-  record Explain(DataStatement statement, boolean analyze) implements UtilityStatement {}
+  /**
+   * @param job the SUBMIT JOB that holds the statement, if any
+   */
+  record Explain(DataStatement statement, boolean analyze, JobStatement.@Nullable SubmitJob job)
+      implements UtilityStatement {}
 
   record CancelQuery(String queryId) implements UtilityStatement {}
 }

@@ -107,6 +107,10 @@ public final class DailyLimits implements DailySpending {
     this.ledger = ledger;
   }
 
+  public boolean binds(Workload workload) {
+    return !limitsOf(workload).isEmpty();
+  }
+
   /** Reserves money before the statement's first call asks for it. */
   public void admit(TrackedStatement tracked) {
     abandoned.putIfAbsent(tracked.id(), Amount.ZERO);

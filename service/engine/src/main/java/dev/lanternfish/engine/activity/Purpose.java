@@ -10,11 +10,15 @@ import java.util.Map;
 public record Purpose(Kind kind, Map<Integer, ProxyUse.Holder> proxies) {
   public static final Purpose LOOK_UP = new Purpose(Kind.LOOK_UP, Map.of());
 
+  public static final Purpose SURVEY = new Purpose(Kind.SURVEY, Map.of());
+
   public enum Kind {
     /** For its rows. */
     RESULT,
     /** To serve another plan. Only its calls count, and a job keeps no pieces of it. */
     SAMPLE,
+    /** To find the calls for batches. Only what it spends counts. */
+    SURVEY,
     /** To see which answers are stored. It makes no call, and nothing of it counts. */
     LOOK_UP
   }

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.activity;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Principal;
@@ -39,6 +40,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,12 @@ public final class TrackedStatement {
 
   /** One plan that the statement has run. Its execution is let go once its figures are final. */
   private record Run(PlannedQuery plan, Supplier<ExecutionStats> stats, Purpose purpose) {
+    Map<Integer, CallStats> callsBySite(ExecutionStats now) {
+      return purpose.kind() == Purpose.Kind.SURVEY
+          ? Maps.transformValues(now.callsBySite(), CallStats::paidPart)
+          : now.callsBySite();
+    }
+
     boolean aside() {
       return purpose.isAside();
     }
@@ -70,6 +78,8 @@ public final class TrackedStatement {
   private final List<String> remarks = new CopyOnWriteArrayList<>();
   private volatile @Nullable Execution running;
   private volatile @Nullable Supplier<Progress> awaited;
+  private volatile Consumer<PlannedQuery> planListener = _ -> {};
+  private volatile Supplier<CallStats> batched = () -> CallStats.ZERO;
   private volatile long rows;
   private volatile boolean acted;
   private volatile CompletableFuture<Boolean> recordKept = CompletableFuture.completedFuture(true);
@@ -267,6 +277,20 @@ public final class TrackedStatement {
     }
   }
 
+  /** Takes an action for each plan that is made for the statement, whether or not it runs. */
+  public void onPlan(Consumer<PlannedQuery> action) {
+    planListener = action;
+  }
+
+  public void planned(PlannedQuery plan) {
+    planListener.accept(plan);
+  }
+
+  /** Adds the bills of a job's batches to its record. Its progress leaves them to the job. */
+  public void recordBatches(Supplier<CallStats> billed) {
+    batched = billed;
+  }
+
   /** Follows an execution until {@link #detach}. */
   public void attach(PlannedQuery plan, Execution execution, Purpose purpose) {
     runs.add(new Run(plan, execution::stats, purpose));
@@ -369,7 +393,7 @@ public final class TrackedStatement {
     Map<Answer.Reason, Long> failedRows = Map.of();
     for (Run run : runs) {
       ExecutionStats stats = run.stats().get();
-      calls = calls.plus(stats.calls());
+      calls = run.callsBySite(stats).values().stream().reduce(calls, CallStats::plus);
       waiting = stats.waitingFor().orElse(waiting);
       if (run.aside()) {
         continue;
@@ -390,8 +414,12 @@ public final class TrackedStatement {
     // A proxy's samples count as their call site's.
     Map<Object, QueryInfo.SiteUsage> sites = new LinkedHashMap<>();
     for (Run run : runs.stream().sorted(Comparator.comparing(Run::aside)).toList()) {
-      Map<Integer, CallStats> used = run.stats().get().callsBySite();
+      Map<Integer, CallStats> used = run.callsBySite(run.stats().get());
       for (CallSite site : run.plan().plan().callSites()) {
+        if (run.purpose().kind() == Purpose.Kind.SURVEY
+            && used.getOrDefault(site.id(), CallStats.ZERO).calls() == 0) {
+          continue;
+        }
         ProxyUse.Holder proxy = run.purpose().proxies().get(site.id());
         sites.merge(
             proxy == null ? sites.size() : proxy,
@@ -432,6 +460,7 @@ public final class TrackedStatement {
   QueryInfo info(String coordinator, boolean withPlan) {
     Execution execution = running;
     ExecutionStats stats = execution == null ? null : execution.stats();
+    Progress own = progress();
     return new QueryInfo(
         id,
         coordinator,
@@ -442,7 +471,7 @@ public final class TrackedStatement {
         started,
         ended,
         rows,
-        progress(),
+        own.withSpending(own.calls().plus(batched.get())),
         stats == null ? 0 : stats.bufferedBytes(),
         sites(),
         failure,

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the options of CREATE GATEWAY into a gateway, and back. */
 public final class GatewayOptions {
   private static final Duration MAX_ROUND_TRIP = Duration.ofMillis(500);
+  private static final int MAX_BATCH_REQUESTS = 100_000;
   private static final long MAX_RATE = 1_000_000_000_000L;
   private static final Map<String, Gateway.Http> HTTP_VERSIONS =
       Map.of("auto", Gateway.Http.AUTO, "1.1", Gateway.Http.HTTP_1_1, "2", Gateway.Http.HTTP_2);
@@ -44,6 +45,10 @@ public final class GatewayOptions {
    *   <li>{@code output_tokens_per_minute} does so for a provider that limits output apart, and
    *       {@code token_url} reaches one that takes no fixed key. Set them only for those. See
    *       journal/providers.md.
+   *   <li>{@code batch} and {@code flex} halve the bill of a job with a deadline. They are off,
+   *       since not every gateway has them, and a batch leaves texts at the provider for hours.
+   *       Turn them on where the provider has them, with {@code batch_queue_tokens} if it limits
+   *       its queue. See journal/batches.md.
    *   <li>{@code max_in_flight} keeps a server with fixed slots from queueing. It is off, since it
    *       caps the rate: 512 slots gave 1,485 requests a second. Set it for vLLM or llama.cpp. See
    *       journal/hedging.md and journal/quota-scheme.md.
@@ -83,6 +88,9 @@ public final class GatewayOptions {
             oauth(given, options),
             batching(given));
     given.rejectUnknown();
+    if (gateway.batching().flex() && api == Gateway.Api.ANTHROPIC) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "Anthropic's API has no flex tier");
+    }
     List<String> logins = LOGINS.stream().filter(options::containsKey).toList();
     if (logins.size() > 1) {
       throw new SqlException(
@@ -125,10 +133,18 @@ public final class GatewayOptions {
   }
 
   private static Gateway.Batching batching(Options given) {
+    Gateway.Batching usual = Gateway.Batching.DEFAULT;
     return new Gateway.Batching(
+        given.optional("batch_discount", GatewayOptions::discount).orElse(usual.discount()),
+        given.optional("flex", Quantities::flag).orElse(usual.flex()),
+        given.optional("batch", Quantities::flag).orElse(usual.batch()),
+        given.optional("batch_poll", GatewayOptions::timeout).orElse(usual.poll()),
         given
-            .optional("batch_discount", GatewayOptions::discount)
-            .orElse(Gateway.Batching.DEFAULT.discount()));
+            .optional(
+                "batch_max_requests",
+                value -> (int) Quantities.integer(value, 1, MAX_BATCH_REQUESTS))
+            .orElse(usual.maxRequests()),
+        limit(given, "batch_queue_tokens"));
   }
 
   private static double discount(String value) {
@@ -150,7 +166,13 @@ public final class GatewayOptions {
       options.put("token_counting", Quantities.print(quota.tokenCounting()));
     }
     options.put("api", Quantities.print(gateway.api()));
-    options.put("batch_discount", Double.toString(gateway.batching().discount()));
+    Gateway.Batching batching = gateway.batching();
+    options.put("flex", batching.flex() ? "on" : "off");
+    options.put("batch", batching.batch() ? "on" : "off");
+    options.put("batch_discount", Double.toString(batching.discount()));
+    options.put("batch_poll", Quantities.print(batching.poll()));
+    options.put("batch_max_requests", Integer.toString(batching.maxRequests()));
+    putLimit(options, "batch_queue_tokens", batching.queueTokens());
     if (gateway.oauth() instanceof Gateway.OAuth oauth) {
       options.put("token_url", oauth.tokenUrl().toString());
       options.put("client_env", oauth.clientEnv());

@@ -2,15 +2,20 @@ package dev.lanternfish.engine.explain;
 
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.batch.DeadlinePlan;
+import dev.lanternfish.engine.job.Deadline;
 import dev.lanternfish.engine.query.ColumnRules;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.write.MaterializedViews;
 import dev.lanternfish.engine.write.Writes;
+import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.JobStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,8 +27,17 @@ public final class Explains {
   private Explains() {}
 
   public static Result.Rows run(StatementScope scope, UtilityStatement.Explain explain) {
+    List<PlannedQuery> plans = new ArrayList<>();
+    scope.tracked().onPlan(plans::add);
     List<String> lines =
         explain.analyze() ? analyze(scope, explain.statement()) : plan(scope, explain.statement());
+    if (explain.job() instanceof JobStatement.SubmitJob job) {
+      Duration deadline = Deadline.parse(job.deadline());
+      if (!plans.isEmpty() && plans.getFirst().estimatedCalls() > 0) {
+        lines = new ArrayList<>(lines);
+        lines.addAll(DeadlinePlan.of(scope, plans.getFirst()).explain(deadline));
+      }
+    }
     return Result.Rows.of(COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");
   }
 

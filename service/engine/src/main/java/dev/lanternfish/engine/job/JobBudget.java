@@ -89,6 +89,29 @@ final class JobBudget implements DailyLimits.JobLimit {
     return off ? Optional.of(target.max(ceiling)) : Optional.empty();
   }
 
+  /** Takes in what the job's batches have spent and given back, before the run spends again. */
+  synchronized void recount(CatalogView catalog) {
+    lost = lostIn(catalog);
+  }
+
+  /** See {@link JobBatches#budgetLeft}. */
+  static Amount leftForBatches(CatalogView catalog, JobEntry job) {
+    ModelSettings.Budget given =
+        catalog.require(JobDefinition.KEYSPACE, job.name()).settings().models().budget();
+    Map<Long, Amount> ceilings = Ceilings.of(catalog, job.name());
+    ceilings.remove(JobEntry.BATCHES);
+    return mostSpent(job, ceilings).values().stream()
+        .reduce(new Amount(given.calls(), given.tokens(), given.cost()), Amount::minus);
+  }
+
+  static void reserveForBatches(CatalogView catalog, JobEntry job, Amount reserved) {
+    if (job.state() != JobEntry.State.COMMITTED) {
+      Map<Long, Amount> ceilings = Ceilings.of(catalog, job.name());
+      ceilings.put(JobEntry.BATCHES, Amount.of(job.batched()).plus(reserved));
+      catalog.put(Ceilings.KEYSPACE, job.name(), new Ceilings(ceilings));
+    }
+  }
+
   /** Changes nothing once the run has lost the job. */
   void write(CatalogView catalog, Amount renewed) {
     if (job.held(catalog).isPresent()) {
@@ -115,7 +138,7 @@ final class JobBudget implements DailyLimits.JobLimit {
     }
     if (!abandoned.equals(Amount.ZERO)) {
       CallStats reported = now.spending().getOrDefault(job.epoch(), CallStats.ZERO);
-      ceilings.put(job.epoch(), amountOf(reported).plus(abandoned));
+      ceilings.put(job.epoch(), Amount.of(reported).plus(abandoned));
     } else if (ceilings.remove(job.epoch()) == null) {
       return;
     }
@@ -134,14 +157,15 @@ final class JobBudget implements DailyLimits.JobLimit {
   }
 
   private Amount spentByOthers(JobEntry entry, Map<Long, Amount> ceilings) {
-    Map<Long, Amount> most = new TreeMap<>(ceilings);
-    entry.spending().forEach((epoch, used) -> most.merge(epoch, amountOf(used), Amount::max));
+    Map<Long, Amount> most = mostSpent(entry, ceilings);
     most.remove(job.epoch());
     return most.values().stream().reduce(Amount.ZERO, Amount::plus);
   }
 
-  private static Amount amountOf(CallStats used) {
-    return new Amount(used.calls(), used.inputTokens() + used.outputTokens(), used.cost());
+  private static Map<Long, Amount> mostSpent(JobEntry entry, Map<Long, Amount> ceilings) {
+    Map<Long, Amount> most = new TreeMap<>(ceilings);
+    entry.spending().forEach((epoch, used) -> most.merge(epoch, Amount.of(used), Amount::max));
+    return most;
   }
 
   private Amount leastAhead() {

@@ -6,6 +6,7 @@ import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.query.AdvancePurchase;
 import dev.lanternfish.engine.query.Caller;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.Viewer;
@@ -37,18 +38,28 @@ record JobCaller(
     SqlTransaction work,
     ResolvedNameLog meanings,
     BooleanSupplier fresh,
-    @Nullable JobFiles files)
+    @Nullable JobFiles files,
+    AdvancePurchase advancePurchase)
     implements Caller {
 
   /** As the job would be at another time, when its patterns may match other files. */
   JobCaller at(Instant time) {
     return new JobCaller(
-        catalog, user, viewer, job.submittedAt(time), work, meanings, fresh, files);
+        catalog,
+        user,
+        viewer,
+        job.submittedAt(time),
+        work,
+        meanings,
+        fresh,
+        files,
+        advancePurchase);
   }
 
   @Override
   public Caller forBuiltInTables() {
-    return new JobCaller(catalog, user, viewer, job, work.earliest(), meanings, fresh, files);
+    return new JobCaller(
+        catalog, user, viewer, job, work.earliest(), meanings, fresh, files, advancePurchase);
   }
 
   /**

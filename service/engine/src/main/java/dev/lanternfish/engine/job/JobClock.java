@@ -19,6 +19,7 @@ final class JobClock {
     WORKERS("a worker"),
     MEMORY("memory"),
     QUEUE(Admission.WAIT),
+    BATCHES("batches"),
     OTHER_WRITERS("other writers");
 
     /** How a reason for waiting begins. */

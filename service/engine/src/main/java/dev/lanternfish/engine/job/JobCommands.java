@@ -12,6 +12,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.Services;
@@ -58,15 +59,15 @@ public final class JobCommands {
     String name = statement.name();
     var schedules = new ScheduleCommands(scope, this::commit);
     return switch (statement) {
-      case JobStatement.SubmitJob(_, String cron, DataStatement write) when cron != null -> {
+      case JobStatement.SubmitJob submit when submit.schedule() instanceof String cron -> {
         scope.caller().requireCommitted("submitting a job");
-        JobDefinition wanted = JobDefinition.of(scope, write);
+        JobDefinition wanted = JobDefinition.of(scope, submit);
         try (var trial = scope.services().begin()) {
           schedules.create(name, cron, wanted, trial);
         }
         yield new Result.Command("SUBMIT JOB");
       }
-      case JobStatement.SubmitJob submit -> submit(name, submit.statement());
+      case JobStatement.SubmitJob submit -> submit(name, submit);
       case JobStatement.WaitForJob _ -> {
         schedules.awaitFirstRun(name);
         yield waitFor(name);
@@ -80,7 +81,7 @@ public final class JobCommands {
     };
   }
 
-  private Result submit(String name, DataStatement statement) {
+  private Result submit(String name, JobStatement.SubmitJob statement) {
     scope.caller().requireCommitted("submitting a job");
     JobDefinition wanted = JobDefinition.of(scope, statement);
     if (isSubmitted(new CatalogView(store.snapshot()), name, wanted)) {
@@ -95,7 +96,8 @@ public final class JobCommands {
     // The open transaction protects the snapshot until the job's pin does.
     try (var trial = scope.services().begin()) {
       JobDefinition definition = start(name, wanted, scope.user(), trial);
-      var job = JobEntry.submitted(name, scope.user(), self(), Instant.now());
+      var job =
+          JobEntry.submitted(name, scope.user(), self(), Instant.now()).dueIn(wanted.deadline());
       commit(
           catalog -> {
             if (!isSubmitted(catalog, name, wanted)) {
@@ -154,7 +156,7 @@ public final class JobCommands {
         SqlState.DUPLICATE_OBJECT,
         "job \""
             + name
-            + "\" already exists, with another statement, schedule, time zone or owner, or for other tables");
+            + "\" already exists, with another statement, schedule, deadline, time zone or owner, or for other tables");
   }
 
   private Result waitFor(String name) {
@@ -179,6 +181,7 @@ public final class JobCommands {
     }
     job.progress().remarks().forEach(scope.caller()::notice);
     noticeOfMove(job).ifPresent(scope.caller()::notice);
+    JobBatches.notices(new CatalogView(store.cached()), job).forEach(scope.caller()::notice);
     return Result.Rows.of(
         RESULT_COLUMNS,
         List.of(List.of(name, "committed", job.progress().rowsDone())),
@@ -264,7 +267,10 @@ public final class JobCommands {
                 !now.queryId().equals(job.queryId()) || now.epoch() != job.epoch(),
                 name,
                 "was changed by another session meanwhile");
-            catalog.put(JobEntry.KEYSPACE, name, now.runningOn(self()));
+            catalog.put(
+                JobEntry.KEYSPACE,
+                name,
+                now.runningOn(self()).with(Deadline.after(Instant.now(), definition.deadline())));
             catalog.put(JobDefinition.KEYSPACE, name, definition);
             if (!started) {
               catalog.add(trial.pin(name));
@@ -296,6 +302,7 @@ public final class JobCommands {
               refuseIf(
                   owned(catalog, name, principal).isRunning(), name, "is running: cancel it first");
               JobFiles.release(catalog, name);
+              BatchOrder.forget(catalog, catalog.require(JobEntry.KEYSPACE, name).queryId());
               catalog.remove(JobEntry.KEYSPACE, name);
               catalog.remove(JobDefinition.KEYSPACE, name);
             }

@@ -11,6 +11,7 @@ import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.query.AdvancePurchase;
 import dev.lanternfish.engine.query.Names;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.ResolvedNames;
@@ -22,14 +23,17 @@ import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.JobStatement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.load.Load;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -54,7 +58,8 @@ public record JobDefinition(
     long catalogVersion,
     Map<String, ScanSource> files,
     @Nullable ResolvedNames meanings,
-    @Nullable Moves moves) {
+    @Nullable Moves moves,
+    @Nullable Duration deadline) {
   static final Keyspace<JobDefinition> KEYSPACE =
       Keyspace.of("job-definition", JobDefinition.class);
 
@@ -71,9 +76,9 @@ public record JobDefinition(
   record Moves(List<Long> versions, TableName table, @Nullable Instant time, long leftOut) {}
 
   /** What a session asks for, which has no snapshot yet. */
-  static JobDefinition of(StatementScope session, DataStatement statement) {
+  static JobDefinition of(StatementScope session, JobStatement.SubmitJob submit) {
     return new JobDefinition(
-        statement.sql(),
+        submit.statement().sql(),
         session.parameters(),
         session.caller().settings(),
         session.caller().processId(),
@@ -81,7 +86,8 @@ public record JobDefinition(
         NO_SNAPSHOT,
         new TreeMap<>(),
         ResolvedNames.along(session.names().searchPath()),
-        null);
+        null,
+        Deadline.parse(submit.deadline()));
   }
 
   DataStatement statement() {
@@ -107,7 +113,8 @@ public record JobDefinition(
         trial.catalogVersion(),
         new TreeMap<>(),
         meanings,
-        null);
+        null,
+        deadline);
   }
 
   /** What a materialized view stores must all be of one snapshot, with the names that it has. */
@@ -145,12 +152,22 @@ public record JobDefinition(
         catalogVersion,
         new TreeMap<>(matched),
         meanings,
-        moves);
+        moves,
+        deadline);
   }
 
   private JobDefinition with(Moves later) {
     return new JobDefinition(
-        sql, parameters, settings, processId, now, catalogVersion, files, meanings, later);
+        sql,
+        parameters,
+        settings,
+        processId,
+        now,
+        catalogVersion,
+        files,
+        meanings,
+        later,
+        deadline);
   }
 
   private static Instant read(InstantSource clock) {
@@ -161,6 +178,7 @@ public record JobDefinition(
   boolean isRepeatedBy(JobDefinition other, CatalogView catalog) {
     return sql.equals(other.sql)
         && parameters.equals(other.parameters)
+        && Objects.equals(deadline, other.deadline)
         && settings.timeZone().getRules().equals(other.settings.timeZone().getRules())
         && (meanings == null
             ? settings.get(Setting.SEARCH_PATH).equals(other.settings.get(Setting.SEARCH_PATH))
@@ -179,7 +197,7 @@ public record JobDefinition(
 
   JobDefinition with(ResolvedNames found) {
     return new JobDefinition(
-        sql, parameters, settings, processId, now, catalogVersion, files, found, moves);
+        sql, parameters, settings, processId, now, catalogVersion, files, found, moves, deadline);
   }
 
   /**
@@ -204,6 +222,7 @@ public record JobDefinition(
   ResolvedNames check(StatementScope statement, String name, String user, SqlTransaction trial) {
     var tracked = new TrackedStatement(user, sql);
     statement.tracked().passCancelTo(tracked);
+    tracked.onPlan(plan -> Deadline.warning(plan, deadline).ifPresent(statement.caller()::notice));
     return check(
         statement.services(), name, user, trial, tracked, statement.services().catalog()::cached);
   }
@@ -217,7 +236,9 @@ public record JobDefinition(
       Supplier<CatalogSnapshot> definitions) {
     var names = new ResolvedNameLog(meaningsIn(trial.catalog(), user));
     Viewer viewer = JobSnapshots.viewer(services, name, user, this, trial);
-    var caller = new JobCaller(definitions, user, viewer, this, trial, names, () -> true, null);
+    var caller =
+        new JobCaller(
+            definitions, user, viewer, this, trial, names, () -> true, null, AdvancePurchase.NONE);
     Future<?> timeout = tracked.cancelAfter(settings.duration(Setting.STATEMENT_TIMEOUT));
     try {
       new Writes(new StatementScope(services, caller, tracked, parameters)).check(statement());
@@ -241,12 +262,21 @@ public record JobDefinition(
     Map<String, ScanSource> others = new TreeMap<>(files);
     others.remove(SystemCatalog.RECORDS.toString());
     return new JobDefinition(
-        sql, parameters, settings, processId, now, catalogVersion, others, meanings, moves);
+        sql,
+        parameters,
+        settings,
+        processId,
+        now,
+        catalogVersion,
+        others,
+        meanings,
+        moves,
+        deadline);
   }
 
   JobDefinition withPolicyAndBudgetsOf(Settings resuming) {
     Settings changed = settings.withPolicyAndBudgetsOf(resuming);
     return new JobDefinition(
-        sql, parameters, changed, processId, now, catalogVersion, files, meanings, moves);
+        sql, parameters, changed, processId, now, catalogVersion, files, meanings, moves, deadline);
   }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
@@ -10,6 +12,7 @@ import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.tables.WriteClaim;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +42,11 @@ public record JobEntry(
     Progress progress,
     @Nullable Failure failure,
     @Nullable Instant ended,
-    @Nullable Map<Long, CallStats> spentByEpoch) {
+    @Nullable Map<Long, CallStats> spentByEpoch,
+    @Nullable Deadline deadline) {
+  /** Stands for an epoch in the accounts of the job's batches, which belong to no one run. */
+  static final long BATCHES = -1;
+
   static final Keyspace<JobEntry> KEYSPACE = Keyspace.of("job", JobEntry.class);
 
   public enum State {
@@ -60,7 +67,8 @@ public record JobEntry(
       Progress progress,
       @Nullable Failure failure,
       @Nullable Instant ended) {
-    this(name, queryId, user, submitted, state, epoch, holder, progress, failure, ended, null);
+    this(
+        name, queryId, user, submitted, state, epoch, holder, progress, failure, ended, null, null);
   }
 
   static JobEntry submitted(String name, String user, Peer holder, Instant time) {
@@ -129,7 +137,8 @@ public record JobEntry(
         progress,
         null,
         null,
-        spentByEpoch);
+        spentByEpoch,
+        deadline);
   }
 
   JobEntry ownedBy(String heir) {
@@ -144,7 +153,44 @@ public record JobEntry(
         progress,
         failure,
         ended,
-        spentByEpoch);
+        spentByEpoch,
+        deadline);
+  }
+
+  /** What its batches were billed, which is a part of its spending. */
+  public CallStats batched() {
+    return spending().getOrDefault(BATCHES, CallStats.ZERO);
+  }
+
+  JobEntry billedForBatches(CallStats bill) {
+    Map<Long, CallStats> spent = spending();
+    spent.merge(BATCHES, bill, CallStats::plus);
+    return with(progress.withSpending(progress.calls().plus(bill)), spent);
+  }
+
+  public boolean isLate(Instant now) {
+    return deadline != null
+        && deadline.at().isBefore(state == State.COMMITTED ? requireNonNull(ended) : now);
+  }
+
+  JobEntry dueIn(@Nullable Duration length) {
+    return with(Deadline.after(submitted, length));
+  }
+
+  JobEntry with(@Nullable Deadline due) {
+    return new JobEntry(
+        name,
+        queryId,
+        user,
+        submitted,
+        state,
+        epoch,
+        holder,
+        progress,
+        failure,
+        ended,
+        spentByEpoch,
+        due);
   }
 
   JobEntry committed() {
@@ -218,7 +264,8 @@ public record JobEntry(
 
   private JobEntry with(Progress figures, Map<Long, CallStats> spent) {
     return new JobEntry(
-        name, queryId, user, submitted, state, epoch, holder, figures, failure, ended, spent);
+        name, queryId, user, submitted, state, epoch, holder, figures, failure, ended, spent,
+        deadline);
   }
 
   /** Whether the run that started from {@code started} committed the job. */
@@ -240,6 +287,7 @@ public record JobEntry(
         progress,
         error,
         Instant.now(),
-        spentByEpoch);
+        spentByEpoch,
+        deadline);
   }
 }

@@ -10,12 +10,14 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.activity.Failure;
+import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.WriteClaim;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -96,7 +98,7 @@ final class JobFiles {
     firstTry = true;
   }
 
-  private static String folder(JobEntry job) {
+  static String folder(JobEntry job) {
     return ROOT + job.queryId() + "/";
   }
 
@@ -185,12 +187,16 @@ final class JobFiles {
     ObjectStore store = services.storage().store();
     // Listed first, since a job is in the catalog before it writes anything.
     List<String> keys = store.list(prefix).stream().map(ObjectStore.Listed::key).toList();
+    var catalog = new CatalogView(services.catalog().snapshot());
     Set<String> unfinished =
-        new CatalogView(services.catalog().snapshot())
-            .list(JobEntry.KEYSPACE).stream()
-                .filter(job -> job.state() != JobEntry.State.COMMITTED)
-                .map(JobEntry::queryId)
-                .collect(Collectors.toSet());
+        catalog.list(JobEntry.KEYSPACE).stream()
+            .filter(job -> job.state() != JobEntry.State.COMMITTED)
+            .map(JobEntry::queryId)
+            .collect(Collectors.toCollection(HashSet::new));
+    // Their requests are needed to read their replies.
+    BatchEntry.all(catalog).stream()
+        .filter(batch -> !batch.hasEnded())
+        .forEach(batch -> unfinished.add(batch.queryId()));
     for (String key : keys) {
       Matcher ours = KEY.matcher(key);
       if (ours.matches() && !unfinished.contains(ours.group(1))) {

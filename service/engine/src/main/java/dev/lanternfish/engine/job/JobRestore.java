@@ -3,6 +3,7 @@ package dev.lanternfish.engine.job;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import java.util.List;
@@ -16,6 +17,7 @@ public final class JobRestore {
     var reason = new SqlException(SqlState.QUERY_CANCELED, "the store was restored from a backup");
     Edit pause =
         catalog -> {
+          BatchOrder.forgetAll(catalog);
           catalog.list(Schedule.KEYSPACE).forEach(schedule -> schedule.paused().put(catalog));
           for (JobEntry job : catalog.list(JobEntry.KEYSPACE)) {
             if (job.isRunning()) {

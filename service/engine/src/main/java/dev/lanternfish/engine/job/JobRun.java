@@ -9,6 +9,7 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.activity.Origin;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
@@ -16,6 +17,7 @@ import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import dev.lanternfish.engine.audit.PendingRecord;
+import dev.lanternfish.engine.query.AdvancePurchase;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
@@ -76,6 +78,7 @@ final class JobRun {
     tracked =
         new TrackedStatement(
             job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
+    tracked.recordBatches(this::batchedInThisRun);
     record = services.tracker().begin(tracked, Origin.ofJob(definition.settings()));
     thread = Thread.ofVirtual().name("job-" + job.name()).unstarted(() -> run(fresh));
     thread.start();
@@ -139,6 +142,15 @@ final class JobRun {
         }
       }
     }
+  }
+
+  private CallStats batchedInThisRun() {
+    return new CatalogView(services.catalog().cached())
+        .get(JobEntry.KEYSPACE, job.name())
+        .filter(now -> now.queryId().equals(job.queryId()))
+        .orElse(job)
+        .batched()
+        .minus(job.batched());
   }
 
   private AuditRecord asLost(AuditRecord ifCommitted) {
@@ -242,7 +254,11 @@ final class JobRun {
               work,
               names,
               fresh,
-              files);
+              files,
+              job.deadline() == null
+                  ? AdvancePurchase.NONE
+                  : (scope, plan, survey) ->
+                      new BatchRounds(scope, job, budget, plan, survey).buy());
       Function<JobCaller, StatementScope> scope =
           as -> new StatementScope(services, as, tracked, current.parameters());
       Recheck recheck =

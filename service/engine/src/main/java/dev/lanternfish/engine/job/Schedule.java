@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.settings.Setting;
@@ -59,6 +61,12 @@ public record Schedule(
 
   Schedule dueAfter(Instant time) {
     return new Schedule(name, user, cron, template, Ticks.after(time, cron, timeZone()), null);
+  }
+
+  /** Of a schedule that is due. If it has missed several ticks, its one run counts from now. */
+  Instant latestTick(Instant now) {
+    Instant first = requireNonNull(next);
+    return Ticks.after(first, cron, timeZone()).isAfter(now) ? first : now;
   }
 
   boolean isDueAt(Instant now) {

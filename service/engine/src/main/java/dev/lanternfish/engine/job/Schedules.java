@@ -7,6 +7,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
@@ -164,7 +165,8 @@ public final class Schedules {
    */
   private Start check(Schedule due, SqlTransaction trial, InstantSource clock) {
     JobEntry run =
-        JobEntry.submitted(due.name(), due.user(), services.coordinators().self(), clock.instant());
+        JobEntry.submitted(due.name(), due.user(), services.coordinators().self(), clock.instant())
+            .with(Deadline.after(due.latestTick(clock.instant()), due.template().deadline()));
     JobDefinition template = due.template();
     try {
       JobDefinition definition = template.startingOn(trial, clock);
@@ -180,6 +182,7 @@ public final class Schedules {
 
   private static void archive(CatalogView catalog, Schedule schedule, JobEntry ended) {
     JobFiles.release(catalog, ended.name());
+    BatchOrder.forget(catalog, ended.queryId());
     catalog.put(Schedule.RUNS, Schedule.key(ended), ended);
     schedule.earlierRuns(catalog).reversed().stream()
         .skip(KEPT_RUNS)

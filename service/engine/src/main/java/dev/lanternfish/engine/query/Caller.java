@@ -78,6 +78,10 @@ public interface Caller extends Submitter {
     return make.get();
   }
 
+  default AdvancePurchase advancePurchase() {
+    return AdvancePurchase.NONE;
+  }
+
   /** Fails with 25001 if anything is staged, since other nodes act only on what is committed. */
   void requireCommitted(String action);
 

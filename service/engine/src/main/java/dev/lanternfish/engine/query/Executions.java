@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.plan.DistributedPlan;
@@ -19,6 +20,7 @@ import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.Submitter;
 import io.trino.spi.Page;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -52,11 +54,14 @@ public record Executions(StatementScope scope) {
   PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
     long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
     try (var _ = scope.tracked().cancellation()) {
-      return scope
-          .services()
-          .planner()
-          .withSmallTables(smallRows)
-          .plan(query, scope.context(), target, rowLimit);
+      PlannedQuery plan =
+          scope
+              .services()
+              .planner()
+              .withSmallTables(smallRows)
+              .plan(query, scope.context(), target, rowLimit);
+      scope.tracked().planned(plan);
+      return plan;
     }
   }
 
@@ -79,6 +84,13 @@ public record Executions(StatementScope scope) {
     if (asks && !looksUp) {
       scope.services().limits().admit(scope.tracked());
     }
+    Deferral deferral =
+        asks && !purpose.isAside()
+            ? scope
+                .caller()
+                .advancePurchase()
+                .buy(scope, plan, (part, how) -> survey(plan, part, how))
+            : Deferral.NONE;
     Map<String, Page> builtIn = readBuiltInTables(plan.plan(), inputs.keySet());
     CoordinatorRows rows =
         source ->
@@ -91,7 +103,7 @@ public record Executions(StatementScope scope) {
             .runner()
             .start(
                 plan.plan(),
-                looksUp ? scope.context(ModelSettings.Cache.ONLY) : scope.context(),
+                scope.context(looksUp ? ModelSettings.Cache.ONLY : cache(), deferral),
                 rows,
                 purpose.isAside() ? new Aside(scope.caller()) : scope.submitter());
     scope.tracked().attach(plan, execution, purpose);
@@ -123,6 +135,27 @@ public record Executions(StatementScope scope) {
         }
       }
     };
+  }
+
+  private void survey(PlannedQuery whole, DistributedPlan part, Deferral deferral) {
+    Execution execution =
+        scope
+            .services()
+            .runner()
+            .start(
+                part,
+                scope.context(cache(), deferral),
+                _ -> Collections.emptyIterator(),
+                scope.caller()::isFresh);
+    scope.tracked().attach(whole, execution, Purpose.SURVEY);
+    while (execution.nextPage() != null) {
+      // Its rows have no columns.
+    }
+    scope.tracked().detach();
+  }
+
+  private ModelSettings.Cache cache() {
+    return scope.caller().settings().models().cache();
   }
 
   /** Looks up the tables that a plan's catalogs describe, so that a job pins them too. */

@@ -13,6 +13,7 @@ import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
@@ -198,10 +199,10 @@ public record StatementScope(
 
   /** What the nodes are told about the statement, with the budgets that it has left. */
   public StatementContext context() {
-    return context(caller.settings().models().cache());
+    return context(caller.settings().models().cache(), Deferral.NONE);
   }
 
-  StatementContext context(ModelSettings.Cache cache) {
+  StatementContext context(ModelSettings.Cache cache, Deferral deferral) {
     Settings settings = caller.settings();
     ModelSettings models = settings.models();
     return new StatementContext(
@@ -223,7 +224,8 @@ public record StatementScope(
                 .flatMap(RelationEntry::materialized)
                 .map(RelationEntry.Materialized::asker)
                 .filter(first -> !first.equals(ownAsker()))
-                .orElse(null)));
+                .orElse(null),
+            deferral));
   }
 
   public String ownAsker() {

@@ -13,11 +13,13 @@ import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.activity.UsageEntry;
+import dev.lanternfish.engine.job.Deadline;
 import dev.lanternfish.engine.job.JobEntry;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Schedule;
 import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.query.StatementScope;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +65,8 @@ final class SystemTables {
         schedules(),
         nodes(),
         usage(),
-        ResourceGroupTable.table());
+        ResourceGroupTable.table(),
+        BatchTable.table());
   }
 
   private static List<QueryInfo> queries(StatementScope scope, boolean withPlans) {
@@ -111,7 +114,11 @@ final class SystemTables {
         .text("waiting_for", job -> job.running().map(Progress::waitingFor).orElse(null))
         .number("active_seconds", job -> job.entry().progress().activeSeconds())
         .number("seconds_left", job -> job.running().map(Progress::secondsLeft).orElse(null))
-        .text("resource_group", job -> job.entry().progress().group());
+        .text("resource_group", job -> job.entry().progress().group())
+        .instant(
+            "deadline", job -> job.entry().deadline() instanceof Deadline due ? due.at() : null)
+        .bigint("batched_calls", job -> job.entry().batched().calls())
+        .bool("late", job -> job.entry().isLate(Instant.now()));
   }
 
   private static BuiltInTable<JobTime> jobTime() {

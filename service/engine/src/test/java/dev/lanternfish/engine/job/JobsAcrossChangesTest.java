@@ -204,6 +204,7 @@ class JobsAcrossChangesTest {
         job.catalogVersion(),
         job.files(),
         null,
+        null,
         null);
   }
 

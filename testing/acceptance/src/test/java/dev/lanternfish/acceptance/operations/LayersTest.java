@@ -36,12 +36,12 @@ class LayersTest {
   void theEngineHasLayers() {
     checkTopDown(
         "dev.lanternfish.engine",
-        "system session admin explain copy job write ddl access query proxy activity audit metrics coordination");
+        "system session admin explain copy job batch write ddl access query proxy prepare activity audit metrics coordination");
   }
 
   @Test
   void theCallPathHasLayers() {
-    checkTopDown(CALLS, "route flight request send spending answers wire");
+    checkTopDown(CALLS, "route flight batch request send spending answers wire");
   }
 
   @Test

@@ -1,0 +1,171 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.calls.request.Overlap;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.ScratchFile;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.Providers;
+import dev.lanternfish.gateway.batch.BatchApi;
+import dev.lanternfish.gateway.http.Reply;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Provider;
+import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.TokenUsage;
+import dev.lanternfish.store.ObjectStore;
+import io.airlift.slice.Slices;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches one batch's result lines with its requests, adds up the bill, and delivers the outcomes.
+ */
+final class BatchCollector implements BatchApi.Results, AutoCloseable {
+  private static final int DELIVERY_BYTES = 1 << 20;
+  private static final int ITEM_BYTES = 128;
+
+  private final BatchTask task;
+  private final Model model;
+  private final Delivery.Sink sink;
+  private final Provider provider = Providers.create();
+
+  // The replies come in any order, so they wait on disk. The arrays are by request.
+  private final ScratchFile replies;
+  private final long[] offsets;
+  private final int[] lengths;
+  private final int[] copies;
+
+  private @Nullable Prompt prompt;
+  private @Nullable Delivery pending;
+  private long pendingBytes;
+  private CallStats bill = CallStats.ZERO;
+  private int answers;
+
+  BatchCollector(BatchTask task, Delivery.Sink sink, Path scratch) {
+    this.task = task;
+    model = task.purchase().model();
+    this.sink = sink;
+    replies = new ScratchFile(scratch);
+    offsets = new long[task.file().requests()];
+    lengths = new int[offsets.length];
+    copies = new int[offsets.length];
+  }
+
+  @Override
+  public void accept(int request, @Nullable Reply reply) {
+    if (request >= 0 && request < copies.length) {
+      copies[request]++;
+      if (reply != null) {
+        offsets[request] = replies.append(Slices.wrappedBuffer(reply.body()));
+        lengths[request] = reply.body().length;
+      }
+    }
+  }
+
+  /** Once it has all the result lines. Blocks. */
+  BatchTask.Receipt deliver(ObjectStore store) {
+    BatchLine.read(store, task.file(), this::match);
+    flush();
+    sink.finish();
+    return new BatchTask.Receipt(bill, answers);
+  }
+
+  private void match(BatchLine line, int request) {
+    if (lengths[request] == 0) {
+      return;
+    }
+    if (prompt == null || !prompt.question().equals(line.question())) {
+      prompt = provider.prompt(model, line.question());
+    }
+    Prompt.Encoded again = prompt.encode(line.textBytes(), line.cap(), Tier.BATCH);
+    Outcome outcome =
+        again
+            .decoder()
+            .decode(
+                new Reply(
+                    200, Duration.ZERO, false, replies.read(offsets[request], lengths[request])));
+    TokenUsage usage = outcome.usage().in(Tier.BATCH);
+    bill =
+        bill.plus(
+            new CallStats(
+                1, 0, 0, 0, 0, usage.inputTokens(), usage.outputTokens(), usage.cost(model)));
+    if (copies[request] == 1
+        && task.keepAnswers()
+        && outcome instanceof Outcome.Answered answered) {
+      take(line, answered, Arrays.equals(again.post().body(), line.bodyBytes()));
+    }
+  }
+
+  /**
+   * @param plainWording whether the request took no short cut that could be a failure's cause
+   */
+  private void take(BatchLine line, Outcome.Answered answered, boolean plainWording) {
+    String servedBy = answered.servedBy(model);
+    if (pending != null
+        && (pendingBytes > DELIVERY_BYTES
+            || !pending.question().equals(line.question())
+            || !pending.servedBy().equals(servedBy))) {
+      flush();
+    }
+    if (pending == null) {
+      pending = new Delivery(task.purchase(), line.question(), servedBy, new ArrayList<>());
+    }
+    BitSet suspects = suspects(line, answered.results());
+    for (int i = suspects.nextClearBit(0);
+        i < line.keys().size();
+        i = suspects.nextClearBit(i + 1)) {
+      CallKey key = line.keys().get(i);
+      pendingBytes += ITEM_BYTES;
+      switch (answered.results().get(i)) {
+        case Result.Value(byte[] value) -> {
+          pending.items().add(new Delivery.Item(key, value, null));
+          pendingBytes += value.length;
+        }
+        case Result.Failure failure -> {
+          if (plainWording
+              || failure.reason() == Answer.Reason.REFUSED
+              || failure.reason() == Answer.Reason.FILTERED) {
+            pending.items().add(new Delivery.Item(key, null, failure));
+          }
+        }
+      }
+    }
+  }
+
+  /** The packed answers that read as if they were about another row. */
+  private BitSet suspects(BatchLine line, List<Result> results) {
+    if (results.size() == 1
+        || model.kind() == Model.Kind.EMBEDDING
+        || line.question().shape().hasFewValues()) {
+      return new BitSet();
+    }
+    return new Overlap(
+            results.stream().map(each -> ((Result.Value) each).bytes()).toList(), line.textBytes())
+        .suspects();
+  }
+
+  /**
+   * Failures without a value among them may be the question's fault, which live calls must judge.
+   */
+  private void flush() {
+    if (pending != null && pending.items().stream().anyMatch(item -> item.value() != null)) {
+      sink.add(pending);
+      answers += pending.items().size();
+    }
+    pending = null;
+    pendingBytes = 0;
+  }
+
+  @Override
+  public void close() {
+    replies.close();
+  }
+}

@@ -1,0 +1,41 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.calls.spending.Amount;
+
+/**
+ * The requests of one batch, in the store.
+ *
+ * @param id random, so that no other store has it
+ * @param inputs more than the requests where those hold several
+ * @param queueTokens what it takes of the provider's queue
+ * @param outputCaps the sum of the requests' caps
+ * @param worstCase at the live price
+ */
+public record BatchFile(
+    String id,
+    String key,
+    int site,
+    String operation,
+    int inputs,
+    long queueTokens,
+    long inputTokens,
+    long outputCaps,
+    Amount worstCase) {
+  public int requests() {
+    return (int) worstCase.calls();
+  }
+
+  /** With the other's requests too. */
+  BatchFile plus(BatchFile other) {
+    return new BatchFile(
+        id,
+        key,
+        site,
+        operation,
+        inputs + other.inputs,
+        queueTokens + other.queueTokens,
+        inputTokens + other.inputTokens,
+        outputCaps + other.outputCaps,
+        worstCase.plus(other.worstCase));
+  }
+}

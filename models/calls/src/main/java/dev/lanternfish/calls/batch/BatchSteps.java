@@ -1,0 +1,80 @@
+package dev.lanternfish.calls.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.calls.batch.BatchTask.Report;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.gateway.batch.BatchApi;
+import dev.lanternfish.gateway.batch.BatchException;
+import dev.lanternfish.gateway.batch.BatchException.Kind;
+import dev.lanternfish.gateway.batch.RemoteBatch;
+import dev.lanternfish.store.ObjectStore;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Takes the steps of batches on a worker, which keeps nothing between them. */
+public record BatchSteps(
+    ObjectStore store,
+    Function<Gateway, BatchApi> apis,
+    Supplier<Delivery.Sink> sinks,
+    Path scratch) {
+  /**
+   * Blocks.
+   *
+   * @param maySend asks the coordinator whether a SEND may go on
+   */
+  public Report run(BatchTask task, BooleanSupplier maySend) {
+    try (BatchApi api = apis.apply(task.gateway())) {
+      return run(task, api, maySend);
+    } catch (BatchException e) {
+      return Report.failed(e.kind(), e.getMessage());
+    } catch (SqlException e) {
+      if (e.state() == SqlState.DATA_CORRUPTED || e.state() == SqlState.UNDEFINED_FILE) {
+        return Report.failed(Kind.MISSING, e.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  private Report run(BatchTask task, BatchApi api, BooleanSupplier maySend) {
+    BatchFile file = task.file();
+    String id = task.providerId();
+    return switch (task.step()) {
+      case SEND ->
+          Report.of(
+              api.create(
+                  task.tag(),
+                  file.operation(),
+                  action ->
+                      BatchLine.read(store, file, (line, _) -> action.accept(line.bodyBytes())),
+                  maySend));
+      case FIND ->
+          Report.of(api.find(task.tag(), file.requests(), task.triedAt(), task.knownIds()));
+      case POLL -> Report.of(api.get(requireNonNull(id)));
+      case CANCEL -> {
+        if (api.get(requireNonNull(id)).stage() == RemoteBatch.Stage.RUNNING) {
+          api.cancel(id);
+        }
+        yield Report.of(api.get(id));
+      }
+      case COLLECT -> {
+        try (var collector = new BatchCollector(task, sinks.get(), scratch)) {
+          api.results(task.tag(), requireNonNull(id), collector);
+          yield new Report(null, collector.deliver(store), null, null);
+        }
+      }
+      case DELETE -> {
+        if (id == null) {
+          api.discard(task.tag());
+        } else {
+          api.delete(id);
+        }
+        yield Report.of(null);
+      }
+    };
+  }
+}

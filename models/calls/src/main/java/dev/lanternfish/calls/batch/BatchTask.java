@@ -1,0 +1,77 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.gateway.batch.BatchException;
+import dev.lanternfish.gateway.batch.RemoteBatch;
+import dev.lanternfish.net.Method;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of one batch, which a coordinator has a worker take. All but SEND may be repeated.
+ *
+ * @param tag names this try at creating the batch
+ * @param triedAt when that try began
+ * @param knownIds for FIND, the provider's ids of the cluster's other batches
+ * @param keepAnswers false once the model's answers have been cleared
+ */
+public record BatchTask(
+    Step step,
+    Purchase purchase,
+    Gateway gateway,
+    BatchFile file,
+    String tag,
+    Instant triedAt,
+    @Nullable String providerId,
+    Set<String> knownIds,
+    boolean keepAnswers) {
+  public static final Method<BatchTask, Report> RUN =
+      new Method<>("batches.run", BatchTask.class, Report.class, Duration.ofHours(1));
+
+  /** Asks the coordinator whether the try with this tag may go on. No answer means no. */
+  public static final Method<String, Boolean> MAY_SEND =
+      new Method<>("batches.may-send", String.class, Boolean.class, Duration.ofMillis(1500));
+
+  public enum Step {
+    SEND,
+    FIND,
+    POLL,
+    /** Polls too. */
+    CANCEL,
+    COLLECT,
+    DELETE
+  }
+
+  /**
+   * Who buys a batch's answers, and of which model.
+   *
+   * @param model as seen by the batch's route
+   * @param surveyedAt when the search for stored answers began
+   */
+  public record Purchase(StatementContext statement, Model model, Instant surveyedAt) {}
+
+  /**
+   * @param answers how many inputs have an outcome
+   */
+  public record Receipt(CallStats bill, int answers) {}
+
+  /** How a step has ended. It has a fault and a cause, or else whatever the step gives. */
+  public record Report(
+      @Nullable RemoteBatch batch,
+      @Nullable Receipt receipt,
+      BatchException.@Nullable Kind fault,
+      @Nullable String cause) {
+    static Report of(@Nullable RemoteBatch batch) {
+      return new Report(batch, null, null, null);
+    }
+
+    public static Report failed(BatchException.Kind fault, @Nullable String cause) {
+      return new Report(null, null, fault, cause);
+    }
+  }
+}

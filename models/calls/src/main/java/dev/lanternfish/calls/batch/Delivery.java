@@ -1,0 +1,35 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.net.Method;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of a batch's outcomes, on their way to the stored answers.
+ *
+ * @param servedBy the model that the replies name, or empty
+ */
+public record Delivery(
+    BatchTask.Purchase purchase, Question question, String servedBy, List<Item> items) {
+  public static final Method<Delivery, Void> KEEP =
+      new Method<>("batches.keep", Delivery.class, Void.class, Duration.ofMinutes(5));
+
+  /** Returns once the store has all the answers that the worker has kept so far. */
+  public static final Method<Boolean, Void> AWAIT_UPLOAD =
+      new Method<>("batches.await-upload", Boolean.class, Void.class, Duration.ofMinutes(5));
+
+  /** It has a value, or a failure that was billed. */
+  public record Item(CallKey key, byte @Nullable [] value, Result.@Nullable Failure failure) {}
+
+  /** Takes one batch's deliveries. Its methods block. */
+  public interface Sink {
+    void add(Delivery delivery);
+
+    /** Returns once they would outlive every node. */
+    void finish();
+  }
+}

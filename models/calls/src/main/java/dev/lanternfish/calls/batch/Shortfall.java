@@ -1,0 +1,134 @@
+package dev.lanternfish.calls.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.lanternfish.calls.request.RequestForm;
+import dev.lanternfish.calls.send.TokenLoad;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.Deferral;
+import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.http.Post;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls without a stored answer that one survey has found at this owner. It lives on the loop,
+ * and has them written on another thread.
+ */
+public final class Shortfall {
+  private static final int MOST_UNWRITTEN_BYTES = 8 << 20;
+
+  /** The inputs of a request that has room for more. */
+  private static final class Draft {
+    final Prompt prompt;
+    final List<CallKey> keys = new ArrayList<>();
+    final List<byte[]> texts = new ArrayList<>();
+    long bytes;
+
+    Draft(Prompt prompt) {
+      this.prompt = prompt;
+    }
+  }
+
+  private final ObjectStore store;
+  private final Deferral.Survey survey;
+  private final SeenKeys seen = new SeenKeys();
+  private final Map<Integer, Draft> drafts = new HashMap<>();
+  private final AtomicLong unwrittenBytes = new AtomicLong();
+
+  // Only this executor touches the rest.
+  private final Executor writing;
+  private final Map<Integer, BatchWriter> writers = new TreeMap<>();
+  private @Nullable RuntimeException failure;
+
+  Shortfall(ObjectStore store, Deferral.Survey survey, Executor blocking) {
+    this.store = store;
+    this.survey = survey;
+    writing = MoreExecutors.newSequentialExecutor(blocking);
+  }
+
+  public boolean contains(CallKey key) {
+    return seen.contains(key);
+  }
+
+  /** False while the store is behind. */
+  public boolean hasRoom() {
+    return unwrittenBytes.get() < MOST_UNWRITTEN_BYTES;
+  }
+
+  public void add(int site, RequestForm form, CallKey key, byte[] text) {
+    seen.add(key);
+    if (drafts.get(site) instanceof Draft last
+        && (last.bytes + text.length > form.mostBytes()
+            || !last.prompt.question().equals(form.prompt().question()))) {
+      endDraft(site);
+    }
+    Draft draft = drafts.computeIfAbsent(site, _ -> new Draft(form.prompt()));
+    draft.keys.add(key);
+    draft.texts.add(text);
+    draft.bytes += text.length;
+    if (draft.keys.size() >= form.mostRows()) {
+      endDraft(site);
+    }
+  }
+
+  CompletableFuture<BatchFile[]> finish() {
+    List.copyOf(drafts.keySet()).forEach(this::endDraft);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (failure != null) {
+            throw failure;
+          }
+          return writers.values().stream()
+              .flatMap(writer -> writer.finish().stream())
+              .toArray(BatchFile[]::new);
+        },
+        writing);
+  }
+
+  void close() {
+    writing.execute(() -> writers.values().forEach(BatchWriter::close));
+  }
+
+  private void endDraft(int site) {
+    Draft draft = requireNonNull(drafts.remove(site));
+    Prompt prompt = draft.prompt;
+    int rows = draft.keys.size();
+    int cap = prompt.fullCap(rows, draft.bytes);
+    long tokens = prompt.inputTokens(rows, draft.bytes);
+    var load = new TokenLoad(tokens, tokens, prompt.mostInputTokens(rows, draft.bytes), cap, cap);
+    Post post = prompt.encode(draft.texts, cap, Tier.BATCH).post();
+    var line =
+        new BatchLine(
+            prompt.question(),
+            draft.keys,
+            draft.texts.stream().map(text -> new String(text, UTF_8)).toList(),
+            cap,
+            new String(post.body(), UTF_8));
+    unwrittenBytes.addAndGet(post.body().length);
+    writing.execute(
+        () -> {
+          try {
+            if (failure == null) {
+              writers
+                  .computeIfAbsent(site, _ -> new BatchWriter(store, survey, site, prompt.model()))
+                  .add(line, post, load);
+            }
+          } catch (RuntimeException e) {
+            failure = e;
+          }
+          unwrittenBytes.addAndGet(-post.body().length);
+        });
+  }
+}

@@ -1,0 +1,56 @@
+package dev.lanternfish.calls.batch;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.core.model.Deferral;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.store.ObjectStore;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A worker's open surveys. It lives on the loop. */
+public final class Shortfalls {
+  /** Ends the survey with this id, and gives the files that the worker has written for it. */
+  public static final Method<String, BatchFile[]> FINISH =
+      new Method<>("batches.finish-survey", String.class, BatchFile[].class, Duration.ofMinutes(5));
+
+  /** A survey that has been quiet for so long has lost its coordinator. */
+  private static final Duration PATIENCE = Duration.ofHours(1);
+
+  private final ObjectStore store;
+  private final Executor blocking;
+  private final Cache<String, Shortfall> open =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(PATIENCE)
+          .<String, Shortfall>removalListener(ended -> requireNonNull(ended.getValue()).close())
+          .build();
+
+  /**
+   * @param blocking runs what waits for the store
+   */
+  public Shortfalls(ObjectStore store, Executor blocking) {
+    this.store = store;
+    this.blocking = blocking;
+  }
+
+  public Shortfall of(Deferral.Survey survey) {
+    return open.asMap().computeIfAbsent(survey.id(), _ -> new Shortfall(store, survey, blocking));
+  }
+
+  public CompletableFuture<BatchFile[]> finish(String survey) {
+    CompletableFuture<BatchFile[]> files =
+        open.getIfPresent(survey) instanceof Shortfall found
+            ? found.finish()
+            : completedFuture(new BatchFile[0]);
+    open.invalidate(survey);
+    return files;
+  }
+
+  public void closeAbandoned() {
+    open.cleanUp();
+  }
+}

@@ -1,0 +1,131 @@
+package dev.lanternfish.calls.flight;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lanternfish.calls.answers.Lookup;
+import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.batch.Delivery;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Stores a batch's outcomes at their owner, as if its job had just bought them. */
+final class BatchAnswers {
+  private final Delivery delivery;
+  private final StatementAnswers answers;
+  private final Flight.Table flights;
+  private final Precedent precedent = new Precedent();
+
+  BatchAnswers(Delivery delivery, StatementAnswers answers, Flight.Table flights) {
+    this.delivery = delivery;
+    this.answers = answers;
+    this.flights = flights;
+  }
+
+  CompletableFuture<Void> keep() {
+    return CompletableFuture.allOf(
+        delivery.items().stream().map(this::keep).toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Void> keep(Delivery.Item item) {
+    if (item.value() == null) {
+      answers.store(item.key(), delivery.question(), requireNonNull(item.failure()));
+      return completedFuture(null);
+    }
+    var value = new Result.Value(item.value());
+    if (answers.model.kind() == Model.Kind.CHAT) {
+      return keep(item.key(), value);
+    }
+    // A vector of another model is dropped. The live call for it then reports the mismatch.
+    VectorSpace offered = VectorSpace.of(delivery.servedBy(), value);
+    return answers
+        .vectorSpace(offered)
+        .thenCompose(
+            space -> space.admits(offered) ? keep(item.key(), value) : completedFuture(null));
+  }
+
+  private CompletableFuture<Void> keep(CallKey key, Result.Value value) {
+    return CompletableFuture.allOf(
+        Stream.concat(Stream.of(answers.own), Stream.ofNullable(answers.common))
+            .map(place -> new PutIfAbsent(place, answers.keyOn(place, key), value).start())
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private final class PutIfAbsent implements Lookup {
+    private final NamespaceAccess place;
+    private final CallKey key;
+    private final Result.Value value;
+    private final CompletableFuture<Void> done = new CompletableFuture<>();
+
+    /** A live request that was open as the look-up began may store its answer unseen. */
+    private final boolean raced;
+
+    PutIfAbsent(NamespaceAccess place, CallKey key, Result.Value value) {
+      this.place = place;
+      this.key = key;
+      this.value = value;
+      raced = isBeingBought();
+    }
+
+    CompletableFuture<Void> start() {
+      place.lookUp(this);
+      return done;
+    }
+
+    @Override
+    public CallKey key() {
+      return key;
+    }
+
+    @Override
+    public boolean isOneOfMany() {
+      return true;
+    }
+
+    @Override
+    public boolean needsCertainty() {
+      return true;
+    }
+
+    @Override
+    public void found(@Nullable Stored stored) {
+      if (!raced && !isBeingBought() && (stored == null || wasPassedOver(stored))) {
+        var replaced = new Replaced();
+        if (stored != null) {
+          replaced.note(place.namespace, stored);
+        }
+        place.putAnswer(key, value, surveyedAtMillis(), replaced);
+        if (precedent.stored()) {
+          place.marks.leave(delivery.question(), key.shard());
+        }
+      }
+      done.complete(null);
+    }
+
+    @Override
+    public void unknown() {
+      done.completeExceptionally(
+          new SqlException(SqlState.IO_ERROR, "the stored answers could not be read in time"));
+    }
+
+    private boolean isBeingBought() {
+      return flights.byKey.get(key) instanceof Flight flight && flight.isUnderWay();
+    }
+
+    /** Whether the job asked in order to renew this answer: it had expired, or the cache is off. */
+    private boolean wasPassedOver(Stored stored) {
+      return stored.storedAtMillis() < surveyedAtMillis() && place.sourceOf(stored) == null;
+    }
+
+    /** The newest answer wins everywhere, so one with this date loses to any bought since. */
+    private long surveyedAtMillis() {
+      return delivery.purchase().surveyedAt().toEpochMilli();
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.lanternfish.calls.request;
+
+import dev.lanternfish.gateway.provider.Outcome;
+import java.util.concurrent.TimeUnit;
+
+/** While the flex tier turns everything away, lets single requests try it, ever less often. */
+final class FlexBackoff {
+  private static final int REFUSALS_IN_A_ROW = 16;
+  private static final long FIRST_PAUSE = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long LONGEST_PAUSE = TimeUnit.SECONDS.toNanos(30);
+
+  private long refusals;
+  private long pause = FIRST_PAUSE;
+  private long nextTryAt;
+
+  boolean holds(long now) {
+    return refusals >= REFUSALS_IN_A_ROW && now < nextTryAt;
+  }
+
+  void sent(long now) {
+    nextTryAt = now + pause;
+    pause = refusals < REFUSALS_IN_A_ROW ? FIRST_PAUSE : Math.min(2 * pause, LONGEST_PAUSE);
+  }
+
+  void replied(Outcome outcome) {
+    refusals = outcome instanceof Outcome.Throttled ? refusals + 1 : 0;
+  }
+}

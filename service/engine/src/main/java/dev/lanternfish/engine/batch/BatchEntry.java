@@ -1,0 +1,201 @@
+package dev.lanternfish.engine.batch;
+
+import dev.lanternfish.calls.batch.BatchFile;
+import dev.lanternfish.calls.batch.BatchTask.Receipt;
+import dev.lanternfish.calls.batch.BatchTask.Report;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.gateway.batch.BatchException.Kind;
+import dev.lanternfish.gateway.batch.RemoteBatch;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one batch stands.
+ *
+ * @param refusal why it will not be answered
+ * @param receipt null until it has been collected
+ */
+public record BatchEntry(
+    String queryId,
+    String round,
+    String gateway,
+    BatchFile file,
+    Demand demand,
+    Attempt attempt,
+    @Nullable String refusal,
+    @Nullable Receipt receipt) {
+  static final Keyspace<BatchEntry> KEYSPACE = Keyspace.of("batch", BatchEntry.class);
+
+  /** What its job wants of it. This only moves forward. */
+  public enum Demand {
+    WANTED,
+    /** It is to be cancelled, and what it has finished is awaited. */
+    WITHDRAWN,
+    /** The job no longer waits, and buys its inputs again. */
+    ABANDONED
+  }
+
+  public enum Phase {
+    /** For room in the queue and the budget. */
+    WAITING,
+    /** The intent is recorded, and a worker may create it. */
+    SENDING,
+    /** It may have been created. No worker may start on that any more. */
+    IN_DOUBT,
+    OPEN,
+    COLLECTING,
+    /** This try has come to nothing. Once its files are deleted, the batch waits again. */
+    DISCARDING,
+    /** Its answers are stored and billed. */
+    DELETING,
+    ENDED
+  }
+
+  /**
+   * The latest try at creating the batch.
+   *
+   * @param since when the phase began
+   * @param trouble why the last step failed, if it did
+   */
+  public record Attempt(
+      int number,
+      Instant began,
+      Phase phase,
+      Instant since,
+      @Nullable RemoteBatch remote,
+      @Nullable String trouble) {}
+
+  static BatchEntry waiting(String queryId, String round, String gateway, BatchFile file) {
+    var none = new Attempt(0, Instant.EPOCH, Phase.WAITING, Instant.EPOCH, null, null);
+    return new BatchEntry(queryId, round, gateway, file, Demand.WANTED, none, null, null);
+  }
+
+  public static List<BatchEntry> all(CatalogView catalog) {
+    return catalog.list(KEYSPACE);
+  }
+
+  public static List<BatchEntry> ofJob(CatalogView catalog, String queryId) {
+    return catalog.list(KEYSPACE, queryId);
+  }
+
+  public BatchOrder order(CatalogView catalog) {
+    return BatchOrder.of(catalog, queryId, round).orElseThrow();
+  }
+
+  public Phase phase() {
+    return attempt.phase;
+  }
+
+  public boolean hasEnded() {
+    return phase() == Phase.ENDED;
+  }
+
+  /** Whether its job has reason to wait for it. */
+  public boolean isAwaited() {
+    return !hasEnded()
+        && demand != Demand.ABANDONED
+        && (phase() != Phase.DELETING || attempt.trouble == null);
+  }
+
+  /** How many of its inputs it answered after the job had given up on them. */
+  public int paidTwice() {
+    return demand == Demand.ABANDONED && receipt != null ? receipt.answers() : 0;
+  }
+
+  public BatchEntry withDemand(Demand less) {
+    return less.compareTo(demand) > 0 && receipt == null
+        ? new BatchEntry(queryId, round, gateway, file, less, attempt, refusal, null)
+        : this;
+  }
+
+  public void put(CatalogView catalog) {
+    catalog.put(KEYSPACE, key(), this);
+  }
+
+  String key() {
+    return Keyspace.path(queryId, file.id());
+  }
+
+  String tag() {
+    return file.id() + "-" + attempt.number;
+  }
+
+  boolean mayBeQueued() {
+    return phase() == Phase.SENDING || phase() == Phase.IN_DOUBT || phase() == Phase.OPEN;
+  }
+
+  boolean mayYetBeBilled() {
+    return mayBeQueued() || phase() == Phase.COLLECTING;
+  }
+
+  BatchEntry sending(Instant now) {
+    return with(new Attempt(attempt.number + 1, now, Phase.SENDING, now, null, null));
+  }
+
+  BatchEntry in(Phase next, Instant now) {
+    return next == phase()
+        ? this
+        : with(
+            new Attempt(attempt.number, attempt.began, next, now, attempt.remote, attempt.trouble));
+  }
+
+  /**
+   * What follows from the step of its present phase.
+   *
+   * @param mayLag whether the provider may just not have shown it yet, if it is missing
+   */
+  BatchEntry after(Report report, boolean mayLag, Instant now) {
+    if (report.batch() instanceof RemoteBatch remote) {
+      return seen(remote, now);
+    }
+    if (report.receipt() instanceof Receipt paid) {
+      return new BatchEntry(queryId, round, gateway, file, demand, attempt, refusal, paid)
+          .troubledBy(null)
+          .in(Phase.DELETING, now);
+    }
+    Kind fault = report.fault();
+    BatchEntry noted = fault == null ? this : troubledBy(report.cause());
+    boolean lasting = fault == Kind.REFUSED || fault == Kind.MISSING;
+    boolean gone = fault == Kind.MISSING && !mayLag;
+    return switch (phase()) {
+      case SENDING ->
+          fault == Kind.IN_DOUBT
+              ? noted.in(Phase.IN_DOUBT, now)
+              : (lasting ? refused(report.cause()) : noted).in(Phase.DISCARDING, now);
+      case IN_DOUBT -> gone ? noted.in(Phase.DISCARDING, now) : noted;
+      case OPEN, COLLECTING ->
+          gone ? refused("its results are gone: " + report.cause()).in(Phase.DELETING, now) : noted;
+      case DISCARDING -> fault == null || lasting ? in(Phase.WAITING, now) : noted;
+      case DELETING ->
+          fault == null || fault == Kind.MISSING ? troubledBy(null).in(Phase.ENDED, now) : noted;
+      case WAITING, ENDED -> this;
+    };
+  }
+
+  private BatchEntry seen(RemoteBatch remote, Instant now) {
+    BatchEntry known =
+        with(new Attempt(attempt.number, attempt.began, phase(), attempt.since, remote, null));
+    return switch (remote.stage()) {
+      case RUNNING, CANCELLING -> known.in(Phase.OPEN, now);
+      case ENDED -> known.in(Phase.COLLECTING, now);
+      case QUEUE_FULL -> known.troubledBy("its queue is full").in(Phase.DISCARDING, now);
+      case INVALID -> known.refused("a batch failed validation").in(Phase.DISCARDING, now);
+    };
+  }
+
+  BatchEntry refused(@Nullable String cause) {
+    return new BatchEntry(queryId, round, gateway, file, demand, attempt, cause, receipt)
+        .withDemand(Demand.WITHDRAWN);
+  }
+
+  private BatchEntry troubledBy(@Nullable String cause) {
+    return with(
+        new Attempt(attempt.number, attempt.began, phase(), attempt.since, attempt.remote, cause));
+  }
+
+  private BatchEntry with(Attempt next) {
+    return new BatchEntry(queryId, round, gateway, file, demand, next, refusal, receipt);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.lanternfish.engine.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.calls.batch.BatchFile;
+import dev.lanternfish.calls.spending.Amount;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.core.statement.StatementContext;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What the batches of one round of a job share.
+ *
+ * @param round is the same for the run that takes the job over
+ * @param job its name
+ * @param models by call site, as seen by the batches' routes
+ * @param surveyedAt when the search for stored answers began
+ * @param due when the round must have all its answers, also those that it buys live
+ * @param rescuable whether there was then time to wait, cancel and buy them all live
+ */
+public record BatchOrder(
+    String round,
+    String job,
+    StatementContext statement,
+    Map<Integer, Model> models,
+    Instant surveyedAt,
+    Instant due,
+    boolean rescuable) {
+  static final Keyspace<BatchOrder> KEYSPACE = Keyspace.of("batch-order", BatchOrder.class);
+
+  public static Optional<BatchOrder> of(CatalogView catalog, String queryId, String round) {
+    return catalog.get(KEYSPACE, Keyspace.path(queryId, round));
+  }
+
+  /** Forgets the batches of a job that is gone, once they have all ended. */
+  public static void forget(CatalogView catalog, String queryId) {
+    List<BatchEntry> batches = BatchEntry.ofJob(catalog, queryId);
+    if (batches.stream().allMatch(BatchEntry::hasEnded)) {
+      remove(catalog, catalog.list(KEYSPACE, queryId), batches);
+    }
+  }
+
+  /** For a restored store. The batches stay the original's. */
+  public static void forgetAll(CatalogView catalog) {
+    remove(catalog, catalog.list(KEYSPACE), BatchEntry.all(catalog));
+  }
+
+  private static void remove(
+      CatalogView catalog, List<BatchOrder> orders, List<BatchEntry> batches) {
+    catalog.removeAll(KEYSPACE, orders.stream().map(BatchOrder::key).toList());
+    catalog.removeAll(BatchEntry.KEYSPACE, batches.stream().map(BatchEntry::key).toList());
+  }
+
+  /** Records a batch for each file, for the {@link BatchDriver} to send. */
+  public void place(CatalogView catalog, List<BatchFile> files) {
+    if (!catalog.contains(KEYSPACE, key())) {
+      catalog.put(KEYSPACE, key(), this);
+      files.forEach(
+          file ->
+              BatchEntry.waiting(statement.id(), round, model(file).gateway().name(), file)
+                  .put(catalog));
+    }
+  }
+
+  public List<BatchEntry> batches(CatalogView catalog) {
+    return BatchEntry.ofJob(catalog, statement.id()).stream()
+        .filter(batch -> batch.round().equals(round))
+        .toList();
+  }
+
+  public Model model(BatchFile file) {
+    return requireNonNull(models.get(file.site()));
+  }
+
+  /** The most that a batch can be billed. */
+  Amount reservation(BatchFile file) {
+    Amount live = file.worstCase();
+    return new Amount(
+        live.calls(), live.tokens(), live.cost() * model(file).gateway().priceShare(Tier.BATCH));
+  }
+
+  /** The batch's gateway as it is now defined, unless that is gone or leads elsewhere. */
+  Optional<Gateway> currentGateway(CatalogView catalog, BatchFile file) {
+    Gateway then = model(file).gateway();
+    return catalog
+        .get(Keyspace.GATEWAYS, then.name())
+        .filter(now -> now.url().equals(then.url()) && now.api() == then.api());
+  }
+
+  /** False after CLEAR MODEL CACHE or DROP MODEL. */
+  boolean keepsAnswers(CatalogView catalog, BatchFile file) {
+    Model model = model(file);
+    long generation = (model.common() == null ? model : model.inCommon()).cacheGeneration();
+    return catalog
+        .get(Keyspace.MODELS, model.name())
+        .filter(now -> now.cacheGeneration() == generation)
+        .isPresent();
+  }
+
+  private String key() {
+    return Keyspace.path(statement.id(), round);
+  }
+}

@@ -1,0 +1,244 @@
+package dev.lanternfish.engine.job;
+
+import static dev.lanternfish.engine.batch.DeadlinePlan.LIVE_TIME_MARGIN;
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.calls.batch.BatchFile;
+import dev.lanternfish.calls.batch.Shortfalls;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Deferral;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.engine.batch.BatchEntry;
+import dev.lanternfish.engine.batch.BatchOrder;
+import dev.lanternfish.engine.batch.DeadlinePlan;
+import dev.lanternfish.engine.batch.Rounds.Round;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.explain.SiteEstimate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** Takes one plan of a job through its rounds of batches, within the job's deadline. */
+final class BatchRounds {
+  /** A pass that reads the answers and writes rows is allowed so many times a survey's time. */
+  private static final int SURVEYS_PER_PASS = 2;
+
+  private static final int SURVEY_TRIES = 3;
+
+  /** A budget is reserved at the worst case, so it takes several batches to use it up. */
+  private static final int BATCHES_PER_BUDGET = 8;
+
+  // A pilot is a hundredth of a large round, up to what it takes to prove a schema.
+  private static final int LEAST_CALLS_FOR_A_PILOT = 50_000;
+  private static final double PILOT_SHARE = 0.01;
+  private static final int MOST_PILOT_CALLS = 512;
+
+  private final StatementScope scope;
+  private final Services services;
+  private final JobEntry job;
+  private final Deadline deadline;
+  private final DeadlinePlan plan;
+  private final BiConsumer<DistributedPlan, Deferral> runSurvey;
+  private final BatchWait wait;
+
+  /** What the inputs that the latest round left unanswered take at the live quota. */
+  private double stragglerSeconds;
+
+  BatchRounds(
+      StatementScope scope,
+      JobEntry job,
+      JobBudget budget,
+      PlannedQuery query,
+      BiConsumer<DistributedPlan, Deferral> runSurvey) {
+    this.scope = scope;
+    services = scope.services();
+    this.job = job;
+    deadline = requireNonNull(job.deadline());
+    plan = DeadlinePlan.of(scope, query);
+    this.runSurvey = runSurvey;
+    wait = new BatchWait(services.catalog(), job, budget, scope.tracked());
+  }
+
+  /** See {@link AdvancePurchase#buy}. */
+  Deferral buy() {
+    plan.obstacle()
+        .ifPresent(reason -> remark("did not send its calls in batches, since " + reason));
+    for (int i = 0; i < plan.rounds().size(); i++) {
+      buy(i);
+    }
+    double live = stragglerSeconds + plan.liveSecondsAfter(plan.rounds().size());
+    double spare = secondsLeft() - deadline.cancelSeconds() - LIVE_TIME_MARGIN * live;
+    return new Deferral(
+        plan.mayUseFlex() ? in(spare).toEpochMilli() : 0, !plan.rounds().isEmpty(), null);
+  }
+
+  private void buy(int index) {
+    Round round = plan.rounds().get(index);
+    // After RESUME, what the cancelled batches left goes in new ones.
+    String key = round.key() + "-" + deadline.at().toEpochMilli();
+    if (order(key).isEmpty()) {
+      Instant due = in(secondsFor(index));
+      // Otherwise the survey would list inputs that earlier batches are about to answer.
+      var _ =
+          wait.await(
+              catalog ->
+                  BatchEntry.ofJob(catalog, job.queryId()).stream()
+                      .filter(BatchEntry::isAwaited)
+                      .toList(),
+              due,
+              false);
+      if (isWorthWaiting(plan.liveSeconds(round), BatchWait.secondsUntil(due))) {
+        place(round, key, due);
+      } else {
+        remark("did not send its calls in batches, since its deadline left no time to wait");
+      }
+    }
+    stragglerSeconds =
+        order(key)
+            .map(order -> wait.await(order::batches, order.due(), order.rescuable()))
+            .orElseGet(() -> stragglerSeconds + plan.liveSeconds(round));
+  }
+
+  /** Each round gets the time that it needs live, and an equal part of what is over. */
+  private double secondsFor(int index) {
+    int rounds = plan.rounds().size() - index;
+    double spare =
+        secondsLeft() - LIVE_TIME_MARGIN * (stragglerSeconds + plan.liveSecondsAfter(index));
+    double own = LIVE_TIME_MARGIN * (stragglerSeconds + plan.liveSeconds(plan.rounds().get(index)));
+    return spare > 0 ? own + spare / rounds : secondsLeft() / rounds;
+  }
+
+  /** It is if live calls could still follow in time, and also if they would be late even now. */
+  private boolean isWorthWaiting(double liveSeconds, double seconds) {
+    return wait.isSafe(liveSeconds, seconds)
+        || (liveSeconds > BatchWait.secondsUntil(deadline.at()) && wait.isSafe(0, seconds));
+  }
+
+  private void place(Round round, String key, Instant roundEnd) {
+    Instant began = Instant.now();
+    List<BatchFile> files = survey(round, in(BatchWait.secondsUntil(roundEnd) / 4));
+    Instant due =
+        roundEnd.minus(Duration.between(began, Instant.now()).multipliedBy(SURVEYS_PER_PASS));
+    List<CallSite> sites = round.surveys().getFirst().callSites();
+    Map<Integer, Model> models = new TreeMap<>();
+    round.routes().forEach((site, route) -> models.put(site, sites.get(site).model().via(route)));
+    var order =
+        new BatchOrder(
+            key,
+            job.name(),
+            scope.context(),
+            models,
+            began,
+            due,
+            wait.isSafe(
+                plan.liveSeconds(round), Deadline.seconds(Duration.between(began, roundEnd))));
+    commit(catalog -> order.place(catalog, files));
+  }
+
+  /**
+   * A lost worker takes its part of the list with it. After a few tries, that part is bought live.
+   */
+  private List<BatchFile> survey(Round round, Instant flexUntil) {
+    for (int tries = 1; ; tries++) {
+      var survey =
+          new Deferral.Survey(
+              UUID.randomUUID().toString(),
+              JobFiles.folder(job) + "batch-",
+              round.routes(),
+              pilotCalls(round),
+              batchBudget());
+      Set<Peer> workers = new HashSet<>(workers());
+      List<CompletableFuture<Optional<BatchFile[]>>> parts;
+      try {
+        round
+            .surveys()
+            .forEach(
+                part ->
+                    runSurvey.accept(part, new Deferral(flexUntil.toEpochMilli(), true, survey)));
+      } finally {
+        workers.addAll(workers());
+        parts =
+            workers.stream()
+                .map(worker -> services.coordinators().ask(worker, Shortfalls.FINISH, survey.id()))
+                .toList();
+      }
+      List<BatchFile[]> files =
+          parts.stream().flatMap(part -> scope.tracked().await(part).stream()).toList();
+      if (files.size() == workers.size() || tries == SURVEY_TRIES) {
+        return files.stream().flatMap(Arrays::stream).toList();
+      }
+    }
+  }
+
+  private int pilotCalls(Round round) {
+    double calls =
+        plan.estimates().stream()
+            .filter(each -> round.routes().containsKey(each.site().id()))
+            .mapToDouble(SiteEstimate::calls)
+            .sum();
+    double each = PILOT_SHARE * calls / Math.max(1, workers().size() * round.routes().size());
+    return calls < LEAST_CALLS_FOR_A_PILOT ? 0 : Math.clamp((long) each, 1, MOST_PILOT_CALLS);
+  }
+
+  private ModelSettings.Budget batchBudget() {
+    ModelSettings.Budget whole = scope.caller().settings().models().budget();
+    return new ModelSettings.Budget(
+        whole.calls() / BATCHES_PER_BUDGET,
+        whole.tokens() / BATCHES_PER_BUDGET,
+        whole.cost() / BATCHES_PER_BUDGET);
+  }
+
+  private List<Peer> workers() {
+    return services.cluster().membership().members().stream()
+        .filter(member -> member.role() == Member.Role.WORKER)
+        .map(Member::peer)
+        .toList();
+  }
+
+  private Optional<BatchOrder> order(String key) {
+    return BatchOrder.of(new CatalogView(services.catalog().snapshot()), job.queryId(), key);
+  }
+
+  private void remark(String remark) {
+    commit(
+        catalog ->
+            catalog.update(
+                JobEntry.KEYSPACE,
+                job.name(),
+                now -> now.with(requireNonNull(now.deadline()).with(remark))));
+  }
+
+  private void commit(Edit edit) {
+    Edit ifHeld =
+        catalog -> {
+          job.requireHeld(catalog);
+          edit.apply(catalog);
+        };
+    services.catalog().commit(ifHeld::changeOf);
+  }
+
+  private double secondsLeft() {
+    return BatchWait.secondsUntil(deadline.at()) - deadline.endingSeconds();
+  }
+
+  private static Instant in(double seconds) {
+    return Instant.now().plusMillis((long) (Math.max(0, seconds) * 1e3));
+  }
+}

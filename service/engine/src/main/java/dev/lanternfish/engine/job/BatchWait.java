@@ -1,0 +1,102 @@
+package dev.lanternfish.engine.job;
+
+import static dev.lanternfish.engine.batch.DeadlinePlan.LIVE_TIME_MARGIN;
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.batch.BatchEntry;
+import dev.lanternfish.engine.batch.BatchEntry.Demand;
+import dev.lanternfish.engine.batch.DeadlinePlan;
+import dev.lanternfish.store.catalog.Catalog;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A job's wait for some of its batches. It watches the catalog, and holds nothing on any worker.
+ */
+record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStatement tracked) {
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  static double secondsUntil(Instant time) {
+    return Deadline.seconds(Duration.between(Instant.now(), time));
+  }
+
+  /** Whether there is time to cancel batches, and then to make calls that take so long. */
+  boolean isSafe(double liveSeconds, double secondsLeft) {
+    return secondsLeft > cancelSeconds() + LIVE_TIME_MARGIN * liveSeconds;
+  }
+
+  /**
+   * Has the batches cancelled at the last safe moment, and gives up on a cancel that takes too
+   * long. If no moment is safe, they are the only way to be on time, and run for as long as they
+   * can.
+   *
+   * @param wasSafe whether there has been a safe moment
+   * @return how long the inputs that are still unanswered take at the live quota
+   */
+  double await(Function<CatalogView, List<BatchEntry>> batches, Instant due, boolean wasSafe) {
+    boolean rescuable = wasSafe;
+    Instant lastWanted = Instant.now();
+    while (true) {
+      var view = new CatalogView(catalog.cached());
+      List<BatchEntry> all = batches.apply(view);
+      List<BatchEntry> open = all.stream().filter(BatchEntry::isAwaited).toList();
+      double live = DeadlinePlan.liveSecondsLeft(view, all);
+      if (open.isEmpty()) {
+        // They may have ended because the job has, and then nothing is to be bought.
+        job.requireHeld(view);
+        budget.recount(view);
+        return live;
+      }
+      tracked.waitFor(describe(all, open));
+      double left = secondsUntil(due);
+      rescuable |= isSafe(live, left);
+      double needed = rescuable ? live : 0;
+      if (open.stream()
+          .anyMatch(batch -> batch.demand() == Demand.WANTED && batch.receipt() == null)) {
+        lastWanted = Instant.now();
+        if (!isSafe(needed, left)) {
+          lower(batches, Demand.WITHDRAWN);
+        }
+      } else if (-secondsUntil(lastWanted) > cancelSeconds()) {
+        lower(batches, Demand.ABANDONED);
+        budget.recount(new CatalogView(catalog.cached()));
+        return live;
+      }
+      tracked.pause(POLL);
+    }
+  }
+
+  private void lower(Function<CatalogView, List<BatchEntry>> batches, Demand demand) {
+    Edit edit =
+        latest -> {
+          job.requireHeld(latest);
+          batches.apply(latest).stream()
+              .filter(BatchEntry::isAwaited)
+              .forEach(batch -> batch.withDemand(demand).put(latest));
+        };
+    catalog.commit(edit::changeOf);
+  }
+
+  private double cancelSeconds() {
+    return requireNonNull(job.deadline()).cancelSeconds();
+  }
+
+  private static String describe(List<BatchEntry> all, List<BatchEntry> open) {
+    BatchEntry telling =
+        open.stream()
+            .filter(batch -> batch.attempt().trouble() != null)
+            .findFirst()
+            .orElse(open.getFirst());
+    return "batches: %d of %d are open at gateway \"%s\"%s"
+        .formatted(
+            open.size(),
+            all.size(),
+            telling.gateway(),
+            telling.attempt().trouble() instanceof String trouble ? " (" + trouble + ")" : "");
+  }
+}

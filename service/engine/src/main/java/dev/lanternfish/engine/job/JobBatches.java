@@ -1,0 +1,86 @@
+package dev.lanternfish.engine.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.calls.spending.Amount;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.engine.batch.BatchBuyers;
+import dev.lanternfish.engine.batch.BatchEntry;
+import dev.lanternfish.engine.batch.BatchOrder;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.planner.explain.CallReport;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Jobs as the buyers of batches. Their batches spend as if they were one more run. */
+public final class JobBatches implements BatchBuyers {
+  @Override
+  public BatchBuyers.Standing standing(CatalogView catalog, BatchOrder order) {
+    return job(catalog, order)
+        .map(job -> job.isRunning() ? BatchBuyers.Standing.RUNNING : BatchBuyers.Standing.STOPPED)
+        .orElse(BatchBuyers.Standing.DROPPED);
+  }
+
+  @Override
+  public Amount budgetLeft(CatalogView catalog, BatchOrder order) {
+    return JobBudget.leftForBatches(catalog, job(catalog, order).orElseThrow());
+  }
+
+  @Override
+  public void account(CatalogView catalog, BatchOrder order, CallStats billed, Amount reserved) {
+    JobEntry job = job(catalog, order).orElseThrow().billedForBatches(billed);
+    catalog.put(JobEntry.KEYSPACE, job.name(), job);
+    JobBudget.reserveForBatches(catalog, job, reserved);
+  }
+
+  /** What WAIT FOR JOB says of a committed job's deadline. */
+  static List<Notice> notices(CatalogView catalog, JobEntry job) {
+    if (!(job.deadline() instanceof Deadline deadline)) {
+      return List.of();
+    }
+    List<BatchEntry> batches = BatchEntry.ofJob(catalog, job.queryId());
+    List<String> remarks = new ArrayList<>(deadline.remarks());
+    batches.stream()
+        .filter(batch -> batch.refusal() != null)
+        .map(
+            batch ->
+                "bought calls live that gateway \"%s\" did not answer in a batch: %s"
+                    .formatted(batch.gateway(), batch.refusal()))
+        .distinct()
+        .forEach(remarks::add);
+    long twice =
+        batches.stream()
+            .filter(batch -> batch.demand() == BatchEntry.Demand.ABANDONED)
+            .mapToLong(
+                batch ->
+                    batch.receipt() != null || batch.hasEnded()
+                        ? batch.paidTwice()
+                        : batch.file().inputs())
+            .sum();
+    if (twice > 0) {
+      remarks.add(
+          "may have paid twice for %d inputs, since a cancel was not confirmed in time: see system.batches"
+              .formatted(twice));
+    }
+    if (job.isLate(Instant.now())) {
+      remarks.add(
+          "was late: it missed its deadline by "
+              + CallReport.duration(
+                  Deadline.seconds(Duration.between(deadline.at(), requireNonNull(job.ended())))));
+    }
+    return remarks.stream()
+        .map(remark -> Notice.of("job \"" + job.name() + "\" " + remark))
+        .toList();
+  }
+
+  /** Empty once it has been dropped, or its schedule has started the next run. */
+  public static Optional<JobEntry> job(CatalogView catalog, BatchOrder order) {
+    return catalog
+        .get(JobEntry.KEYSPACE, order.job())
+        .filter(job -> job.queryId().equals(order.statement().id()));
+  }
+}

@@ -1,0 +1,375 @@
+package dev.lanternfish.acceptance.job;
+
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.fakemodel.BatchStats;
+import dev.lanternfish.fakemodel.FakeModel;
+import dev.lanternfish.fakemodel.Stats;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Jobs with a deadline, judged at the provider and against the same statements run live. */
+class DeadlinesTest {
+  private static final String SUMMARIES = "SELECT id, ai_summarize(body) AS answer FROM tickets";
+  private static final int DISTINCT_TEXTS = 400;
+  private static final AtomicInteger JOBS = new AtomicInteger();
+
+  @AutoClose static final TestCluster CLUSTER = TestCluster.start(2, 1);
+
+  @AutoClose
+  private final FakeModel provider =
+      FakeModel.start(
+          Map.of(
+              "median",
+              "2ms",
+              "sigma",
+              0,
+              "tail_share",
+              0,
+              "flex_delay",
+              "20ms",
+              "batch_median",
+              "20ms",
+              "batch_cancel_delay",
+              "20ms"));
+
+  @AutoClose private Sql sql;
+  private final String job = "job" + JOBS.incrementAndGet();
+  private final String gateway = job + "_gateway";
+
+  @BeforeAll
+  static void load() throws Exception {
+    try (Sql sql = CLUSTER.connect()) {
+      sql.run(
+          "CREATE TABLE tickets AS SELECT id, 'ticket ' || id % 400 AS body FROM generate_series(1, 600) AS id");
+    }
+  }
+
+  @BeforeEach
+  void defineModels() throws Exception {
+    sql = CLUSTER.connect();
+    sql.run(
+        """
+        CREATE GATEWAY %1$s WITH (url = '%2$s', requests_per_second = 10000, http = '2',
+          batch = 'on', batch_poll = '50ms', batch_max_requests = 100);
+        CREATE MODEL small WITH (gateway = '%1$s', kind = 'chat', name = 'quill', input_price = 0.15, output_price = 0.6);
+        CREATE MODEL vectors WITH (gateway = '%1$s', kind = 'embedding', name = 'embed', input_price = 0.15);
+        SET model_hedging = off"""
+            .formatted(gateway, provider.url()));
+  }
+
+  @AfterEach
+  void dropModels() throws SQLException {
+    sql.run("DROP MODEL small; DROP MODEL IF EXISTS vectors; DROP GATEWAY " + gateway);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, CASE WHEN id % 2 = 0 THEN ai_summarize(body) ELSE ai_classify(body, ARRAY['a', 'b']) END AS answer, ai_embed(body)::text AS vector FROM tickets",
+        "SELECT id, ai_translate(ai_summarize(body), 'French') AS answer FROM tickets WHERE ai_filter(body, 'Urgent?')",
+        "SELECT ai_summarize(label || count(*)) AS answer FROM (SELECT ai_classify(body, ARRAY['a', 'b']) AS label FROM tickets) t GROUP BY label",
+        "SELECT ai_summarize(a.body || b.id) AS answer FROM tickets a JOIN tickets b ON a.id = 3 * b.id UNION ALL SELECT ai_sentiment(body) FROM tickets"
+      })
+  void batchesGiveTheLiveRowsForHalfTheBill(String query) throws SQLException {
+    assertThat(run("1 hour", query)).isEmpty();
+    Stats batched = stats();
+    assertThat(batched.arrivals + batched.batches.filesLeft).isZero();
+    assertBooksAgree();
+    assertThat(column("late")).isEqualTo("f");
+    Stats live = assertLiveRows(query);
+    assertThat(batched.distinctAnswered).isEqualTo(live.distinctAnswered);
+    assertThat(batched.bill).isLessThan(0.6 * live.bill);
+  }
+
+  @Test
+  void anthropicsBatchesKeepWithinTheQueue() throws SQLException {
+    sql.run("DROP MODEL vectors");
+    configure(Map.of("batch_queue_tokens", 12_000));
+    alter("api = 'anthropic', batch_queue_tokens = 12000");
+    assertThat(run("1 hour", SUMMARIES)).isEmpty();
+    BatchStats batches = stats().batches;
+    assertThat(batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+    assertThat(batches.refused + batches.filesLeft).isZero();
+    assertThat(
+            sql.rows(
+                "SELECT state, sum(requests) FROM system.batches WHERE job = '%s' GROUP BY 1"
+                    .formatted(job)))
+        .containsExactly(List.of("ended", "400"));
+    assertBooksAgree();
+    assertLiveRows(SUMMARIES);
+  }
+
+  @Test
+  void badLinesAndStalledBatchesAreBoughtLiveInTime() throws SQLException {
+    configure(
+        Map.of(
+            "batch_stall_every",
+            3,
+            "share_done_at_cancel",
+            0.5,
+            "share_lines_failed",
+            0.1,
+            "share_lines_repeated",
+            0.05));
+    assertThat(run("6 seconds", SUMMARIES)).noneMatch(notice -> notice.contains("late"));
+    assertThat(stats().batches.cancelled).isPositive();
+    assertThat(stats().arrivals).isBetween(1L, 300L);
+    await().until(() -> stats().batches.filesLeft == 0);
+    assertBooksAgree();
+    assertLiveRows(SUMMARIES);
+  }
+
+  @Test
+  void aSlowCancelLosesToTheDeadlineAndWhatWasPaidTwiceIsReported() throws SQLException {
+    configure(
+        Map.of(
+            "batch_stall_every",
+            1,
+            "share_done_at_cancel",
+            1,
+            "batch_cancel_delay",
+            "2s",
+            "share_noise",
+            1));
+    String labels = "SELECT id, ai_classify(body, ARRAY['a', 'b', 'c']) AS answer FROM tickets";
+    assertThat(run("3 seconds", labels))
+        .anyMatch(notice -> notice.contains("paid twice for 400 inputs"));
+    await().until(() -> stats().batches.filesLeft == 0);
+    assertThat(sql.number("SELECT sum(paid_twice) FROM system.batches WHERE job = '" + job + "'"))
+        .isEqualTo(DISTINCT_TEXTS);
+    assertBooksAgree();
+    assertThat(sql.rows(labels + " EXCEPT SELECT * FROM " + job))
+        .as("the late answers replace none")
+        .isEmpty();
+  }
+
+  @Test
+  void whatADroppedJobsBatchesHadFinishedIsStored() throws SQLException {
+    configure(
+        Map.of("batch_stall_every", 1, "share_done_at_cancel", 1, "batch_cancel_delay", "500ms"));
+    submitAndAwaitBatches();
+    assertThat(column("waiting_for")).startsWith("batches:");
+    assertThat(
+            sql.number("SELECT sum(buffered_bytes) FROM system.queries WHERE job = '" + job + "'"))
+        .isZero();
+    sql.run("CANCEL JOB " + job);
+    sql.run("DROP JOB " + job);
+    await()
+        .until(() -> sql.rows("SELECT 1 FROM system.batches WHERE job = '" + job + "'").isEmpty());
+    assertThat(sql.rows(SUMMARIES)).hasSize(600);
+    assertThat(stats().arrivals + stats().batches.filesLeft).isZero();
+  }
+
+  @Test
+  void answersThatComeAfterClearModelCacheAreBilledAndThrownAway() throws SQLException {
+    configure(Map.of("batch_stall_every", 1, "share_done_at_cancel", 1));
+    submitAndAwaitBatches();
+    sql.run("CLEAR MODEL CACHE");
+    await().until(() -> stats().batches.filesLeft == 0);
+    assertBooksAgree();
+    configure(Map.of("batch_stall_every", 0));
+    sql.run("RESUME JOB " + job);
+    sql.run("WAIT FOR JOB " + job);
+    assertThat(stats().batches.billedLines).isEqualTo(2 * DISTINCT_TEXTS);
+    assertBooksAgree();
+  }
+
+  @Test
+  void batchesOutliveEveryNode() throws Exception {
+    configure(Map.of("batch_median", "4s", "batch_sigma", 0));
+    submitAndAwaitBatches();
+    String deadline = column("deadline");
+    CLUSTER.nodes().kill();
+    CLUSTER.nodes().up();
+    sql = CLUSTER.connect();
+    sql.run("WAIT FOR JOB " + job);
+    assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+    assertThat(stats().arrivals + stats().batches.filesLeft).isZero();
+    assertThat(column("deadline")).isEqualTo(deadline);
+    assertBooksAgree();
+  }
+
+  @Test
+  void batchesAndLiveCallsShareOneBudget() throws SQLException {
+    sql.run("SET max_model_calls = 300");
+    submit("1 hour", SUMMARIES);
+    assertFails(sql, "WAIT FOR JOB " + job, "53400");
+    assertThat(stats().batches.billedLines).isGreaterThan(200);
+    assertThat(stats().batches.billedLines + stats().arrivals).isLessThanOrEqualTo(300);
+  }
+
+  @Test
+  void aBilledFailureIsNotBoughtAgain() throws SQLException {
+    sql.run("SET model_error_policy = 'null'");
+    alter("batch_max_requests = 1000");
+    assertThat(
+            run(
+                "1 hour",
+                SUMMARIES.replace("(body)", "(CASE id WHEN 1 THEN 'REFUSEDROW' ELSE body END)")))
+        .containsExactly("1 model call failed and gave NULL: 1 refused");
+    assertThat(stats().arrivals).isZero();
+  }
+
+  @Test
+  void packsGoInBatchesOnceTheirTrialHasPassed() throws SQLException {
+    sql.run("ALTER MODEL small SET (pack_rows = 10)");
+    String query =
+        "SELECT id, ai_sentiment('text ' || id) AS answer FROM generate_series(1, 5000) AS id";
+    assertThat(run("1 hour", query)).isEmpty();
+    assertThat(stats().batches.billedLines).isBetween(350L, 500L);
+    assertLiveRows(query);
+  }
+
+  @Test
+  void aRefreshSendsOnlyItsNewRows() throws SQLException {
+    sql.run("CREATE TABLE feed AS SELECT * FROM tickets WHERE id <= 100");
+    sql.run("CREATE MATERIALIZED VIEW " + job + " AS " + SUMMARIES.replace("tickets", "feed"));
+    sql.run("INSERT INTO feed SELECT * FROM tickets WHERE id > 100");
+    provider.client().reset();
+    sql.run("SUBMIT JOB %1$s DEADLINE '1 hour' AS REFRESH MATERIALIZED VIEW %1$s".formatted(job));
+    sql.run("WAIT FOR JOB " + job);
+    assertThat(sql.rows(SUMMARIES + " EXCEPT SELECT * FROM " + job)).isEmpty();
+    assertThat(List.of(stats().batches.billedLines, stats().arrivals)).containsExactly(300L, 0L);
+    sql.run("DROP MATERIALIZED VIEW " + job);
+  }
+
+  @Test
+  void callsThatCannotGoInBatchesAreBoughtLiveWithANotice() throws SQLException {
+    alter("flex = 'on'");
+    assertThat(run("1 hour", SUMMARIES + " LIMIT 5"))
+        .singleElement()
+        .asString()
+        .contains("did not send its calls in batches");
+    assertThat(stats().billByTier).containsOnlyKeys("standard");
+    assertThat(stats().arrivals).isEqualTo(5);
+  }
+
+  @Test
+  void aGatewayWithoutBatchesIsNamed() throws SQLException {
+    configure(Map.of("no_batches", true));
+    assertThat(run("1 hour", SUMMARIES)).singleElement().asString().contains(gateway, "HTTP 404");
+  }
+
+  @Test
+  void onlyAJobWithADeadlineUsesTheFlexTier() throws SQLException {
+    configure(Map.of("share_no_capacity", 0.1));
+    alter("flex = 'on', batch = 'off'");
+    assertThat(run("1 hour", SUMMARIES)).isEmpty();
+    assertThat(stats().billByTier).containsOnlyKeys("flex");
+    assertBooksAgree();
+    assertThat(assertLiveRows(SUMMARIES).billByTier).containsOnlyKeys("standard");
+  }
+
+  @Test
+  void flexRequestsOutlastTheTimeoutUnhedgedUntilTheDeadlineNears() throws SQLException {
+    configure(Map.of("flex_delay", "600s"));
+    alter("flex = 'on', batch = 'off', timeout = '500ms'");
+    sql.run("SET model_hedging = on");
+    run("3 seconds", SUMMARIES);
+    assertThat(stats().billByTier).containsOnlyKeys("standard");
+    assertThat(stats().arrivals).isEqualTo(2 * DISTINCT_TEXTS);
+  }
+
+  @Test
+  void submitReportsBadDeadlinesAndALateJobSaysSo() throws SQLException {
+    String submit =
+        "SUBMIT JOB " + job + " DEADLINE '%s' AS CREATE TABLE " + job + " AS " + SUMMARIES;
+    assertFails(sql, submit.formatted("soon"), "22007");
+    assertFails(sql, submit.formatted("-1 hour"), "22023");
+    assertFails(sql, "ALTER GATEWAY " + gateway + " SET (batch_poll = '0')", "22023");
+    assertThat(sql.rows("EXPLAIN " + submit.formatted("8 hours")).toString())
+        .contains("Without a deadline: cost", "time up to 8.0 h, by 1 round of batches");
+    assertThat(notices(submit.formatted("1 ms")))
+        .singleElement()
+        .asString()
+        .contains("may miss its deadline");
+    assertThat(notices("WAIT FOR JOB " + job)).anyMatch(notice -> notice.contains("was late"));
+    assertThat(column("late")).isEqualTo("t");
+  }
+
+  private void submit(String deadline, String query) throws SQLException {
+    sql.run(
+        "SUBMIT JOB %1$s DEADLINE '%2$s' AS CREATE TABLE %1$s AS %3$s"
+            .formatted(job, deadline, query));
+  }
+
+  private void submitAndAwaitBatches() throws SQLException {
+    submit("1 hour", SUMMARIES);
+    await()
+        .until(
+            () ->
+                sql.number(
+                        "SELECT coalesce(sum(requests), 0) FROM system.batches WHERE state = 'in_progress'")
+                    == DISTINCT_TEXTS);
+  }
+
+  /** Returns what WAIT FOR JOB says. */
+  private List<String> run(String deadline, String query) throws SQLException {
+    submit(deadline, query);
+    return notices("WAIT FOR JOB " + job);
+  }
+
+  private List<String> notices(String command) throws SQLException {
+    try (Statement statement = sql.connection().createStatement()) {
+      statement.execute(command);
+      return Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
+          .map(SQLWarning::getMessage)
+          .filter(notice -> !notice.startsWith("progress"))
+          .toList();
+    }
+  }
+
+  /** Returns what running the query afresh took. */
+  private Stats assertLiveRows(String query) throws SQLException {
+    provider.client().reset();
+    sql.run("SET model_cache = 'off'");
+    assertThat(sql.rows("SELECT * FROM " + job + " ORDER BY 1"))
+        .isNotEmpty()
+        .isEqualTo(sql.rows(query + " ORDER BY 1"));
+    return stats();
+  }
+
+  private void assertBooksAgree() throws SQLException {
+    Stats stats = stats();
+    assertThat(Double.parseDouble(column("cost"))).isCloseTo(stats.bill, within(1e-9));
+    assertThat(column("batched_calls")).isEqualTo(Long.toString(stats.batches.billedLines));
+    assertThat(column("calls - batched_calls")).isEqualTo(Long.toString(stats.arrivals));
+  }
+
+  private String column(String name) throws SQLException {
+    return sql.rows("SELECT %s FROM system.jobs WHERE name = '%s'".formatted(name, job))
+        .getFirst()
+        .getFirst();
+  }
+
+  private void alter(String options) throws SQLException {
+    sql.run("ALTER GATEWAY %s SET (%s)".formatted(gateway, options));
+  }
+
+  private void configure(Map<String, ?> options) {
+    provider.client().configure(options);
+  }
+
+  private Stats stats() {
+    return provider.client().stats();
+  }
+}
