@@ -178,11 +178,6 @@ public final class CallService implements ModelCalls, AutoCloseable {
       }
 
       @Override
-      public void isSmallUpTo(long calls) {
-        ledger.isSmallUpTo(calls);
-      }
-
-      @Override
       public void runsOn(Peer node) {
         ledger.runsOn(node);
       }

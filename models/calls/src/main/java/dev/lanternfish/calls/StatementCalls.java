@@ -11,9 +11,6 @@ public interface StatementCalls extends AutoCloseable {
   /** Must be told of each node that gets a task, before that asks anything. */
   void runsOn(Peer node);
 
-  /** Lets it pass large statements in the queues, until it has made so many calls. */
-  void isSmallUpTo(long calls);
-
   StatementOutcomes outcomes();
 
   /** By call site id. */

@@ -150,8 +150,8 @@ public final class Planner {
     List<Fragment> fragments =
         new PhysicalPlanner(
                 estimator,
-                context.job() ? JOB_WORKERS : environment.workers(),
-                context.job(),
+                context.workload().job() ? JOB_WORKERS : environment.workers(),
+                context.workload().job(),
                 smallRows,
                 annotations)
             .plan(rel, outputs, target, readInPart);

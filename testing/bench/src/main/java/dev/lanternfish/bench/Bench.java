@@ -9,6 +9,7 @@ import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.PipelineBench;
 import dev.lanternfish.bench.job.ProxyBench;
 import dev.lanternfish.bench.job.ShapesBench;
+import dev.lanternfish.bench.job.SharesBench;
 import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.job.WholeTableBench;
 import dev.lanternfish.bench.sql.EverydayBench;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Command;
       EmbeddingsBench.class,
       StorageBench.class,
       AnalystsBench.class,
+      SharesBench.class,
       WaitingBench.class,
       SqlBench.class,
       EverydayBench.class,

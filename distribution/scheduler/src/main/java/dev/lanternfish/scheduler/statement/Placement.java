@@ -112,7 +112,7 @@ final class Placement {
     if (latest.ended()
         || isLocal()
         || latest.tasks().stream().anyMatch(Placement::asksAhead)
-        || latest.storeSilence().compareTo(statement.storePatience()) < 0) {
+        || latest.storeSilence().compareTo(statement.workload().storePatience()) < 0) {
       return latest;
     }
     if (!statement.workers.tryLeaveOut(node) || !statement.replayable) {

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 
 /** Decides which {@link Reserve} of memory a statement may draw on, once it is opened. */
 final class Reserves {
-  static final long FEW_CALLS = 2000;
+  private static final long FEW_CALLS = 2000;
   private static final long FEW_SCANNED_ROWS = 2_000_000;
 
   /** A cursor's tasks end by themselves if its rows fit in the buffers on their way. */
@@ -27,7 +27,7 @@ final class Reserves {
   private Reserves() {}
 
   static Reserve of(ScheduledStatement statement, Submitter submitter) {
-    if (statement.context.job()) {
+    if (statement.workload().job()) {
       return Reserve.JOB;
     }
     if (!isBounded(statement)) {

@@ -7,6 +7,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.exec.call.ClientDemand;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
@@ -36,14 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class ScheduledStatement {
   private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(15);
   private static final Duration IDLE_AFTER = Duration.ofSeconds(1);
-  private static final Duration QUERY_STORE_PATIENCE = Duration.ofSeconds(4);
-  private static final Duration JOB_STORE_PATIENCE = Duration.ofSeconds(10);
 
   /** Hedges get half of a LIMIT's slack, but no more than this and an eighth of it. */
   private static final int HEDGE_SLACK = 128;
-
-  private static final int JOB_LOSSES = 10;
-  private static final int QUERY_LOSSES = 5;
 
   final Scheduler scheduler;
   final NodeServices node;
@@ -125,9 +121,6 @@ final class ScheduledStatement {
       boolean limited = !plan.limitedSites().isEmpty() || isPaced();
       StatementCalls books = node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE);
       calls = books;
-      if (!context.job() && plan.estimatedCalls() <= Reserves.FEW_CALLS) {
-        books.isSmallUpTo(2 * Reserves.FEW_CALLS);
-      }
     }
   }
 
@@ -290,24 +283,16 @@ final class ScheduledStatement {
    * Whether a statement that has had no worker since then should go on waiting. A job always does.
    */
   boolean waitsForWorkers(long sinceNanos) {
-    return context.job() || System.nanoTime() - sinceNanos < WAIT_FOR_WORKERS.toNanos();
+    return context.workload().waitsOutOutages()
+        || System.nanoTime() - sinceNanos < WAIT_FOR_WORKERS.toNanos();
   }
 
-  /**
-   * How long a worker may hear nothing from the store before its work moves. A job has more to
-   * lose.
-   */
-  Duration storePatience() {
-    return context.job() ? JOB_STORE_PATIENCE : QUERY_STORE_PATIENCE;
+  Workload workload() {
+    return context.workload();
   }
 
   static SqlException noWorker() {
     return new SqlException(
         SqlState.INSUFFICIENT_RESOURCES, "no worker is up to run the statement");
-  }
-
-  /** How often the same work may be lost. Past that, it may be what kills the workers. */
-  int maxLosses() {
-    return context.job() ? JOB_LOSSES : QUERY_LOSSES;
   }
 }

@@ -426,10 +426,12 @@ final class StagedStatement implements Execution {
   }
 
   private void onLost(PieceStage stage, OpenPiece piece, AssignmentFailure failure) {
-    boolean awaited = statement.context.job() && failure.cause().passes();
+    boolean awaited = statement.workload().waitsOutOutages() && failure.cause().passes();
     boolean handedBack = statement.workers.isDraining(piece.placement.node);
     if (!failure.retryable()
-        || (!awaited && !handedBack && stage.coverage.blame(piece.units) > statement.maxLosses())) {
+        || (!awaited
+            && !handedBack
+            && stage.coverage.blame(piece.units) > statement.workload().maxLosses())) {
       cancel(failure.toFinalException());
       return;
     }

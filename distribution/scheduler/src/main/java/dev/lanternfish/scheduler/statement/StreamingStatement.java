@@ -252,7 +252,7 @@ final class StreamingStatement implements Execution {
             ? 1
             : losses + 1;
     callsAtLastLoss = callsNow;
-    if (!failure.retryable() || losses > statement.maxLosses()) {
+    if (!failure.retryable() || losses > statement.workload().maxLosses()) {
       throw failure.toFinalException();
     }
     if (!statement.replayable && lost.wasStarted()) {

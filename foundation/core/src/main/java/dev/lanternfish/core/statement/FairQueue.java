@@ -112,7 +112,12 @@ public final class FairQueue<T> {
 
   /** The waiting item whose turn it is. */
   public @Nullable T peek() {
-    return find(_ -> true);
+    T item = find(_ -> true);
+    // Its user's other statements may have spent the head start since its last turn.
+    while (item != null && moveToItsTier(item)) {
+      item = find(_ -> true);
+    }
+    return item;
   }
 
   /** Offers each waiting item once, in the order of their turns, until one is accepted. */
@@ -147,12 +152,20 @@ public final class FairQueue<T> {
     if (place.tier != Tier.BY_WEIGHT) {
       headStartOf(statement).take(headStartPart);
     }
-    if (tierOf(statement) != place.tier) {
-      boolean waiting = place.leaf.isWaiting();
-      place.leaf.remove();
-      place(item, statement);
-      setWaiting(item, waiting);
+    moveToItsTier(item);
+  }
+
+  /** Returns whether it was in another. */
+  private boolean moveToItsTier(T item) {
+    Place<T> place = requireNonNull(places.get(item));
+    if (tierOf(place.statement) == place.tier) {
+      return false;
     }
+    boolean waiting = place.leaf.isWaiting();
+    place.leaf.remove();
+    place(item, place.statement);
+    setWaiting(item, waiting);
+    return true;
   }
 
   private void place(T item, Statement statement) {

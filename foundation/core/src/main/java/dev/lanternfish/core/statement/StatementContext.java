@@ -41,10 +41,6 @@ public record StatementContext(
     return workload.user();
   }
 
-  public boolean job() {
-    return workload.job();
-  }
-
   /** Whose stored answers it uses, where each user has their own. */
   public String asker() {
     return models.answersOf() == null ? askerOf(user(), models.userSalt()) : models.answersOf();

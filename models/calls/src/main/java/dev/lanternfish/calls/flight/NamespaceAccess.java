@@ -45,13 +45,13 @@ final class NamespaceAccess {
     long now = services.loop().epochMillis();
     // Only in a job's first run is now() the statement's start, on which all owners then agree.
     startedAtMillis =
-        !statement.job() || statement.models().run() > 0
+        !statement.workload().job() || statement.models().run() > 0
             ? now
             : Math.clamp(statement.now().toEpochMilli(), now - GRACE_MILLIS, now);
   }
 
   boolean isLarge() {
-    return statement.job() || share.isLarge();
+    return statement.workload().job() || share.isLarge();
   }
 
   /** How the statement may use a stored answer, or null if it may not. */

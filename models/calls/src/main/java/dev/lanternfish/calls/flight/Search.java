@@ -88,7 +88,7 @@ final class Search implements Lookup {
   /** A client that stops reading must leave few calls behind, but a job has none. */
   @Override
   public void held() {
-    if (answers.statement.job()) {
+    if (answers.statement.workload().job()) {
       reader.held();
     }
   }

@@ -144,6 +144,11 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   }
 
   @Override
+  public int calls() {
+    return calls.size();
+  }
+
+  @Override
   public List<byte[]> texts() {
     List<byte[]> texts = new ArrayList<>(calls.size());
     calls.forEach(call -> texts.add(call.text()));

@@ -223,7 +223,8 @@ public final class SiteQueue {
   /** A job may end with these rows, and its ledger must then know the site's standing. */
   private void passOnFailures() {
     if (!calls.failed.isEmpty()
-        && (!account.statement().job() || standing.knowsStanding(this::findEarlierAnswers))) {
+        && (!account.statement().workload().job()
+            || standing.knowsStanding(this::findEarlierAnswers))) {
       failedRows.heard(tally.failedRowsHeard());
     }
   }

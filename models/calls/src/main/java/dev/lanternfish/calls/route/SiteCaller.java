@@ -208,7 +208,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     lastStalledAt = now;
     stalledIn = liveTally();
     stalledIn.stalled(this, gateway.name(), cause);
-    if (now - stalledSince >= PATIENCE && !statement.job()) {
+    if (now - stalledSince >= PATIENCE && !statement.workload().waitsOutOutages()) {
       task.fail(
           new SqlException(
               SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,

@@ -12,6 +12,9 @@ public interface Request {
 
   TokenLoad load();
 
+  /** How many inputs it carries. */
+  int calls();
+
   SiteTally.Purpose purpose();
 
   /** Whether it asks for the flex tier. */

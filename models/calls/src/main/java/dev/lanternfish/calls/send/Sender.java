@@ -14,13 +14,15 @@ import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.model.Tier;
-import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.statement.FairQueue;
+import dev.lanternfish.core.statement.HeadStart;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,10 @@ public final class Sender {
 
   private final Loop loop;
   private final Permits permits;
+
+  /** This owner's part of the gateway's quota, and so of each head start. */
+  private final DoubleSupplier ownPart;
+
   private final GatewayMeters meters;
   private final Transmitter.Factory transmitters;
   private Gateway gateway;
@@ -59,7 +65,7 @@ public final class Sender {
   private Reachability reachability;
   private final ModelLimits modelLimits = new ModelLimits();
   private final HttpAttempt.Observer observer = new Observer();
-  private final FairQueue<Source> queue = new FairQueue<>();
+  private final FairQueue<Source> queue;
   private final Set<Source> sources = new LinkedHashSet<>();
   private final List<Account> unwritten = new ArrayList<>();
   private long unwrittenSince;
@@ -78,7 +84,10 @@ public final class Sender {
       Transmitter.Factory factory,
       Loop loop,
       Permits permits,
+      DoubleSupplier ownPart,
       GatewayMeters meters) {
+    queue = new FairQueue<>(loop::nanos);
+    this.ownPart = ownPart;
     this.loop = loop;
     this.permits = permits;
     this.meters = meters;
@@ -91,23 +100,19 @@ public final class Sender {
 
   public void add(Source source) {
     sources.add(source);
+    queue.add(source, source.account().statement());
   }
 
   public void remove(Source source) {
     sources.remove(source);
+    queue.remove(source);
     reachability.forget(source);
   }
 
   /** The source may have something to send. */
   public void offer(Source source) {
-    enqueue(source);
+    queue.setWaiting(source, true);
     pumpIn(0);
-  }
-
-  private void enqueue(Source source) {
-    StatementContext statement = source.account().statement();
-    queue.offer(
-        source, statement.job(), source.account().isSmall(), statement.user(), statement.id());
   }
 
   /** The tokens that a request takes from the limit. */
@@ -220,18 +225,13 @@ public final class Sender {
     lacksPermits = false;
     waiting = false;
     while (queue.peek() instanceof Source source) {
-      if (queue.isAmongSmall(source) != source.account().isSmall()) {
-        queue.drop(source);
-        enqueue(source);
-        continue;
-      }
       Step step = serve(source);
       if (step == Step.WAIT) {
         waiting = true;
         break;
       }
       if (step == Step.SKIP_SOURCE) {
-        queue.drop(source);
+        queue.setWaiting(source, false);
       } else if (++unflushed >= permits.mostPerWrite()) {
         unflushed = 0;
         transmitter.write(this::mayStillWrite);
@@ -301,7 +301,9 @@ public final class Sender {
     lastSentAt = now;
     open++;
     lastWasExclusive = request.isExclusive();
-    queue.served(source, request.load().share(quota));
+    double part = ownPart.getAsDouble();
+    queue.charge(
+        source, request.load().share(quota) / part, request.calls() / (HeadStart.CALLS * part));
     meters.sent(request.purpose());
     modelLimits.sent(model.remoteName(), now);
     new HttpAttempt(request, permit, worstCase, encoded.decoder(), observer, now)

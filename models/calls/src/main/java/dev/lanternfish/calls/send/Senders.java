@@ -88,7 +88,23 @@ public final class Senders {
 
   private Sender open(Gateway gateway) {
     var meters = new GatewayMeters(gateway.name(), inFlight);
-    return new Sender(gateway, transmitters, loop, cluster.permits(gateway.name()), meters);
+    return new Sender(
+        gateway,
+        transmitters,
+        loop,
+        cluster.permits(gateway.name()),
+        () -> ownPart(gateway),
+        meters);
+  }
+
+  /** Owners have about equal shares of the shards. */
+  private double ownPart(Gateway gateway) {
+    return 1.0
+        / cluster
+            .membership()
+            .assignment(gateway.name())
+            .map(shards -> shards.owners().size())
+            .orElse(1);
   }
 
   private void check() {

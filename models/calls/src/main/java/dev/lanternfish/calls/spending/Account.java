@@ -64,7 +64,7 @@ public final class Account {
   private boolean underLimit = true;
   private boolean costLimited;
   private double stake = Double.MAX_VALUE;
-  private boolean small;
+
   private boolean failed;
   private boolean ended;
 
@@ -102,12 +102,7 @@ public final class Account {
     return underLimit;
   }
 
-  /** Whether the statement was expected to make few calls, and has not yet made many. */
-  public boolean isSmall() {
-    return small;
-  }
-
-  /** Whether max_model_cost or a daily_model_cost binds the statement. */
+  /** Whether any cost limit binds the statement. */
   public boolean isCostLimited() {
     return costLimited;
   }
@@ -238,7 +233,7 @@ public final class Account {
     underLimit = grant.underLimit();
     costLimited = grant.costLimited();
     stake = grant.stake();
-    small = grant.small();
+
     if (grant.failure() instanceof Reports.Failure(SqlState state, String message)) {
       failed = true;
       if (spender != null) {

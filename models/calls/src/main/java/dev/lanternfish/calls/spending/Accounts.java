@@ -76,7 +76,7 @@ public final class Accounts {
     var site =
         new Reports.Site(0, "", "", CallStats.ZERO, times, new Reports.Races(0, 0, 0), Health.IDLE);
     var claim = new Reports.Claim(Amount.ZERO, Amount.ZERO, Amount.ZERO, Amount.ZERO, null);
-    var grant = new Reports.Grant(null, List.of(Reports.SiteGrant.NONE), false, 0, false, null);
+    var grant = new Reports.Grant(null, List.of(Reports.SiteGrant.NONE), false, 0, null);
     return List.of(
         new Reports(0, List.of(new Reports.Report("", 0, List.of(site), claim))),
         new Reports.Grants(Map.of(0L, grant)));

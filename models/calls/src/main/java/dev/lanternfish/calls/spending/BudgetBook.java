@@ -159,7 +159,7 @@ final class BudgetBook {
 
   /** A job's budget here is only what its earlier runs left, which nobody set. */
   private String passing(String setting, BigDecimal value) {
-    return statement.job()
+    return statement.workload().job()
         ? "the job would pass its %s, counting all its runs".formatted(setting)
         : "the statement would pass %s = %s"
             .formatted(setting, value.stripTrailingZeros().toPlainString());

@@ -96,12 +96,6 @@ public final class Ledgers {
       }
     }
 
-    public void isSmallUpTo(long calls) {
-      synchronized (Ledgers.this) {
-        ledger.isSmallUpTo(calls);
-      }
-    }
-
     public void runsOn(Peer node) {
       synchronized (Ledgers.this) {
         ledger.tookPart(node.name());

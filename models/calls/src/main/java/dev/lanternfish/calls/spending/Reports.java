@@ -87,9 +87,8 @@ record Reports(long sequence, List<Report> reports) {
       List<SiteGrant> sites,
       boolean underLimit,
       double stake,
-      boolean small,
       @Nullable Failure failure) {
-    /** Whether max_model_cost or a daily_model_cost binds the statement. */
+    /** Whether any cost limit binds the statement. */
     boolean costLimited() {
       return stake < Double.MAX_VALUE;
     }

@@ -35,7 +35,7 @@ final class StatementLedger {
   private final class SiteBook {
     final Map<Holder, Reports.Site> shares = new LinkedHashMap<>();
     final HedgeBook hedges = new HedgeBook(maxHedgesPerSite);
-    final SiteJudge judge = new SiteJudge(statement.job());
+    final SiteJudge judge = new SiteJudge(statement.workload().waitsOutOutages());
   }
 
   private record Heard(long sequence, long at) {}
@@ -49,9 +49,8 @@ final class StatementLedger {
   private final Map<Integer, SiteBook> sites = new TreeMap<>();
   private final Set<String> nodes = new LinkedHashSet<>();
   private Reports.@Nullable Failure failure;
-  private long calls;
+
   private long lastCallAt;
-  private long smallUpTo;
 
   /** {@code latencies} outlives the ledger: one row alone has no median of its own. */
   StatementLedger(
@@ -64,10 +63,6 @@ final class StatementLedger {
     this.maxHedgesPerSite = maxHedgesPerSite;
     this.latencies = latencies;
     budget = new BudgetBook(statement, daily);
-  }
-
-  void isSmallUpTo(long calls) {
-    smallUpTo = calls;
   }
 
   void tookPart(String node) {
@@ -90,7 +85,7 @@ final class StatementLedger {
       Reports.Site before = book(site).shares.put(new Holder(report.account(), position), site);
       CallStats more = before == null ? site.stats() : site.stats().minus(before.stats());
       if (!more.equals(CallStats.ZERO)) {
-        calls += more.calls();
+
         lastCallAt = more.calls() > 0 ? now : lastCallAt;
         daily.add(statement, site.model(), more);
       }
@@ -120,12 +115,7 @@ final class StatementLedger {
       failure = new Reports.Failure(SqlState.CONFIGURATION_LIMIT_EXCEEDED, refusal);
     }
     return new Reports.Grant(
-        ceiling,
-        granted,
-        maxHedgesPerSite < Long.MAX_VALUE,
-        budget.stake(),
-        calls < smallUpTo,
-        failure);
+        ceiling, granted, maxHedgesPerSite < Long.MAX_VALUE, budget.stake(), failure);
   }
 
   private void judge(SiteBook book, String worker, Reports.Site site, int workers, long now) {

@@ -19,11 +19,16 @@ class CrowdTest extends Simulated {
     world.time.run(2);
   }
 
+  /** Size is judged by use, so until then nothing tells them from small ones. */
+  private void letThemOutgrowNewStatements() {
+    world.time.run(13);
+  }
+
   @Test
   void itWaitsForNoneOfThemNotEvenItsOwnUsers() {
+    letThemOutgrowNewStatements();
     Run small = world.query(rows("small", 100));
     small.user = "user 0";
-    small.smallUpTo = 4000;
 
     assertThat(small.finish().assertRight().seconds).isLessThan(1.5);
   }
@@ -48,11 +53,12 @@ class CrowdTest extends Simulated {
 
   @Test
   void oneThatProvesLargeTakesItsTurnLikeThem() {
+    letThemOutgrowNewStatements();
     Run mistaken = world.query(rows("mistaken", 10_000));
-    mistaken.smallUpTo = 500;
+
     mistaken.start();
     world.time.run(8);
 
-    assertThat(mistaken.answered).isBetween(500, 1200);
+    assertThat(mistaken.answered).isBetween(250, 600);
   }
 }

@@ -19,6 +19,7 @@ import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.core.model.Prices;
 import dev.lanternfish.core.model.Route;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.statement.Workload;
 import io.airlift.slice.Slices;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +44,8 @@ final class Run {
   // Options, to set before it starts.
   String id;
   String user = "ana";
+  String group = Workload.DEFAULT_GROUP;
+  int weight = Workload.DEFAULT_WEIGHT;
   String remoteName = "quill";
   int resumes;
   long clockSkewMillis;
@@ -62,7 +65,7 @@ final class Run {
   Model.Sharing sharing = Model.Sharing.ALL;
   ModelSettings.Budget budget = ModelSettings.Budget.UNLIMITED;
   long maxHedges = Long.MAX_VALUE;
-  long smallUpTo;
+
   int window = Integer.MAX_VALUE;
 
   /** The rows go to so many call sites in turn. */
@@ -131,7 +134,14 @@ final class Run {
         new ModelSettings(
             ModelSettings.ErrorPolicy.NULL, cache, hedging, 16, budget, resumes, false, 0, null);
     var now = Instant.ofEpochMilli((long) (1000 * world.time.seconds()) + clockSkewMillis);
-    context = new StatementContext(id, "coordinator", user, job, now, ZoneOffset.UTC, settings);
+    context =
+        new StatementContext(
+            id,
+            "coordinator",
+            new Workload(group, weight, user, job),
+            now,
+            ZoneOffset.UTC,
+            settings);
     model =
         new Model(
             "small",
@@ -157,7 +167,7 @@ final class Run {
     startedAt = world.time.seconds();
     grant = world.control.leases.grant(id);
     ledger = world.coordinator.path.ledgers.open(context, maxHedges);
-    ledger.isSmallUpTo(smallUpTo);
+
     openTable();
     attempt();
     return this;

@@ -48,8 +48,7 @@ class AccountTest {
       new Account(1, STATEMENT, new ValidLease(), () -> urgentReports++);
 
   private boolean reportsAgainAfterAnEmptyGrant() {
-    account.granted(
-        account.report(), new Reports.Grant(Amount.ZERO, List.of(), false, 1, false, null));
+    account.granted(account.report(), new Reports.Grant(Amount.ZERO, List.of(), false, 1, null));
     return account.isNews(account.report());
   }
 
@@ -66,7 +65,7 @@ class AccountTest {
   void aStuckAccountReportsAsSoonAsABillFreesSomeBudget() {
     var request = new Amount(1, 100, 0.01);
     var site = new SiteTally(null);
-    account.granted(account.report(), new Reports.Grant(request, List.of(), false, 1, false, null));
+    account.granted(account.report(), new Reports.Grant(request, List.of(), false, 1, null));
     assertThat(account.isCostLimited()).isTrue();
     account.send(site, SiteTally.Purpose.FIRST, request);
     assertThat(account.covers(request)).isFalse();

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.SourceOperator;
 import dev.lanternfish.exec.TaskContext;
@@ -15,6 +17,8 @@ import dev.lanternfish.exec.stream.PagesSource;
 import io.trino.spi.Page;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +29,8 @@ import org.junit.jupiter.api.Test;
 
 class DriverPoolTest {
   /** Each page takes longer than a time slice, so pages count slices. */
-  private static DriverGroup slices(String statement, int drivers, long each, AtomicLong taken) {
+  private static DriverGroup slices(
+      StatementContext statement, int drivers, long each, AtomicLong taken) {
     Pipeline pipeline =
         new Pipeline(drivers)
             .then(
@@ -39,15 +44,43 @@ class DriverPoolTest {
     return group(statement, pipeline);
   }
 
-  private static DriverGroup group(String statement, Pipeline pipeline) {
+  private static DriverGroup group(StatementContext statement, Pipeline pipeline) {
     return new DriverGroup(List.of(pipeline), 0, task(statement));
   }
 
-  private static TaskContext task(String statement) {
+  private static TaskContext task(StatementContext statement) {
     return new TaskContext(
-        TestTask.statement(statement, ModelSettings.DEFAULT),
-        new MemoryPool(0).account(statement, false),
-        Path.of("unused"));
+        statement, new MemoryPool(0).account(statement.id(), false), Path.of("unused"));
+  }
+
+  private static StatementContext query(String id) {
+    return TestTask.statement(id, ModelSettings.DEFAULT);
+  }
+
+  private static StatementContext job(String group, int weight) {
+    return new StatementContext(
+        group,
+        "c",
+        new Workload(group, weight, group, true),
+        Instant.EPOCH,
+        ZoneOffset.UTC,
+        ModelSettings.DEFAULT);
+  }
+
+  @Test
+  void weightsHoldEvenIfEachStatementCouldHaveAThread() throws Exception {
+    try (DriverPool pool = new DriverPool(1, 4)) {
+      AtomicLong lightSlices = new AtomicLong();
+      DriverGroup light = slices(job("light", 1), 1, Long.MAX_VALUE, lightSlices);
+      DriverGroup heavy = slices(job("heavy", 10), 1, 100, new AtomicLong());
+      heavy.start(pool);
+      light.start(pool);
+
+      heavy.done().get(60, SECONDS);
+      light.done().cancel(false);
+      // A thread each would give it 100.
+      assertThat(lightSlices.get()).isBetween(1L, 50L);
+    }
   }
 
   @Test
@@ -107,7 +140,9 @@ class DriverPoolTest {
         };
     try (DriverPool pool = new DriverPool(1)) {
       DriverGroup drivers =
-          group("query", new Pipeline(1).then(_ -> alwaysWaiting).then(_ -> fullEveryOtherTime));
+          group(
+              query("query"),
+              new Pipeline(1).then(_ -> alwaysWaiting).then(_ -> fullEveryOtherTime));
       drivers.start(pool);
       drivers.done().get(20, SECONDS);
       assertThat(rows).hasValue(3);
@@ -118,7 +153,7 @@ class DriverPoolTest {
   @Test
   void whatFollowsADriversEndIsNotStoppedWithIt() {
     Pipeline empty = new Pipeline(1).then(_ -> new PagesSource(Collections.emptyIterator()));
-    Driver driver = new Driver(empty, 0, task("job"), new AtomicLongArray(0));
+    Driver driver = new Driver(empty, 0, task(query("job")), new AtomicLongArray(0));
     CompletableFuture<Void> report =
         driver.done().thenRun(driver::stop).thenRun(() -> CancellationCheck.spend(1));
 
@@ -131,8 +166,8 @@ class DriverPoolTest {
   void timeIsSharedByStatementAndNotByDriver() throws Exception {
     try (DriverPool pool = new DriverPool(1)) {
       AtomicLong largeSlices = new AtomicLong();
-      DriverGroup large = slices("large", 50, Long.MAX_VALUE, largeSlices);
-      DriverGroup small = slices("small", 1, 20, new AtomicLong());
+      DriverGroup large = slices(query("large"), 50, Long.MAX_VALUE, largeSlices);
+      DriverGroup small = slices(query("small"), 1, 20, new AtomicLong());
       small.start(pool);
       large.start(pool);
       small.done().get(60, SECONDS);
