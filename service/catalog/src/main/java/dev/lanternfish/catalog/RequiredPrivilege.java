@@ -37,6 +37,14 @@ public sealed interface RequiredPrivilege {
     }
   }
 
+  /** Privileges on objects that the statement does not use, so its record does not name them. */
+  record AllOf(List<RequiredPrivilege> needs) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      needs.forEach(need -> need.check(catalog, user));
+    }
+  }
+
   /** To let others at what one owns. */
   record Sharing() implements RequiredPrivilege {
     @Override

@@ -47,6 +47,9 @@ public final class StatementCatalog implements BinderCatalog {
    */
   private final @Nullable RelationEntry foreign;
 
+  /** Whether the way here leads through a view that is not the user's own. */
+  private final boolean inOthersView;
+
   private final BindingEffects effects;
   private final Set<Dependency> used = new LinkedHashSet<>();
   private final Map<List<Object>, Integer> fileCalls = new LinkedHashMap<>();
@@ -57,18 +60,20 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   StatementCatalog(StatementScope scope, BindingEffects effects) {
-    this(scope, scope.refreshing().orElse(null), null, effects);
+    this(scope, scope.refreshing().orElse(null), null, false, effects);
   }
 
   private StatementCatalog(
       StatementScope scope,
       @Nullable RelationEntry inside,
       @Nullable RelationEntry foreign,
+      boolean inOthersView,
       BindingEffects effects) {
     this.scope = scope;
     this.effects = effects;
     this.inside = inside;
     this.foreign = foreign;
+    this.inOthersView = inOthersView;
   }
 
   StatementCatalog enter(RelationEntry entry) {
@@ -76,8 +81,13 @@ public final class StatementCatalog implements BinderCatalog {
     Principal user = scope.viewer().principal();
     boolean trusted =
         isAdministrator(owner) || (!user.administrator() && user.owns(entry.access()));
+    boolean othersView = entry.routine().isEmpty() && !owner.equals(user.name());
     return new StatementCatalog(
-        scope, entry, foreign != null || trusted ? foreign : entry, effects);
+        scope,
+        entry,
+        foreign != null || trusted ? foreign : entry,
+        inOthersView || othersView,
+        effects);
   }
 
   private boolean isAdministrator(String role) {
@@ -170,7 +180,7 @@ public final class StatementCatalog implements BinderCatalog {
     if (builtIn.isPresent()) {
       return scope
           .system()
-          .viewQuery(name, scope.principal())
+          .viewQuery(name, scope)
           .filter(_ -> records().isPresent())
           .<Relation>map(sql -> new Relation.View(name, List.of(), sql))
           .orElseGet(() -> readOnly(name, builtIn.get()));
@@ -259,6 +269,8 @@ public final class StatementCatalog implements BinderCatalog {
     }
     if (scope.principal().administrator()) {
       scope.require(scope.forCurrentUser(SystemCatalog.SIGHT_OF_ALL));
+    } else if (inOthersView) {
+      new TestedPrivileges(scope).requireGroups();
     }
   }
 
@@ -321,8 +333,11 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public BinderCatalog insideCatalogFunction(String name) {
+    if (inOthersView) {
+      new TestedPrivileges(scope).requireTestedBy(name);
+    }
     return foreign != null && SystemCatalog.testsPrivilege(name)
-        ? new StatementCatalog(scope, inside, null, effects)
+        ? new StatementCatalog(scope, inside, null, inOthersView, effects)
         : this;
   }
 

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.CatalogFunction;
@@ -37,8 +36,8 @@ public interface SystemCatalog {
 
   Optional<ScanSource> table(QualifiedName name);
 
-  /** The query of the built-in view of this name, limited to the rows that the reader may see. */
-  Optional<String> viewQuery(QualifiedName name, Principal reader);
+  /** The query of the built-in view of this name, limited to the rows that the user may see. */
+  Optional<String> viewQuery(QualifiedName name, StatementScope scope);
 
   /** The rows of a table, by the name of its source, as the statement's user may see them. */
   Page read(String source, StatementScope scope, Collection<Integer> columns);

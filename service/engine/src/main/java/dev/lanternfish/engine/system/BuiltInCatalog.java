@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.system;
 
-import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.job.JobReports;
@@ -17,10 +16,9 @@ import java.util.function.BooleanSupplier;
 
 /** One coordinator's built-in tables, views and catalog functions. */
 public final class BuiltInCatalog implements SystemCatalog {
-  /** The tables of the system schema that describe a snapshot. Any other shows the present. */
+  /** The tables of the system schema that describe a snapshot. Any other shows what users do. */
   private static final Set<String> OF_SNAPSHOT =
       Set.of(
-          "audit",
           "cluster_settings",
           "catalogs",
           "column_models",
@@ -29,8 +27,6 @@ public final class BuiltInCatalog implements SystemCatalog {
           "gateways",
           "models",
           "privileges",
-          "provenance",
-          "query_history",
           "relation_spellings",
           "relations",
           "users");
@@ -43,8 +39,10 @@ public final class BuiltInCatalog implements SystemCatalog {
   }
 
   @Override
-  public Optional<String> viewQuery(QualifiedName name, Principal reader) {
-    return RecordViews.query(name, reader);
+  public Optional<String> viewQuery(QualifiedName name, StatementScope scope) {
+    Optional<String> query = RecordViews.query(name, scope.principal());
+    query.ifPresent(_ -> refuseIfHandedOn(name, scope));
+    return query;
   }
 
   @Override
@@ -55,7 +53,7 @@ public final class BuiltInCatalog implements SystemCatalog {
     return rows;
   }
 
-  /** The present cannot be seen as a job's submitter, whose jobs and statements are the heir's. */
+  /** A submitter's records are not for their heir to read, and their jobs are now the heir's. */
   private static void refuseIfHandedOn(QualifiedName table, StatementScope scope) {
     if (SYSTEM.equals(table.schema())
         && !OF_SNAPSHOT.contains(table.name())

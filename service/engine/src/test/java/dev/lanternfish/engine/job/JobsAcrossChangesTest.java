@@ -13,6 +13,7 @@ import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,63 @@ class JobsAcrossChangesTest {
     node.run(change);
 
     assertFails(change.endsWith("bo") ? bo : ana, "RESUME JOB j", "42501");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"audit", "query_history", "provenance"})
+  void aHandedOnJobGivesItsHeirNoneOfItsSubmittersRecords(String table) throws Exception {
+    submitAndCancel(ana, "system." + table);
+    node.run("REASSIGN OWNED BY ana TO bo");
+
+    assertFails(bo, "RESUME JOB j", "55000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          pg_has_role(team, 'MEMBER') | hr
+          belongs(team) | hr
+          EXISTS (SELECT FROM pg_auth_members WHERE member = current_user::regrole) | hr
+          has_table_privilege('key', 'SELECT') | SELECT ON key
+          has_schema_privilege('vault', 'USAGE') | USAGE ON SCHEMA vault
+          """)
+  void aJobNeedsThePrivilegesThatAViewTests(String condition, String privilege) throws Exception {
+    createFilteredView(condition);
+    node.run("GRANT %s TO ana".formatted(privilege));
+    submitAndCancel(ana, "filtered");
+
+    node.run("REVOKE %s FROM ana".formatted(privilege));
+    assertFails(ana, "RESUME JOB j", "42501");
+    node.run("REASSIGN OWNED BY ana TO bo");
+    assertFails(bo, "RESUME JOB j", "42501");
+
+    node.run("GRANT %s TO bo".formatted(privilege));
+    resumeAndCommit();
+  }
+
+  @Test
+  void leavingAGroupFailsATransactionThatReadsAViewAsItsMember() {
+    createFilteredView("pg_has_role(team, 'MEMBER')");
+    node.run("GRANT hr TO ana");
+    ana.query("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    ana.query("EXPLAIN TABLE filtered");
+
+    node.run("REVOKE hr FROM ana");
+
+    assertFails(ana, "EXPLAIN TABLE filtered", "42501");
+  }
+
+  private void createFilteredView(String condition) {
+    Stream.of(
+            "CREATE ROLE hr",
+            "CREATE SCHEMA vault",
+            "CREATE TABLE key (team text)",
+            "CREATE FUNCTION belongs(team text) RETURNS boolean RETURN pg_has_role(team, 'MEMBER')",
+            "CREATE VIEW filtered AS SELECT * FROM key WHERE " + condition,
+            "GRANT SELECT ON filtered TO PUBLIC")
+        .forEach(node::run);
   }
 
   @ParameterizedTest

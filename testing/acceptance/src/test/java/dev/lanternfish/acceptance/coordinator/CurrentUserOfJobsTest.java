@@ -127,6 +127,29 @@ class CurrentUserOfJobsTest extends RaceFixture {
     assertThat(contents("listed")).isEqualTo("1listed 2gone 4digest");
   }
 
+  @Test
+  void leavingAGroupStopsAJobThatReadsAViewAsItsMember() throws Exception {
+    try (Sql author = newAuthor()) {
+      owner.run(
+          """
+          CREATE ROLE hr; GRANT hr TO %s;
+          CREATE VIEW of_hr AS SELECT * FROM tickets WHERE pg_has_role('hr', 'MEMBER');
+          GRANT SELECT ON of_hr TO PUBLIC"""
+              .formatted(name));
+      cluster.gateway().configure(Map.of("stalled", true));
+      author.run(
+          withCalls("SUBMIT JOB " + name + " AS CREATE TABLE seen AS SELECT $slow(id) FROM of_hr"));
+    }
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> cluster.gateway().stats().tag(name).arrivals > 0);
+
+    other.run("REVOKE hr FROM " + name);
+
+    assertThat(catchThrowable(() -> other.run("WAIT FOR JOB " + name)))
+        .hasFieldOrPropertyWithValue("SQLState", "42501");
+  }
+
   /** Races a job that deletes the names of tables which its user cannot see. Gives its failure. */
   private Throwable pruneList(String meanwhile) throws Exception {
     cluster.gateway().configure(Map.of("stalled", true));

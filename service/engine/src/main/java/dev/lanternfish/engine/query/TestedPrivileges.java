@@ -1,0 +1,79 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Another user's view may choose its rows by its reader's groups and privileges, which it finds in
+ * the statement's snapshot. The statement then needs them in the newest catalog too. Which of them
+ * the view tests can depend on its rows, so all of that kind count.
+ */
+final class TestedPrivileges {
+  private final StatementScope scope;
+  private final CatalogView snapshot;
+  private final Principal reader;
+
+  TestedPrivileges(StatementScope scope) {
+    this.scope = scope;
+    this.snapshot = scope.transaction().earliest().catalog();
+    this.reader = Principal.evenIfDropped(snapshot, scope.viewer().user());
+  }
+
+  /** For a view that reads any built-in table, as {@code pg_has_role} does. */
+  void requireGroups() {
+    require(
+        reader.roles().stream()
+            .filter(role -> !role.equals(reader.name()) && !role.equals(Access.PUBLIC))
+            .sorted()
+            .map(
+                role ->
+                    new RequiredPrivilege.Membership(
+                        role, "read a view as role " + role + " without belonging to it")));
+  }
+
+  /** For a view that calls this catalog function. */
+  void requireTestedBy(String function) {
+    switch (function) {
+      case "has_table_privilege", "has_any_column_privilege" -> require(onRelations(false));
+      case "has_function_privilege" -> require(onRelations(true));
+      case "has_schema_privilege" -> require(onSchemas());
+      default -> {}
+    }
+  }
+
+  private Stream<RequiredPrivilege> onRelations(boolean functions) {
+    Set<Privilege> possible = functions ? Access.ON_FUNCTIONS : Access.ON_RELATIONS;
+    return snapshot.list(Keyspace.RELATIONS).stream()
+        .filter(relation -> !relation.temporary() && relation.routine().isPresent() == functions)
+        .flatMap(
+            relation ->
+                held(possible, relation.access())
+                    .map(privilege -> new RequiredPrivilege.OnRelation(relation, privilege)));
+  }
+
+  private Stream<RequiredPrivilege> onSchemas() {
+    return snapshot.list(Keyspace.SCHEMAS).stream()
+        .flatMap(
+            schema ->
+                held(Access.ON_SCHEMAS, schema.access())
+                    .map(privilege -> new RequiredPrivilege.OnSchema(schema.name(), privilege)));
+  }
+
+  private Stream<Privilege> held(Set<Privilege> possible, Access access) {
+    return possible.stream().filter(privilege -> reader.may(privilege, access));
+  }
+
+  private void require(Stream<RequiredPrivilege> held) {
+    scope.require(
+        scope.forCurrentUser(
+            reader.administrator()
+                ? SystemCatalog.SIGHT_OF_ALL
+                : new RequiredPrivilege.AllOf(held.toList())));
+  }
+}
