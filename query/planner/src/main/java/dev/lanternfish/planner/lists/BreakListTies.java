@@ -89,9 +89,30 @@ public final class BreakListTies {
     if (lists.isEmpty()) {
       return node;
     }
-    return node instanceof Rel.Aggregate aggregate
+    Rel collector = Rels.mapInputs(node, this::orderWindows);
+    return collector instanceof Rel.Aggregate aggregate
         ? orderGroups(aggregate, lists)
-        : orderFrames((Rel.Window) node, lists);
+        : orderFrames((Rel.Window) collector, lists);
+  }
+
+  /** A {@code row_number} or DISTINCT ON beneath a list picks among tied rows too. */
+  private Rel orderWindows(Rel rows) {
+    // A sort would keep such a LIMIT from stopping its input.
+    if (rows instanceof Rel.Limit && Rels.order(rows).isEmpty()) {
+      return rows;
+    }
+    Rel node = Rels.mapInputs(rows, this::orderWindows);
+    return node instanceof Rel.Window window && withTies(window).isEmpty()
+        ? orderFrames(window, Set.of())
+        : node;
+  }
+
+  /** Whether the key only numbers stored rows as they arrive, as that of a recursion does. */
+  private static boolean isArrivalOrder(Ordering key, Rel rows) {
+    return Rels.allNodes(rows).stream()
+        .filter(node -> node instanceof Rel.Numbered && Rels.defined(node).contains(key.value()))
+        .flatMap(numbered -> SharedQueries.nodes(numbered).stream())
+        .anyMatch(Rel.Scan.class::isInstance);
   }
 
   private Rel orderGroups(Rel.Aggregate aggregate, Set<Variable> lists) {
@@ -108,7 +129,7 @@ public final class BreakListTies {
           call.distinct()
               ? List.of(Ordering.ascending(call.arguments().getFirst()))
               : rows.map(RowOrigins.Traced::order).orElse(List.of()));
-      if (orderBy.isEmpty()) {
+      if (orderBy.isEmpty() || isArrivalOrder(orderBy.getFirst(), aggregate.input())) {
         unordered.add(call.variable());
       }
       calls.add(call.withOrder(orderBy));
@@ -131,6 +152,7 @@ public final class BreakListTies {
             .anyMatch(Terms::isVolatile);
     if (rows == null
         || keysDraw
+        || window.calls().stream().noneMatch(moves)
         || !window.calls().stream()
             .filter(call -> lists.contains(call.variable()))
             .allMatch(moves)) {

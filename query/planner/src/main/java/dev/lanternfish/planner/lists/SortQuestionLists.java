@@ -36,8 +36,8 @@ import java.util.stream.Stream;
  * </pre>
  *
  * It declines where a position in the copy could be taken for one in another list: if the question
- * has a second list or descriptions, or if the query reads some list itself and the model could
- * answer with a position.
+ * has descriptions or a second list outside its labels, or if the query reads some list itself and
+ * the model could answer with a position.
  */
 public final class SortQuestionLists {
   private static final Set<String> COLLECTORS = Set.of("array_agg", "string_agg");
@@ -102,7 +102,8 @@ public final class SortQuestionLists {
   }
 
   private Term askSorted(Term term) {
-    if (!(term instanceof Term.ModelAnswer call) || !hasOneList(call)) {
+    if (!(term instanceof Term.ModelAnswer call)
+        || !CollectedLists.labelsAndDescriptions(call).isEmpty()) {
       return term;
     }
     List<Term> question = CollectedLists.question(call);
@@ -110,7 +111,7 @@ public final class SortQuestionLists {
     boolean onlyNames =
         (call.function() == ModelFunction.CLASSIFY || call.function() == ModelFunction.EXTRACT)
             && lists.in(question.subList(1, question.size())).isEmpty();
-    if ((queryReadsAList && !onlyNames)
+    if (((queryReadsAList || !hasOneList(call)) && !onlyNames)
         || !question.stream().allMatch(part -> canCopy(part, new HashSet<>()))) {
       return term;
     }

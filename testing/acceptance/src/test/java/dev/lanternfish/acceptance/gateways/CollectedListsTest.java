@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -224,6 +225,7 @@ class CollectedListsTest {
       textBlock =
           """
           ai_classify(t, ls || 'another'::text), ls               ; ai_classify(t, '{a,b,c,d,e,another}')
+          ai_classify(t, ls || ARRAY(SELECT topic || 2 FROM topics)) ; ai_classify(t, '{a,b,c,d,e,a2,b2,c2,d2,e2}')
           ai_extract(t, ls), ls                                   ; ai_extract(t, '{a,b,c,d,e}')
           ai_classify(t, ls[1:2])                                 ; ai_classify(t, '{a,b}')
           ai_classify(t, ls[1:2]), ls[1:2]                        ; ai_classify(t, '{e,c}')
@@ -258,6 +260,9 @@ class CollectedListsTest {
         "(SELECT * FROM scattered UNION SELECT * FROM scattered) u",
         "(SELECT id + k AS id, md5((id + k)::text) AS n FROM scattered, unnest('{0,100}'::int[]) k) u",
         "scattered s WHERE s.id > t.id",
+        "(SELECT DISTINCT ON (id % 3) * FROM scattered) u",
+        "(SELECT *, row_number() OVER (ORDER BY id % 3) AS r FROM scattered) u WHERE r <= 15",
+        "(SELECT *, row_number() OVER () AS r FROM scattered) u ORDER BY r",
         "few",
         "ranked WHERE r <= 20"
       })
@@ -283,6 +288,18 @@ class CollectedListsTest {
   }
 
   @Test
+  @KnownBug("Z947")
+  void aQuestionWithTwoListsKeepsItsKeyWhenTheirTableIsRewritten() throws Exception {
+    sql.run("SET model_cache = 'on'; CREATE TEMP TABLE topics (topic text)");
+    for (String order : List.of("{p,q}", "{q,p}")) {
+      sql.run("TRUNCATE topics; INSERT INTO topics SELECT unnest('%s'::text[])".formatted(order));
+      sql.run("SELECT ai_classify('a', ARRAY(TABLE topics), examples => ARRAY(TABLE topics))");
+    }
+
+    assertThat(cluster.gateway().stats().arrivals).isOne();
+  }
+
+  @Test
   void aWindowsListAgreesWithASubquerys() throws Exception {
     List<String> row =
         sql.rows(
@@ -295,9 +312,14 @@ class CollectedListsTest {
     assertThat(row.get(0)).isEqualTo(row.get(1));
   }
 
-  @Test
-  void descriptionsThatCannotBePairedAreRefused() throws Exception {
-    String rows = "FROM (SELECT * FROM scattered LIMIT 9) s";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM scattered LIMIT 9",
+        "WITH RECURSIVE r AS (SELECT * FROM scattered WHERE id <= 16 UNION ALL SELECT s.* FROM scattered s JOIN r ON s.id = r.id + 16) TABLE r"
+      })
+  void descriptionsThatCannotBePairedAreRefused(String source) throws Exception {
+    String rows = "FROM (" + source + ") s";
 
     assertThatThrownBy(
             () ->
