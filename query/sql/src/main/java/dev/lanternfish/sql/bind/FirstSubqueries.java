@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.bind;
 
 import com.google.common.collect.Sets;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -10,6 +11,7 @@ import dev.lanternfish.plan.logical.Term;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The subqueries of a write that stand in a query of one row, which PostgreSQL needs before it
@@ -51,6 +53,7 @@ final class FirstSubqueries {
         enter(join.right());
       }
       case Rel.Join join when join.kind() == JoinKind.LEFT -> enter(join.left());
+      case Rel.Filter(Rel input, Term condition) -> enter(input, conjuncts(condition).toList());
       case Rel.Unary unary -> enter(unary.input());
       default -> {}
     }
@@ -72,6 +75,13 @@ final class FirstSubqueries {
           enter(special.arguments().getFirst(), once);
       default -> {}
     }
+  }
+
+  /** No row passes before all of them have been evaluated. */
+  private static Stream<Term> conjuncts(Term condition) {
+    return condition instanceof Term.Special and && and.form() == Expr.Form.AND
+        ? and.arguments().stream().flatMap(FirstSubqueries::conjuncts)
+        : Stream.of(condition);
   }
 
   private static boolean hasAtMostOneRow(Rel rel) {

@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.FunctionKind;
 import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -140,7 +141,15 @@ final class Grouping {
 
   /** Such a term keeps its value in every grouping set, even one that lacks an equal key. */
   static boolean isConstant(Term term) {
-    return Typing.isConstant(term) && !Typing.draws(term);
+    return Typing.isConstant(term) && !Typing.draws(term) && !readsTheTime(term);
+  }
+
+  /** PostgreSQL does not fold these, so it takes them for keys like any column. */
+  private static boolean readsTheTime(Term term) {
+    return (term instanceof Term.Call call
+            && call.arguments().isEmpty()
+            && Category.of(call.type()) == Category.DATETIME)
+        || term.arguments().stream().anyMatch(Grouping::readsTheTime);
   }
 
   /** A whole select item can be a key even if it is a constant. */

@@ -30,12 +30,14 @@ final class VolatileReads {
   /** A scan, with a variable for each of the table's first columns. */
   record Read(QualifiedName table, List<Variable> columns) {}
 
-  /** A point in the binding, by the number of reads and calls before it. */
-  record Mark(int reads, int calls) {}
+  /** A point in the binding, by the number of reads, calls and totals before it. */
+  record Mark(int reads, int calls, int totals) {}
 
   private enum Use {
     /** Its place in the bound statement decides how often it is made. */
     PLAIN,
+    /** The same for one that counts or sums up rows. That is a limit, and never a watermark. */
+    TOTAL,
     /** Compared with a column in WHERE, and documented to read the snapshot. */
     WATERMARK,
     /** It may be made for each row, wherever it stands. */
@@ -47,7 +49,7 @@ final class VolatileReads {
    */
   private record Call(List<Term.Subquery> body, List<Read> reads, Use use) {
     Call usedAs(Use other) {
-      return use == Use.REPEATED ? this : new Call(body, reads, other);
+      return new Call(body, reads, other);
     }
   }
 
@@ -55,6 +57,7 @@ final class VolatileReads {
   private final List<Call> calls = new ArrayList<>();
   private final Set<Term> columnsRead;
   private Predicate<Read> seesWrite = _ -> false;
+  private int totals;
 
   VolatileReads(Set<Term> columnsRead) {
     this.columnsRead = columnsRead;
@@ -64,8 +67,14 @@ final class VolatileReads {
     reads.add(read);
   }
 
+  void noteAggregate(String function) {
+    if (!function.equals("max") && !function.equals("min")) {
+      totals++;
+    }
+  }
+
   Mark mark() {
-    return new Mark(reads.size(), calls.size());
+    return new Mark(reads.size(), calls.size(), totals);
   }
 
   private List<Read> readsSince(Mark mark) {
@@ -93,7 +102,8 @@ final class VolatileReads {
               .filter(Term.Subquery.class::isInstance)
               .map(Term.Subquery.class::cast)
               .toList();
-      calls.add(new Call(body, read, repeated ? Use.REPEATED : Use.PLAIN));
+      Use single = totals > mark.totals() ? Use.TOTAL : Use.PLAIN;
+      calls.add(new Call(body, read, repeated ? Use.REPEATED : single));
     }
   }
 
@@ -112,7 +122,8 @@ final class VolatileReads {
           default -> false;
         };
     if (comparesColumn) {
-      callsSince(mark).replaceAll(call -> call.usedAs(Use.WATERMARK));
+      callsSince(mark)
+          .replaceAll(call -> call.use() == Use.PLAIN ? call.usedAs(Use.WATERMARK) : call);
     }
   }
 
@@ -126,7 +137,9 @@ final class VolatileReads {
     List<Read> read = readsSince(mark);
     List<Read> called =
         readsOf(callsSince(mark).stream().filter(call -> call.use() != Use.WATERMARK));
+    int summed = totals - mark.totals();
     return () -> {
+      totals += Math.min(summed, 1);
       reads.addAll(read);
       calls.add(new Call(List.of(), called, Use.PLAIN));
     };
@@ -188,6 +201,6 @@ final class VolatileReads {
   private static boolean areMadeFirst(List<Call> calls, FirstSubqueries first) {
     return calls.stream()
         .allMatch(
-            call -> call.use() == Use.PLAIN && call.body().stream().anyMatch(first::contains));
+            call -> call.use() != Use.REPEATED && call.body().stream().anyMatch(first::contains));
   }
 }

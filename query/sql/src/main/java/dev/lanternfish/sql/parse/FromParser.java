@@ -100,7 +100,12 @@ final class FromParser {
       FromItem join = tokens.parenthesized(this::item);
       Alias alias = alias();
       tokens.mentions().noteAlias(alias, start);
-      return alias == null ? join : new FromItem.AliasedJoin(join, alias);
+      if (alias == null) {
+        return join;
+      }
+      var aliased = new FromItem.AliasedJoin(join, alias);
+      tokens.mentions().noteWildcards(all -> all.add(aliased, start, tokens.offset()));
+      return aliased;
     }
     tokens.accept("only");
     QualifiedName name = tokens.qualifiedName();

@@ -12,11 +12,16 @@ import java.util.Map;
 
 /** Collects a query's wildcards, and finds the tables of those that are select items. */
 final class Wildcards {
-  private final Map<Expression, Wildcard> all = new IdentityHashMap<>();
+  private final Map<Object, Wildcard> all = new IdentityHashMap<>();
   private final Map<FromItem.TableName, Mention> mentions = new IdentityHashMap<>();
 
   void add(Expression wildcard, int start, int end) {
     all.put(wildcard, new Wildcard(start, end, List.of()));
+  }
+
+  /** Its row is made of its tables' columns, as if by a star. */
+  void add(FromItem.AliasedJoin join, int start, int end) {
+    all.put(join, new Wildcard(start, end, List.of()));
   }
 
   void noteTable(FromItem.TableName table, Mention mention) {

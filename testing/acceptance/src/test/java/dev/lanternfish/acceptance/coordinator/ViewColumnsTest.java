@@ -11,6 +11,7 @@ import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import java.nio.file.Files;
@@ -184,6 +185,23 @@ class ViewColumnsTest {
     assertThat(shownAfterChanges("SELECT (t).*,\nt::text FROM t").lines())
         .allMatch(line -> line.startsWith("-- "))
         .endsWith("-- t::text FROM t");
+  }
+
+  @Test
+  void theRowOfAJoinIsNotShownWithAnAddedColumn() throws Exception {
+    assertThat(
+            shownAfterChanges("SELECT j::text FROM (t JOIN (SELECT 1 AS id) o USING (id)) j")
+                .lines())
+        .allMatch(line -> line.startsWith("-- "));
+  }
+
+  @Test
+  @KnownBug("Z948")
+  void theShownDefinitionOfAColumnThatNamesItsSchemaRuns() throws Exception {
+    String schema = sql.rows("SELECT current_schema").getFirst().getFirst();
+
+    assertThat(sql.rows(shownAfterChanges("SELECT " + schema + ".t.body FROM t")))
+        .isEqualTo(sql.rows("TABLE whole"));
   }
 
   private String shownAfterChanges(String query) throws Exception {

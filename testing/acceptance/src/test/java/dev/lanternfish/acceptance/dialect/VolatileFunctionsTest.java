@@ -72,6 +72,8 @@ class VolatileFunctionsTest {
         "UPDATE notes SET id = next_id()",
         "INSERT INTO notes SELECT id + 5, 0 FROM other WHERE next_row() < 5",
         "INSERT INTO notes SELECT id + 5, 0 FROM other WHERE id < next_in(id / 9)",
+        "DELETE FROM notes USING (VALUES (2)) limits (keep) WHERE next_row() > keep",
+        "INSERT INTO notes SELECT id, 0 FROM other, (VALUES (5)) limits (cap) WHERE next_row() < cap",
         "DELETE FROM notes WHERE next_row() > 2",
         "MERGE INTO notes t USING other s ON t.id = s.id WHEN MATCHED AND s.id < next_id() THEN UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1)",
         "INSERT INTO notes SELECT id + 5, 1 FROM other, next_in(id / 9) mark WHERE id < mark",
@@ -113,6 +115,7 @@ class VolatileFunctionsTest {
           INSERT INTO notes SELECT next_id(), 1 UNION ALL SELECT 9, 2 | 1:0 2:0 3:1 9:2
           WITH w AS (SELECT next_id() AS mark) INSERT INTO notes SELECT mark, 1 FROM w UNION ALL SELECT mark + 1, 2 FROM w | 1:0 2:0 3:1 4:2
           MERGE INTO notes t USING other s ON t.id = s.id WHEN MATCHED AND s.id <= last_id() THEN UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1) | 1:7 2:7 3:1
+          INSERT INTO notes SELECT id + 5, 0 FROM other WHERE id > 0 AND id < (SELECT next_row()) | 1:0 2:0 6:0 7:0
           UPDATE notes SET id = id + (SELECT next_id()) | 4:0 5:0
           INSERT INTO notes SELECT id + 5, before(id) FROM other WHERE id > 1 | 1:0 2:0 7:1 8:2
           UPDATE notes SET id = next_id() WHERE id = 1 | 2:0 3:0
