@@ -42,4 +42,6 @@ A running statement keeps a second copy of its distinct answers in the store.
 | Again, on wiped workers | 30.2, 36.0, 33.4 | 39.3, 37.6, 39.4 |
 
 The cold run costs 7% more, against a spread of 4% among the runs without the table. It took 33.7 to 35.4 s either way. The other two cost about 15% more, against spreads of 17 to 30%.
-These JVMs were new, so the figures include compiling. The cost at full scale, and the time lost to the wider redo, were not measured.
+These JVMs were new, so the figures include compiling. The cost at full scale was not measured.
+
+With `--quota 3000 --bad-night`, which killed two workers and a coordinator, the job took 64.7 s with the table and 59.8 s without, in one run of each. Both had every row right, and paid for 1.3% again.

@@ -102,7 +102,7 @@ final class BatchAnswers {
         }
         place.putAnswer(key, value, surveyedAtMillis(), replaced);
         if (precedent.stored()) {
-          place.marks.leave(delivery.question(), key.shard());
+          new QuestionMarks(place).leave(delivery.question(), key.shard());
         }
       }
       done.complete(null);

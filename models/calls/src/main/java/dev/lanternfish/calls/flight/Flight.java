@@ -362,7 +362,7 @@ final class Flight implements Pursuit {
       twin = site.takesOthersAnswers() ? table.twinOf(inCommon(), Flight.this) : null;
       site.answers()
           .searches
-          .add(new Search(site.answers(), key, prompt().question(), this), queued);
+          .add(new Search(site.answers(), key, prompt().question(), this)::start, queued);
     }
 
     private CallKey inCommon() {

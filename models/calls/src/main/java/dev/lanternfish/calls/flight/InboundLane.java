@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lanternfish.calls.outcomes.EpochEnded;
 import dev.lanternfish.calls.outcomes.OutcomeKey;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.wire.Flusher;
@@ -257,7 +258,7 @@ final class InboundLane {
       }
       if (failure == null) {
         reply(outcome, source);
-      } else if (SqlException.from(failure) instanceof OutcomeTable.EpochEnded) {
+      } else if (SqlException.from(failure) instanceof EpochEnded) {
         end();
         InboundLane.this.giveBack(id, true);
       } else {

@@ -21,26 +21,26 @@ final class NamespaceAccess {
   private static final long GRACE_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   final CacheNamespace namespace;
-  final QuestionMarks marks;
+  final Model model;
 
   /** The statement, as {@link Stored#writer}. */
   final long writer;
 
-  private final OwnedStatement.Services services;
+  private final AnswerServices services;
   private final StatementContext statement;
   private final Room.Share share;
-  private final Model model;
+
   private final long startedAtMillis;
   private @Nullable CompletableFuture<VectorSpace> vectorSpace;
 
   NamespaceAccess(
-      OwnedStatement.Services services, StatementContext statement, Room.Share share, Model model) {
+      AnswerServices services, StatementContext statement, Room.Share share, Model model) {
     this.services = services;
     this.statement = statement;
     this.share = share;
     this.model = model;
     namespace = CacheNamespace.of(model);
-    marks = new QuestionMarks(this, model);
+
     writer = ShardAssignment.hash(statement.id());
     long now = services.loop().epochMillis();
     // Only in a job's first run is now() the statement's start, on which all owners then agree.

@@ -47,7 +47,11 @@ final class OwnedStatement implements Account.Spender {
       Shortfalls shortfalls,
       Senders senders,
       Membership membership,
-      Function<Model, RemoteModel> remoteModels) {}
+      Function<Model, RemoteModel> remoteModels) {
+    AnswerServices answers() {
+      return new AnswerServices(loop, flusher, storage, vectorSpaces, homes);
+    }
+  }
 
   private final Services services;
   private final Account account;
@@ -91,7 +95,7 @@ final class OwnedStatement implements Account.Spender {
     StatementAnswers stored =
         answers.computeIfAbsent(
             site.model(),
-            model -> new StatementAnswers(services, account.statement(), share, model));
+            model -> new StatementAnswers(services.answers(), account.statement(), share, model));
     Precedent precedent = new Precedent();
     var queue =
         new SiteQueue(
@@ -176,13 +180,13 @@ final class OwnedStatement implements Account.Spender {
       if (precedent.exists()) {
         found.accept(true);
       } else {
-        stored.own.marks.findEarlierAnswers(prompt.question(), ownedShards(), found);
+        new QuestionMarks(stored.own).findEarlierAnswers(prompt.question(), ownedShards(), found);
       }
     }
 
     @Override
     public void mayHaveUnmarkedFailures(Prompt prompt, Consumer<Boolean> found) {
-      stored.own.marks.findOnlyUnmarkedRuns(prompt.question(), ownedShards(), found);
+      new QuestionMarks(stored.own).findOnlyUnmarkedRuns(prompt.question(), ownedShards(), found);
     }
 
     private int[] ownedShards() {

@@ -100,7 +100,7 @@ public final class Owner {
   public CompletableFuture<Void> keep(Delivery delivery) {
     var answers =
         new StatementAnswers(
-            services,
+            services.answers(),
             delivery.purchase().statement(),
             room.new Share(),
             delivery.purchase().model());

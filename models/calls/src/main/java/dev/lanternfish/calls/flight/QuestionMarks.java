@@ -4,7 +4,6 @@ import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.AnswerIdentity;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,19 +12,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Notes that a question has had values. Its failures are then no proof that it cannot work. */
-final class QuestionMarks {
+record QuestionMarks(NamespaceAccess namespace) {
   static final byte[] MARK = {1};
 
   /** Added to the name of a question's mark by releases that also mark failed inputs. */
   private static final long FAILURES_MARKED = 1;
-
-  private final NamespaceAccess namespace;
-  private final Model model;
-
-  QuestionMarks(NamespaceAccess namespace, Model model) {
-    this.namespace = namespace;
-    this.model = model;
-  }
 
   void leave(Question question, int shard) {
     namespace.putNote(CallKey.inShard(shard, nameOf(question) + FAILURES_MARKED), MARK);
@@ -75,6 +66,8 @@ final class QuestionMarks {
   }
 
   private long nameOf(Question question) {
-    return Hashing.farmHashFingerprint64().hashBytes(AnswerIdentity.of(model, question)).asLong();
+    return Hashing.farmHashFingerprint64()
+        .hashBytes(AnswerIdentity.of(namespace.model, question))
+        .asLong();
   }
 }

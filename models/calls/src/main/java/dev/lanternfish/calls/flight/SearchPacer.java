@@ -11,7 +11,7 @@ final class SearchPacer implements Flusher.Flushable {
 
   private final Flusher flusher;
   private final Room.Share share;
-  private final Deque<Search> held = new ArrayDeque<>();
+  private final Deque<Runnable> held = new ArrayDeque<>();
   private int queued;
   private int searching;
   private int mostSearching = FIRST_SEARCHES;
@@ -26,7 +26,7 @@ final class SearchPacer implements Flusher.Flushable {
    * While a miss would only join a long queue, searches go together, which saves waking the disk's
    * thread for each message.
    */
-  void add(Search search, int queued) {
+  void add(Runnable search, int queued) {
     this.queued = queued;
     if (queued == 0 && held.isEmpty() && maySearch()) {
       start(search);
@@ -48,7 +48,7 @@ final class SearchPacer implements Flusher.Flushable {
 
   @Override
   public void flush() {
-    while (maySearch() && held.poll() instanceof Search search) {
+    while (maySearch() && held.poll() instanceof Runnable search) {
       start(search);
     }
   }
@@ -57,9 +57,9 @@ final class SearchPacer implements Flusher.Flushable {
     held.clear();
   }
 
-  private void start(Search search) {
+  private void start(Runnable search) {
     searching++;
-    search.start();
+    search.run();
   }
 
   private boolean maySearch() {

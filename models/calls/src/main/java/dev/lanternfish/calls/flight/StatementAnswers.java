@@ -39,13 +39,13 @@ final class StatementAnswers {
   final @Nullable NamespaceAccess common;
   final SearchPacer searches;
 
-  private final OwnedStatement.Services services;
+  private final AnswerServices services;
   private final FailureMarks failureMarks;
   private final long salt;
   private final long run;
 
   StatementAnswers(
-      OwnedStatement.Services services, StatementContext statement, Room.Share share, Model model) {
+      AnswerServices services, StatementContext statement, Room.Share share, Model model) {
     this.services = services;
     this.statement = statement;
     this.model = model;
@@ -101,7 +101,7 @@ final class StatementAnswers {
     for (NamespaceAccess each : common == null ? List.of(own) : List.of(own, common)) {
       each.putAnswer(keyOn(each, key), value, sentAtMillis, replaced);
       if (mark) {
-        each.marks.leave(question, key.shard());
+        new QuestionMarks(each).leave(question, key.shard());
       }
     }
   }
@@ -111,7 +111,7 @@ final class StatementAnswers {
       CallKey key, Question question, Precedent precedent, Result.Value value, Replaced replaced) {
     own.putAnswer(key, value, services.loop().epochMillis(), replaced);
     if (precedent.stored()) {
-      own.marks.leave(question, key.shard());
+      new QuestionMarks(own).leave(question, key.shard());
     }
   }
 

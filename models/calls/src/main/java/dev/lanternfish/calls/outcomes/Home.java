@@ -26,7 +26,7 @@ final class Home {
   private static final long REPLY_WITHIN = SECONDS.toNanos(2);
 
   private final Messages.HomeId id;
-  private final Homes.Services services;
+  private final HomeServices services;
   private final OutcomeStorage.Access storage;
   private final OutcomeIndex index;
 
@@ -47,7 +47,7 @@ final class Home {
   private int uploaded;
   private long releasedInVersion;
 
-  Home(Messages.HomeId id, Homes.Services services) {
+  Home(Messages.HomeId id, HomeServices services) {
     this.id = id;
     this.services = services;
     storage = services.storage().new Access(id.coordinator());

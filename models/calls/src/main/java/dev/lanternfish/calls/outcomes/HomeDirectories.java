@@ -18,20 +18,12 @@ public final class HomeDirectories {
   private static final long REVIEW_EVERY = SECONDS.toNanos(1);
   private static final long CLEAN_UP_EVERY = Duration.ofHours(6).toNanos();
 
-  final Rpc rpc;
-  final Membership membership;
-  final Loop loop;
-  final OutcomeStorage storage;
-
-  /** By the id of its present epoch, and by those of all its homes, lost ones too. */
-  final Map<Long, HomeDirectory> byId = new ConcurrentHashMap<>();
+  private final HomeDirectory.Node node;
 
   /** Registers its handlers. */
   public HomeDirectories(Rpc rpc, Membership membership, Loop loop, OutcomeStorage storage) {
-    this.rpc = rpc;
-    this.membership = membership;
-    this.loop = loop;
-    this.storage = storage;
+    Map<Long, HomeDirectory> byId = new ConcurrentHashMap<>();
+    node = new HomeDirectory.Node(rpc, membership, loop, storage, byId);
     rpc.handle(
         Messages.CLAIM,
         (from, claim) ->
@@ -50,18 +42,19 @@ public final class HomeDirectories {
   }
 
   public HomeDirectory open(StatementContext statement) {
-    var directory = new HomeDirectory(this, statement.models().run());
+    var directory = new HomeDirectory(node, statement.models().run());
     reviewLater(directory);
     return directory;
   }
 
   private void reviewLater(HomeDirectory directory) {
-    loop.schedule(
-        () -> {
-          if (directory.review()) {
-            reviewLater(directory);
-          }
-        },
-        REVIEW_EVERY);
+    node.loop()
+        .schedule(
+            () -> {
+              if (directory.review()) {
+                reviewLater(directory);
+              }
+            },
+            REVIEW_EVERY);
   }
 }

@@ -4,8 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Rpc;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -48,7 +51,20 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
     }
   }
 
-  private final HomeDirectories node;
+  /**
+   * What all of a coordinator's directories share.
+   *
+   * @param byId has each by the id of its present epoch, and by those of all its homes, lost ones
+   *     too
+   */
+  record Node(
+      Rpc rpc,
+      Membership membership,
+      Loop loop,
+      OutcomeStorage storage,
+      Map<Long, HomeDirectory> byId) {}
+
+  private final Node node;
   private final int run;
   private final List<Seat> seats = new ArrayList<>();
   private final List<Long> ids = new ArrayList<>();
@@ -58,7 +74,7 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
   private long version;
   private boolean closed;
 
-  HomeDirectory(HomeDirectories node, int run) {
+  HomeDirectory(Node node, int run) {
     this.node = node;
     this.run = run;
     epoch = new Epoch(newId(), new CompletableFuture<>());

@@ -2,24 +2,15 @@ package dev.lanternfish.calls.outcomes;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
-import dev.lanternfish.calls.wire.Detours;
-import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
-import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.Spool;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.statement.StatementContext;
-import dev.lanternfish.net.Method;
-import dev.lanternfish.net.Rpc;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,35 +33,14 @@ public final class Homes {
   /** For the entries of all homes that are not in the store yet. More wait on disk. */
   private static final long UNSAVED_BYTES_ON_HEAP = 8 << 20;
 
-  record Services(
-      Loop loop,
-      Flusher flusher,
-      Rpc rpc,
-      Detours detours,
-      Membership membership,
-      AnswerStore answers,
-      OutcomeStorage storage,
-      Texts texts,
-      Path scratch) {
-    <Q, R> CompletableFuture<R> callCoordinator(String name, Method<Q, R> method, Q request) {
-      return membership
-          .member(name)
-          .map(member -> rpc.call(member.peer(), method, request))
-          .orElseGet(
-              () ->
-                  failedFuture(
-                      new SqlException(SqlState.CONNECTION_FAILURE, name + " is not a member")));
-    }
-  }
-
-  private final Services services;
+  private final HomeServices services;
   private final Map<String, OfCoordinator> byCoordinator = new HashMap<>();
 
   /** Registers its handlers. */
   public Homes(AnswerStore.Node node, AnswerStore answers, OutcomeStorage storage, Spool spool) {
     Loop loop = node.loop();
     services =
-        new Services(
+        new HomeServices(
             loop,
             node.flusher(),
             node.rpc(),

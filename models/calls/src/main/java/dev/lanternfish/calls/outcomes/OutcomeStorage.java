@@ -193,7 +193,7 @@ public final class OutcomeStorage {
         Supplier<CompletableFuture<T>> relayed,
         CompletableFuture<T> result) {
       if (closed) {
-        result.completeExceptionally(new OutcomeTable.EpochEnded());
+        result.completeExceptionally(new EpochEnded());
         return;
       }
       boolean relays = loop.nanos() < relayUntil;
@@ -201,7 +201,7 @@ public final class OutcomeStorage {
       tried.whenCompleteAsync(
           (value, failure) -> {
             if (closed) {
-              result.completeExceptionally(new OutcomeTable.EpochEnded());
+              result.completeExceptionally(new EpochEnded());
             } else if (failure == null) {
               result.complete(value);
             } else if (isFinal(failure)) {

@@ -7,8 +7,6 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import dev.lanternfish.calls.wire.Flusher;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Peer;
 import java.util.ArrayList;
@@ -33,20 +31,11 @@ public final class OutcomeTable implements Flusher.Flushable {
   private static final long RETRY_AFTER = MILLISECONDS.toNanos(50);
   private static final int OFFERS_PER_REQUEST = 128;
 
-  /**
-   * The coordinator has given up the epoch's tasks, or this worker has given up the coordinator.
-   */
-  public static final class EpochEnded extends SqlException {
-    EpochEnded() {
-      super(SqlState.SERIALIZATION_FAILURE, "the statement's table of outcomes has been closed");
-    }
-  }
-
   private record Pending(Messages.Offer offer, CompletableFuture<@Nullable Outcome> winner) {}
 
   private final Messages.TableId id;
   private final long life;
-  private final Homes.Services services;
+  private final HomeServices services;
   private final Function<Messages.HomeId, Home> homes;
   private final Map<Integer, Peer> otherHomes = new HashMap<>();
   private final ListMultimap<Peer, Pending> unsent = ArrayListMultimap.create();
@@ -61,7 +50,7 @@ public final class OutcomeTable implements Flusher.Flushable {
   OutcomeTable(
       Messages.TableId id,
       long life,
-      Homes.Services services,
+      HomeServices services,
       Function<Messages.HomeId, Home> homes) {
     this.id = id;
     this.life = life;

@@ -41,7 +41,7 @@ class LayersTest {
 
   @Test
   void theCallPathHasLayers() {
-    checkTopDown(CALLS, "route flight batch request send spending answers wire");
+    checkTopDown(CALLS, "route flight batch request send spending outcomes answers wire");
   }
 
   @Test
