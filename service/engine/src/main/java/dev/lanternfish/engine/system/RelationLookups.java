@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.system;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.Names;
 import dev.lanternfish.engine.query.StatementScope;
@@ -23,6 +26,10 @@ final class RelationLookups {
       all.add(qualify(QualifiedName.DATABASE, qualified));
       if (relation.isTemporary()) {
         all.add(qualify(Names.TEMPORARY_ALIAS, name));
+      }
+      if (relation.entry() instanceof RelationEntry entry && entry.isOutside()) {
+        List<String> parts = Splitter.on('.').splitToList(relation.schema());
+        all.add(String.join(".", Lists.transform(parts, Quoting::identifier)) + "." + name);
       }
       all.add(Integer.toString(relation.oid()));
       return all;

@@ -1,13 +1,18 @@
 package dev.lanternfish.tables.outside;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Queues;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,6 +48,7 @@ import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.auth.AuthProperties;
 import org.apache.iceberg.rest.auth.AuthSession;
 import org.apache.iceberg.rest.auth.OAuth2Properties;
+import org.apache.iceberg.rest.auth.OAuth2Util;
 import org.jspecify.annotations.Nullable;
 
 /** An Iceberg REST catalog, through Iceberg's own client. It logs in when it is first used. */
@@ -55,11 +62,16 @@ final class IcebergRestCatalog implements OutsideCatalog {
           "rest.client.max-retries",
           "2");
 
+  /** Each of the statements that are refused at one time logs in for itself. */
+  private static final int KEPT_TOKENS = 1_000;
+
   private record Loaded(TableMetadata metadata, Optional<TableConfig.Vended> vended) {}
 
   private final CatalogConfig.IcebergRest config;
   private final @Nullable String secret;
   private final HTTPClient http;
+  private final Queue<String> issuedTokens =
+      Queues.synchronizedQueue(EvictingQueue.create(KEPT_TOKENS));
   private volatile @Nullable RESTSessionCatalog session;
 
   IcebergRestCatalog(CatalogConfig.IcebergRest config, NodeEnvironment node) {
@@ -186,12 +198,9 @@ final class IcebergRestCatalog implements OutsideCatalog {
     if (secret != null) {
       properties.put(AuthProperties.AUTH_TYPE, AuthProperties.AUTH_TYPE_OAUTH2);
       properties.put(
-          config.tokenEnv() != null ? OAuth2Properties.TOKEN : OAuth2Properties.CREDENTIAL, secret);
+          OAuth2Properties.TOKEN, config.tokenEnv() != null ? secret : fetchToken(secret));
       properties.put(OAuth2Properties.TOKEN_REFRESH_ENABLED, "false");
-      properties.put(
-          OAuth2Properties.OAUTH2_SERVER_URI,
-          Objects.toString(config.tokenUrl(), ResourcePaths.tokens()));
-      properties.compute(OAuth2Properties.SCOPE, (_, _) -> config.scope());
+      properties.put(OAuth2Properties.OAUTH2_SERVER_URI, tokenUrl());
     }
     var catalog =
         new RESTSessionCatalog(
@@ -200,11 +209,34 @@ final class IcebergRestCatalog implements OutsideCatalog {
     return catalog;
   }
 
+  /** The client could do this, but would not tell us which token to keep out of messages. */
+  private String fetchToken(String credential) {
+    String token =
+        OAuth2Util.fetchToken(
+                http.withAuthSession(AuthSession.EMPTY),
+                Map.of(),
+                credential,
+                Objects.requireNonNullElse(config.scope(), OAuth2Properties.CATALOG_SCOPE),
+                tokenUrl(),
+                Map.of())
+            .token();
+    issuedTokens.add(token);
+    return token;
+  }
+
+  private String tokenUrl() {
+    return Objects.toString(config.tokenUrl(), ResourcePaths.tokens());
+  }
+
   /** Without the cause, since a server may repeat the secret in its message. */
   private SqlException failure(RuntimeException cause) {
     String message = String.valueOf(Throwables.getRootCause(cause).getMessage());
     if (secret != null) {
-      message = message.replace(secret.replaceFirst("^[^:]*:(?=.)", ""), "***");
+      String key = secret.replaceFirst("^[^:]*:(?=.)", "");
+      message = message.replace(key, "***").replace(URLEncoder.encode(key, UTF_8), "***");
+    }
+    for (String token : List.copyOf(issuedTokens)) {
+      message = message.replace(token, "***");
     }
     boolean refused =
         cause instanceof NotAuthorizedException || cause instanceof ForbiddenException;

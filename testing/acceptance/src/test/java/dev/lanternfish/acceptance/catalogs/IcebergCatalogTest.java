@@ -427,6 +427,24 @@ class IcebergCatalogTest {
   }
 
   @Test
+  void anIssuedTokenThatTheCatalogRepeatsIsNotShown() {
+    lake.refuse();
+
+    assertFails(admin, "TABLE lake.support.tickets", "28000")
+        .hasMessageContaining("unknown token ***");
+  }
+
+  @Test
+  void privilegeFunctionsTakeANameOfThreeParts() throws Exception {
+    createCatalog("asked", "token_env = 'LAKE_TOKEN'");
+    admin.run("CREATE USER bo; GRANT SELECT ON asked.eu.north.tickets TO bo");
+    String query = "SELECT has_table_privilege('%s', 'asked.eu.north.tickets', 'select')";
+
+    assertThat(rows(admin, query.formatted("bo"))).isEqualTo("t");
+    assertThat(rows(admin, query.formatted("ana"))).isEqualTo("f");
+  }
+
+  @Test
   void aTokenIsKeptUntilItIsRefused() throws Exception {
     admin.run("TABLE lake.support.tickets");
     int logins = lake.logins.get();

@@ -77,12 +77,17 @@ final class Lake implements AutoCloseable {
     issuedTokens.clear();
   }
 
+  /** Until {@link #answer}, it refuses even the tokens that it has just issued. */
+  void refuse() {
+    answering = CompletableFuture.completedFuture(false);
+  }
+
   void hang() {
     answering = new CompletableFuture<>();
   }
 
   void answer() {
-    answering.complete(true);
+    answering.obtrudeValue(true);
   }
 
   /** Runs a script that has {@code lake}, and {@code make(name, rows)} to create a table. */
@@ -110,7 +115,7 @@ final class Lake implements AutoCloseable {
   private void guard(HttpServletRequest request, HttpServletResponse response, FilterChain next)
       throws IOException, ServletException {
     requests.incrementAndGet();
-    answering.join();
+    boolean admits = answering.join();
     String token = String.valueOf(request.getHeader("Authorization")).replace("Bearer ", "");
     if (request.getRequestURI().endsWith("/oauth/tokens")
         && CLIENT_SECRET.equals(request.getParameter("client_secret"))) {
@@ -121,7 +126,7 @@ final class Lake implements AutoCloseable {
           .write(
               Json.write(
                   Map.of("access_token", issued, "token_type", "bearer", "expires_in", 3600)));
-    } else if (token.equals(TOKEN) || issuedTokens.contains(token)) {
+    } else if (admits && (token.equals(TOKEN) || issuedTokens.contains(token))) {
       next.doFilter(inPagesOfOne(request), response);
     } else {
       response.setStatus(401);
