@@ -36,6 +36,9 @@ And small JSON files differ in their keys: `SELECT *` would have put `body` into
 So the record also keeps the columns of the table's last 16 patterns, taking patterns that differ only in a date for one. Before the first file, the target's columns stand in. If the statement
 still does not bind, and has no row to read, it writes nothing.
 
+The record keeps their types too. At first each load guessed anew, so a day whose only subject looked like a date stored a date (Z921). Now a guess may only widen the earlier type.
+Taking the types of the target's columns would cover the first load too, but a statement may put any key in any column.
+
 ## Two shapes of JSON
 
 **A late key.** Columns must be known before the scan, so the coordinator skims on after the sample, parsing only keys: 256 MB for a query and 4 GB for a load, with a charge for each file opened.

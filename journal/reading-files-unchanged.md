@@ -20,12 +20,13 @@ number (`1.1` and `1.10`) keep it text.
 |---|---|
 | a number, as before | the state loses its zero |
 | text | `month = 6` fails |
-| by the column's name | fails in another language |
+| **by the column's name: a part of a date is a number, and the rest is text** | `monat=06` is text, so `monat = 6` fails and `monat = '6'` finds nothing |
 | a new SQL type | every function, stored plan and client must learn it |
-| **text, marked in the binder** | the mark does not pass through `UNION` or an aggregate, where a number then needs a cast |
+| text, marked in the binder, which casts it where it meets a number | built first, and deleted (Z920) |
 
-`Numerals` casts a marked column where no function takes it as text. We first thought that enough, but `month = '6'` and `month < '7'` would then have changed their
-answers silently. So a quoted number without padding is compared as a number too. A column with both `01` and `1` gets no mark. Files are ruled out by trying the filter on the text and on the number.
+The mark made `month = '6'` true, and then false without a word wherever the mark was lost: in a parameter, an array, `coalesce`, `UNION`, an aggregate or a materialized view.
+We had thought that a lost mark would only cause errors. A column of one plain type at least answers alike everywhere, and shows its zero.
+Mixed widths do not prove a number: French departments run from `01` to `976`. For `state::int = 6`, files are ruled out by trying the filter on the text and on the number.
 
 ## What the manual admitted
 

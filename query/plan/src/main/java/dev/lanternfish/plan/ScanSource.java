@@ -79,9 +79,7 @@ public sealed interface ScanSource {
       /** It is text for lack of values. */
       NO_VALUES("no values in "),
       /** The files' paths give it. */
-      IN_PATH("path gives "),
-      /** Each of its values names another whole number, which may be padded with zeros. */
-      NUMERALS("numerals in ");
+      IN_PATH("path gives ");
 
       private final String prefix;
 

@@ -70,19 +70,42 @@ class PathColumnsTest extends FileReading {
   @ParameterizedTest
   @ValueSource(strings = {"csv", "json", "parquet"})
   void paddedNumbersRuleOutFilesAsTextAndAsNumbers(String format) throws IOException {
-    ScanSource source = open(format, export(format, "month=06", "month=07", "month=12"));
-    Expr month = new Expr.ColumnRef(1, SqlType.TEXT);
+    ScanSource source = open(format, export(format, "state=06", "state=07", "state=12"));
+    Expr state = new Expr.ColumnRef(1, SqlType.TEXT);
     for (List<Expr> operands :
         List.of(
-            List.of(month, new Expr.Constant(SqlType.TEXT, "06")),
+            List.of(state, new Expr.Constant(SqlType.TEXT, "06")),
             List.<Expr>of(
-                new Expr.Special(Expr.Form.CAST, List.of(month), SqlType.BIGINT),
+                new Expr.Special(Expr.Form.CAST, List.of(state), SqlType.BIGINT),
                 new Expr.Constant(SqlType.BIGINT, 6L)))) {
       Expr filter = new Expr.Call("=", operands, SqlType.BOOLEAN);
       assertThat(warehouse.storage.splits(scanAll(source, filter)))
           .singleElement()
-          .matches(split -> split.file().uri().contains("month=06"));
+          .matches(split -> split.file().uri().contains("state=06"));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "month, 6",
+    "eventHour, 6",
+    "day_of_year, 6",
+    "p_mm, 6",
+    "holiday_code, 06",
+    "comm, 06"
+  })
+  void onlyAPartOfADateLosesItsPadding(String name, String value) throws IOException {
+    Path export = export("csv", name + "=06");
+    assertThat(read("csv", export)).endsWith("1|" + value);
+    assertThat(read("csv", export, "text_columns", "*")).endsWith("1|06");
+  }
+
+  @Test
+  void aFolderDoesNotFillAKeyOfItsNameThatHoldsAnotherKind() throws IOException {
+    Path export = export("json", "day=05/user=ana");
+    Files.writeString(
+        export.resolve("day=05/user=ana/part"), "{\"day\": \"2026-01-05\", \"user\": [1]} {}");
+    assertThat(read("json", export)).containsExactly("day|user", "2026-01-05|[1]", "NULL|NULL");
   }
 
   @Test

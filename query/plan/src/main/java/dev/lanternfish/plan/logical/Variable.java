@@ -11,8 +11,6 @@ public final class Variable implements Term {
   /** What a reader of files knows about a text column, which lets the binder cast it. */
   public enum Hint {
     NONE,
-    /** It has padded numbers, such as months. */
-    NUMERALS,
     /** It is text only because it has shown no value. */
     NO_VALUES
   }
@@ -43,10 +41,6 @@ public final class Variable implements Term {
 
   public static Hint hintOf(Term term) {
     return term instanceof Variable variable ? variable.hint : Hint.NONE;
-  }
-
-  public static boolean holdsNumerals(Term term) {
-    return hintOf(term) == Hint.NUMERALS;
   }
 
   public String name() {

@@ -81,6 +81,7 @@ sealed interface Parameters {
   final class Inferred implements Parameters {
     private final List<Variable> placeholders = new ArrayList<>();
     private final Map<Term, Integer> untyped = new IdentityHashMap<>();
+    private SqlType ofUnused = SqlType.TEXT;
 
     Inferred(List<SqlType> declared) {
       declared.forEach(this::add);
@@ -103,9 +104,14 @@ sealed interface Parameters {
       return placeholders.get(index);
     }
 
+    /** Those that have no type yet get one at each execution, as quoted literals do. */
+    void deferTypes() {
+      ofUnused = SqlType.UNKNOWN;
+    }
+
     List<SqlType> types() {
       return placeholders.stream()
-          .map(placeholder -> Terms.isUntyped(placeholder) ? SqlType.TEXT : placeholder.type())
+          .map(placeholder -> Terms.isUntyped(placeholder) ? ofUnused : placeholder.type())
           .toList();
     }
 

@@ -10,7 +10,6 @@ import dev.lanternfish.expr.function.Signature;
 import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.ArrayList;
@@ -144,7 +143,7 @@ final class PredicateBinder {
   private Optional<Term> lookup(Term operand, List<Term> constants) {
     Optional<SqlType> common =
         Casts.findCommonType(Terms.types(Terms.concat(List.of(operand), constants)));
-    if (constants.size() < 2 || common.isEmpty() || Variable.holdsNumerals(operand)) {
+    if (constants.size() < 2 || common.isEmpty()) {
       return Optional.empty();
     }
     // The list takes the common type, and then the operand and the list choose an operator.

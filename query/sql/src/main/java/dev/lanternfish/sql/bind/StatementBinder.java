@@ -164,9 +164,12 @@ public final class StatementBinder {
     try {
       return bindAsWritten(statement, environment);
     } catch (SqlException e) {
-      return bindAsWritten(
-          newFiles.idleInstead(statement, e, Scope.root(environment)).orElseThrow(() -> e),
-          environment);
+      DataStatement idle =
+          newFiles.idleInstead(statement, e, Scope.root(environment)).orElseThrow(() -> e);
+      if (environment.parameters() instanceof Parameters.Inferred inferred) {
+        inferred.deferTypes();
+      }
+      return bindAsWritten(idle, environment);
     }
   }
 

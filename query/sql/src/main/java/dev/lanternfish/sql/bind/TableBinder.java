@@ -198,7 +198,7 @@ final class TableBinder {
                 column ->
                     untyped.contains(column.name()) && column.type().equals(SqlType.TEXT)
                         ? Variable.ofText(column.name(), Variable.Hint.NO_VALUES)
-                        : Numerals.variable(source, column))
+                        : new Variable(column.name(), column.type()))
             .toList();
     return Output.of(
         new Rel.Scan(source, variables, IntStream.range(0, variables.size()).boxed().toList()),

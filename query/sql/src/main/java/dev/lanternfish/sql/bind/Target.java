@@ -182,8 +182,7 @@ record Target(Environment environment, Relation.Table table) {
       return typing.cast(
           typing.call("nullif", value, Terms.text("")), column.type(), CastContext.EXPLICIT);
     }
-    if (!Casts.allowed(
-        Numerals.typeToward(column.type(), value), column.type(), CastContext.ASSIGNMENT)) {
+    if (!Casts.allowed(value.type(), column.type(), CastContext.ASSIGNMENT)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "column \"%s\" is of type %s but expression is of type %s"

@@ -48,12 +48,7 @@ final class Typing {
     if (Terms.isUntyped(term) && parameters instanceof Parameters.Inferred inferred) {
       return cast(inferred.settle(term, type), type, castContext);
     }
-    boolean numerals = !Numerals.typeToward(type, term).equals(term.type());
-    Expr cast =
-        Casts.coerce(
-            new Expr.ColumnRef(0, term.type()),
-            type,
-            numerals ? CastContext.EXPLICIT : castContext);
+    Expr cast = Casts.coerce(new Expr.ColumnRef(0, term.type()), type, castContext);
     return new Term.Special(((Expr.Special) cast).form(), List.of(term), type);
   }
 
@@ -98,12 +93,12 @@ final class Typing {
 
   /** The terms, cast to their common type. */
   List<Term> unify(String construct, List<Term> terms) {
-    SqlType type = Casts.commonType(construct, Numerals.typesTogether(terms));
+    SqlType type = Casts.commonType(construct, Terms.types(terms));
     return terms.stream().map(term -> cast(term, type, CastContext.IMPLICIT)).toList();
   }
 
   Signature resolve(String function, List<Term> arguments) {
-    return Numerals.resolve(function, arguments);
+    return Functions.resolve(function, Terms.types(arguments));
   }
 
   /** Whether the term calls a function such as {@code random()}. */

@@ -63,9 +63,14 @@ final class FileColumns {
     int declared = format == ScanSource.Format.PARQUET ? types.size() : 0;
     PathColumns.ofFolders(path, files, options).forEach(this::addFolder);
     List<String> guessed = types.keySet().stream().skip(declared).toList();
-    for (int position : options.listed("text_columns", guessed)) {
-      types.put(guessed.get(position), SqlType.TEXT);
-      notes.get(guessed.get(position)).retainAll(Set.of(Note.IN_PATH));
+    // Today's files of a load may lack a key that others have.
+    List<String> asWritten =
+        options.flag("only_new", false)
+            ? guessed.stream().filter(name -> options.lists("text_columns", name)).toList()
+            : options.listed("text_columns", guessed).stream().map(guessed::get).toList();
+    for (String name : asWritten) {
+      types.put(name, SqlType.TEXT);
+      notes.remove(name, Note.NO_VALUES);
     }
     if (PathColumns.filename(options, types.keySet()).orElse(null) instanceof Column filename) {
       addDeclared(filename);
@@ -85,15 +90,13 @@ final class FileColumns {
   }
 
   private void addFolder(String name, Set<String> values) {
-    SqlType type = PathColumns.type(values);
+    SqlType type = PathColumns.type(name, values);
     if (types.putIfAbsent(name, type) != null) {
       return;
     }
     notes.put(name, Note.IN_PATH);
     if (values.isEmpty()) {
       notes.put(name, Note.NO_VALUES);
-    } else if (PathColumns.areNumerals(values)) {
-      notes.put(name, Note.NUMERALS);
     }
   }
 }

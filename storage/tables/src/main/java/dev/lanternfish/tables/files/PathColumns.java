@@ -44,6 +44,15 @@ final class PathColumns {
   private static final String FILENAME = "filename";
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
   private static final Predicate<String> DIGITS = Pattern.compile("-?\\d{1,18}").asMatchPredicate();
+  private static final Predicate<String> UP_TO_THREE_DIGITS =
+      Pattern.compile("\\d{1,3}").asMatchPredicate();
+
+  /** Names such as month, eventhour, day_of_year and p_mm. */
+  private static final Predicate<String> DATE_PART =
+      Pattern.compile(
+              ".*UNIT|(.*_)?(UNIT|yy?|mm?|dd?|hh?|mo|mon|wk|hr|min)(_.*)?"
+                  .replace("UNIT", "(year|quarter|month|week|day|hour|minute|second)"))
+          .asMatchPredicate();
 
   private PathColumns() {}
 
@@ -64,16 +73,17 @@ final class PathColumns {
     return columns;
   }
 
-  /** As for fields, except that names such as 1.1 and 1.10 must remain two values. */
-  static SqlType type(Set<String> values) {
+  /**
+   * As for fields, except that {@code month=06} is a number, where {@code state=06} is a code, and
+   * that names such as 1.1 and 1.10 must remain two values.
+   */
+  static SqlType type(String name, Set<String> values) {
+    if (DATE_PART.test(name) && !values.isEmpty() && values.stream().allMatch(UP_TO_THREE_DIGITS)) {
+      return SqlType.BIGINT;
+    }
     TypeGuess guess = new TypeGuess();
     values.forEach(guess::addField);
     return spellOneNumberTwice(values) ? SqlType.TEXT : guess.type();
-  }
-
-  /** Whether each names another whole number, as padded months do. */
-  static boolean areNumerals(Set<String> values) {
-    return !values.isEmpty() && values.stream().allMatch(DIGITS) && !spellOneNumberTwice(values);
   }
 
   private static boolean spellOneNumberTwice(Set<String> values) {
@@ -111,16 +121,30 @@ final class PathColumns {
       if (column.name().equals(FILENAME) && options.flag(FILENAME, false)) {
         values.put(
             position, new Channel.Constant(SqlType.TEXT, file.uri().replaceFirst("^file://", "")));
-      } else if (folders.get(column.name()) instanceof String written) {
-        values.put(
-            position,
-            TextReading.naming(
-                file,
-                "",
-                () -> new Channel.Constant(column.type(), parse(column, written, options))));
+      } else if (folders.get(column.name()) instanceof String written
+          && !column.type().equals(SqlType.JSONB)) {
+        if (source.has(Note.IN_PATH, source.columns().get(position))
+            || fits(column, written, options)) {
+          values.put(
+              position,
+              TextReading.naming(
+                  file,
+                  "",
+                  () -> new Channel.Constant(column.type(), parse(column, written, options))));
+        }
       }
     }
     return values;
+  }
+
+  /** A folder such as day=05 may only share its name with the files' own column of dates. */
+  private static boolean fits(Column column, String written, TextOptions options) {
+    try {
+      var _ = parse(column, written, options);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   private static @Nullable Object parse(Column column, String written, TextOptions options) {

@@ -1,12 +1,14 @@
 package dev.lanternfish.tables.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.ScanSource.Files.Note;
 import dev.lanternfish.tables.io.Location;
@@ -30,6 +32,7 @@ public record Load(ScanSource.Files source) {
   public static final String ON_CHANGE = "on_change";
 
   private static final String RECORDS = "records";
+  private static final String FILENAME = "filename";
   private static final String FEED = "feed of the load";
   private static final String REPLACES = "reloads ";
 
@@ -83,7 +86,7 @@ public record Load(ScanSource.Files source) {
       loaded.apply(file.uri()).ifPresent(then -> notes.put(REPLACES + file.uri(), json(then)));
     }
 
-    Map<String, SqlType> types = continued(feed.columns(), found);
+    Map<String, SqlType> types = continued(feed.columns(), found, options);
     List<Column> typed =
         found.columns().stream()
             .map(
@@ -93,12 +96,15 @@ public record Load(ScanSource.Files source) {
                         ? new Column(column.name(), type)
                         : column)
             .toList();
-    if (options.flag("filename", false)) {
-      types.remove("filename");
+    Integer filenameAt = feed.filenameAt();
+    if (options.flag(FILENAME, false)) {
+      types.remove(FILENAME);
+      filenameAt = filenameAt == null ? types.size() : Math.min(filenameAt, types.size());
     }
     List<Column> columns =
         types.entrySet().stream().map(each -> new Column(each.getKey(), each.getValue())).toList();
-    notes.put(FEED, json(new LoadRecord.Feed(feed.name(), columns, notes.get(RECORDS))));
+    notes.put(
+        FEED, json(new LoadRecord.Feed(feed.name(), columns, filenameAt, notes.get(RECORDS))));
     return new Load(
         new ScanSource.Files(found.name(), typed, found.format(), found.files(), notes));
   }
@@ -121,7 +127,8 @@ public record Load(ScanSource.Files source) {
    * The earlier columns in their order, and then the new ones, so that {@code SELECT *} fills the
    * same columns whichever keys today's files have. One that has had no value has no type yet.
    */
-  private static Map<String, SqlType> continued(List<Column> earlier, ScanSource.Files found) {
+  private static Map<String, SqlType> continued(
+      List<Column> earlier, ScanSource.Files found, TextOptions options) {
     Map<String, SqlType> types = new LinkedHashMap<>();
     earlier.forEach(column -> types.put(column.name(), column.type()));
     // Files of another kind must not pass for rows of NULLs.
@@ -134,11 +141,25 @@ public record Load(ScanSource.Files source) {
     for (Column column : found.columns()) {
       if (found.has(Note.NO_VALUES, column)) {
         types.putIfAbsent(column.name(), SqlType.UNKNOWN);
+      } else if (isGuessed(column, found, options)) {
+        types.merge(column.name(), column.type(), Load::wider);
       } else {
         types.put(column.name(), column.type());
       }
     }
     return types;
+  }
+
+  private static boolean isGuessed(Column column, ScanSource.Files found, TextOptions options) {
+    return (found.format() != ScanSource.Format.PARQUET || found.has(Note.IN_PATH, column))
+        && !options.lists("text_columns", column.name());
+  }
+
+  /** A subject stays text on a day when the only one looks like a date. */
+  private static SqlType wider(SqlType earlier, SqlType guessed) {
+    return earlier.equals(SqlType.TEXT) || earlier.equals(SqlType.JSONB)
+        ? earlier
+        : Casts.findCommonType(List.of(earlier, guessed)).orElse(guessed);
   }
 
   private static OnChange onChange(TextOptions options) {
@@ -152,10 +173,11 @@ public record Load(ScanSource.Files source) {
 
   /** What the call shows, of which the source may lack some. None if no file has shown any yet. */
   public List<Column> columns() {
-    List<Column> columns = new ArrayList<>(feed().columns());
+    LoadRecord.Feed feed = feed();
+    List<Column> columns = new ArrayList<>(feed.columns());
     if (!columns.isEmpty()
-        && new TextOptions(source.options(), ZoneOffset.UTC).flag("filename", false)) {
-      columns.add(new Column("filename", SqlType.TEXT));
+        && new TextOptions(source.options(), ZoneOffset.UTC).flag(FILENAME, false)) {
+      columns.add(requireNonNull(feed.filenameAt()), new Column(FILENAME, SqlType.TEXT));
     }
     return columns;
   }

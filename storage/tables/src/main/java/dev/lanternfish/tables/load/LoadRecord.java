@@ -34,9 +34,11 @@ public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
   /**
    * What the files of one pattern have had so far.
    *
+   * @param filenameAt how many columns came before {@code filename} when a load first asked for it
    * @param records where their JSON has its rows, which only a large file shows by itself
    */
-  public record Feed(String name, List<Column> columns, @Nullable String records) {}
+  public record Feed(
+      String name, List<Column> columns, @Nullable Integer filenameAt, @Nullable String records) {}
 
   public static LoadRecord of(CatalogSnapshot catalog, String folder) {
     return catalog.get(PREFIX + folder, LoadRecord.class).orElse(EMPTY);
@@ -57,7 +59,7 @@ public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
     return feeds.stream()
         .filter(each -> each.name.equals(name))
         .findFirst()
-        .orElse(new Feed(name, List.of(), null));
+        .orElse(new Feed(name, List.of(), null, null));
   }
 
   /**

@@ -111,6 +111,12 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
     return positions;
   }
 
+  /** Whether such a list has this column, whichever others it names. */
+  public boolean lists(String name, String column) {
+    String list = text(name, "");
+    return list.equals("*") || names(list).contains(column);
+  }
+
   private static List<String> names(String list) {
     return LISTED_NAME
         .matcher(list)

@@ -6,12 +6,13 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Types;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A padded number in a folder's name keeps its zero, and still works as a number. */
+/** The types of folders' columns, in queries and views. */
 @Timeout(120)
 class FolderColumnsTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1);
@@ -29,15 +30,19 @@ class FolderColumnsTest {
   }
 
   @Test
-  void aPaddedMonthIsCastWhereItMeetsANumber() throws Exception {
+  void aPaddedMonthIsANumberWhereverItIsUsed() throws Exception {
     String files = export("months", "month=06", "month=11");
     sql.run("CREATE VIEW months AS SELECT * FROM " + files);
+    sql.run("CREATE MATERIALIZED VIEW stored AS TABLE months");
     for (String source :
         List.of(
             files,
             "months",
             "(SELECT month FROM months GROUP BY 1) g",
-            "(WITH w AS (TABLE months) TABLE w) c")) {
+            "(WITH w AS (TABLE months) TABLE w) c",
+            "stored",
+            "(TABLE months UNION TABLE months) u",
+            "(SELECT min(month) AS month FROM months) m")) {
       for (String condition :
           List.of(
               "month = 6",
@@ -48,16 +53,20 @@ class FolderColumnsTest {
               "month IN ('5', '6')",
               "month BETWEEN 2 AND 9.5",
               "month = ANY (ARRAY[6])",
+              "month = ANY ('{6}')",
               "month + 1 = 7",
               "coalesce(month, 0) = 6",
-              "month LIKE '0%'",
+              "coalesce(month, '0') = '6'",
               "month IN (SELECT 6)",
               "month IS DISTINCT FROM 11",
-              "month || 1 = '061'",
               "CASE month WHEN 6 THEN true END")) {
-        String query = "SELECT month FROM " + source + " WHERE " + condition;
-        assertThat(sql.rows(query)).as(query).containsExactly(List.of("06"));
+        String query = "SELECT month + 0 FROM " + source + " WHERE " + condition;
+        assertThat(sql.rows(query)).as(query).containsExactly(List.of("6"));
       }
+    }
+    try (var query = sql.connection().prepareStatement("SELECT FROM months WHERE month = ?")) {
+      query.setObject(1, "6", Types.OTHER);
+      assertThat(query.executeQuery().next()).isTrue();
     }
     sql.run("CREATE TABLE numbers (month int); INSERT INTO numbers SELECT month FROM months");
     assertThat(sql.number("SELECT sum(month) FROM numbers JOIN months USING (month)"))

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +30,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGStatement;
 
 /** {@code only_new} loads each file once. In the statements, @ stands for the call. */
 @Timeout(120)
@@ -107,6 +110,67 @@ class OnlyNewTest {
     sql.run(load("INSERT INTO t SELECT * FROM @"));
     assertThat(sql.rows("SELECT * FROM t WHERE id = 2"))
         .containsExactly(Arrays.asList("2", null, "2026-01-02", drop + "/2.jsonl"));
+  }
+
+  @Test
+  void aNewKeyDoesNotTakeThePlaceOfFilename() throws Exception {
+    sql.run("CREATE TABLE u (id int, path text, note text)");
+    arrive(1, "{\"id\": 1}");
+    sql.run(load("INSERT INTO u SELECT * FROM @"));
+    for (int id = 2; id <= 3; id++) {
+      arrive(id, "{\"note\": \"new\", \"id\": %d}".formatted(id));
+      assertThat(sql.rows(load("INSERT INTO u SELECT * FROM @ RETURNING path, note")))
+          .containsExactly(List.of(drop + "/" + id + ".jsonl", "new"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          v            | "words"            | "2 Jan 2026"  | 2 Jan 2026
+          v            | "words"            | ""            | ''
+          max(v)       | "words"            | 1} {"v": "x"  | x
+          v / 2 = 2.5  | 1.5                | 5             | true
+          v            | "2026-01-01 10:00" | "2026-01-02"  | 2026-01-02 00:00:00
+          v            | [1]                | "12"          | "12"
+          v            | 1                  | 1.5           | 1.5
+          v            | 1                  | "words"       | words
+          """)
+  void aLaterFileMayWidenAColumnsTypeButNotNarrowIt(
+      String value, String first, String later, String stored) throws Exception {
+    String statement = load("INSERT INTO t (body) SELECT " + value + " FROM @ RETURNING body");
+    arrive(1, "{\"v\": " + first + "}");
+    sql.run(statement);
+    arrive(2, "{\"v\": " + later + "}");
+    assertThat(sql.rows(statement)).containsExactly(List.of(stored));
+  }
+
+  @Test
+  void textColumnsOverridesAnEarlierTypeAndMayNameAnAbsentKey() throws Exception {
+    String statement = load("INSERT INTO t SELECT id, body FROM @ RETURNING body");
+    String asText = statement.replace("only_new", "text_columns => 'body', only_new");
+    arrive(1, "{\"id\": 1, \"body\": [1]}");
+    sql.run(statement);
+    arrive(2, "{\"id\": 2}");
+    assertThat(sql.rows(asText)).containsExactly(Collections.singletonList(null));
+    arrive(3);
+    assertThat(sql.rows(asText)).containsExactly(List.of("text 3"));
+  }
+
+  @Test
+  void aParameterGetsItsTypeFromFilesThatArriveAfterItIsPrepared() throws Exception {
+    try (var insert =
+        sql.connection().prepareStatement(load("INSERT INTO t SELECT n, ? FROM @ WHERE n > ?"))) {
+      insert.unwrap(PGStatement.class).setPrepareThreshold(1);
+      insert.setObject(1, "words", Types.OTHER);
+      insert.setObject(2, "9", Types.OTHER);
+      assertThat(insert.executeUpdate()).isZero();
+      arrive(1, "{\"n\": 9} {\"n\": 10}");
+      assertThat(insert.executeUpdate()).isOne();
+    }
+    assertThat(ids("t")).isEqualTo("10");
   }
 
   @ParameterizedTest
