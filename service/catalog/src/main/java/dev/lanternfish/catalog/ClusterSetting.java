@@ -22,6 +22,10 @@ public enum ClusterSetting {
   USERS_MAY_SHARE("on", value -> Quantities.choice(value, "on", "off")),
   AUDIT_RETENTION("90d", value -> Quantities.print(Quantities.duration(value, ChronoUnit.DAYS))),
 
+  /** How long after a table begins to change its files are first merged. */
+  AUTO_OPTIMIZE_DELAY(
+      "1min", value -> Quantities.print(Quantities.duration(value, ChronoUnit.SECONDS))),
+
   /**
    * This and the other ldap settings take passwords and groups from a directory. They are off,
    * since they need its address. Set them where the company has one. Their gain was not measured,

@@ -56,10 +56,25 @@ public record RelationEntry(
    * An Iceberg table in our store, whose columns and files the tables module keeps.
    *
    * @param truncations tells a job that the table has been emptied since its snapshot
+   * @param keepsFiles whether {@code auto_optimize} is off
    */
-  public record Stored(@Nullable Materialized view, long truncations) implements Body {
+  public record Stored(
+      @Nullable Materialized view,
+      long truncations,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsFiles)
+      implements Body {
+    public static final String AUTO_OPTIMIZE = "auto_optimize";
+
     public Stored(@Nullable Materialized view) {
-      this(view, 0);
+      this(view, 0, false);
+    }
+
+    public Stored withOptions(Map<String, String> options) {
+      boolean merges =
+          new Options("table", options)
+              .optional(AUTO_OPTIMIZE, Quantities::flag)
+              .orElse(!keepsFiles);
+      return new Stored(view, truncations, !merges);
     }
   }
 
@@ -70,16 +85,30 @@ public record RelationEntry(
    * @param pieces the store's key for those of its last refresh
    * @param unfilled whether that was WITH NO DATA, which earlier releases did not record
    * @param asker whose name is in the keys of its answers: that of its first refresh with data
+   * @param reuse that of its last refresh, if that is known
    */
   public record Materialized(
-      View query, long answers, @Nullable String pieces, boolean unfilled, @Nullable String asker) {
-    public Materialized refreshed(String key, boolean withData, String by) {
-      return new Materialized(query, answers, key, !withData, withData ? by : asker);
+      View query,
+      long answers,
+      @Nullable String pieces,
+      boolean unfilled,
+      @Nullable String asker,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerReuse reuse) {
+    public Materialized refreshed(String key, boolean withData, String by, AnswerReuse found) {
+      return new Materialized(query, answers, key, !withData, withData ? by : asker, found);
     }
 
     Materialized withQuery(View changed) {
-      return new Materialized(changed, answers, pieces, unfilled, asker);
+      return new Materialized(changed, answers, pieces, unfilled, asker, reuse);
     }
+  }
+
+  /** When a materialized view that computes the same rows again is sure to pay nothing. */
+  public enum AnswerReuse {
+    ALWAYS,
+    /** It draws rows, or random answers, by their identity. */
+    SAME_IDENTITIES,
+    NOT_PROVED
   }
 
   /**
@@ -321,8 +350,8 @@ public record RelationEntry(
   }
 
   public RelationEntry truncated() {
-    return body instanceof Stored(Materialized view, long count)
-        ? withBody(new Stored(view, count + 1))
+    return body instanceof Stored(Materialized view, long count, boolean keepsFiles)
+        ? withBody(new Stored(view, count + 1, keepsFiles))
         : this;
   }
 

@@ -23,6 +23,7 @@ import dev.lanternfish.engine.batch.BatchWorkers;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.coordination.Periodic;
+import dev.lanternfish.engine.job.AutoOptimizer;
 import dev.lanternfish.engine.job.JobBatches;
 import dev.lanternfish.engine.job.JobMeters;
 import dev.lanternfish.engine.job.JobOwners;
@@ -201,6 +202,8 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("tidy-records", CLEANING_INTERVAL, this::tidyRecords));
     tasks.add(new Periodic("update-metrics", SAVE_INTERVAL, this::updateMetrics));
     tasks.add(new Periodic("follow-jobs", FOLLOW_INTERVAL, jobMeters::follow));
+    tasks.add(
+        new Periodic("merge-files", AutoOptimizer.INTERVAL, new AutoOptimizer(services)::runRound));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
     Thread.ofVirtual().name("note-old-drops").start(() -> OldJobs.noteTheirDrops(services));
     Thread.ofVirtual().name("complete-definitions").start(() -> OldDefinitions.complete(services));

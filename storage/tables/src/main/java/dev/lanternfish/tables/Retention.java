@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,14 @@ public final class Retention {
 
   public static Collection<Pin> pins(CatalogSnapshot catalog) {
     return catalog.list(JOB_PINS, Pin.class).values();
+  }
+
+  /** The holders of the pins that keep a version of a table. */
+  public static Set<String> holdersOf(CatalogSnapshot catalog, TableName name) {
+    Optional<TableEntry> table = TableEntry.find(catalog, name);
+    return Maps.filterValues(
+            catalog.list(JOB_PINS, Pin.class), pin -> table.filter(pin::holds).isPresent())
+        .keySet();
   }
 
   /** The versions of tables that jobs read besides those in their snapshots. */

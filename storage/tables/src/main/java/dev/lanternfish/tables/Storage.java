@@ -14,6 +14,7 @@ import dev.lanternfish.store.WatchedStore;
 import dev.lanternfish.tables.files.ParquetScanner;
 import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
+import dev.lanternfish.tables.iceberg.FileMerger;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.Partitioner;
 import dev.lanternfish.tables.iceberg.PositionDeletes;
@@ -269,6 +270,10 @@ public final class Storage implements Scanner, AutoCloseable {
 
   LoadedFiles loadedFiles() {
     return loadedFiles;
+  }
+
+  FileMerger merger() {
+    return new FileMerger(locations, metadata, tableScanner);
   }
 
   PositionDeletes deletes() {

@@ -180,7 +180,7 @@ public final class Table {
     return TableSchema.of(metadata);
   }
 
-  private List<FileScanTask> tasks() {
+  List<FileScanTask> tasks() {
     return TableScanner.plan(files, metadata, Expressions.alwaysTrue());
   }
 

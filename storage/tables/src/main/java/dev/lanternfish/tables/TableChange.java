@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import org.apache.iceberg.DataFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,5 +68,16 @@ record TableChange(
   /** The same change on a newer version of the table, which it turns into {@code merged}. */
   TableChange movedTo(TableEntry newer, TableEntry merged) {
     return new TableChange(newer, merged, reliance, absence.overtaken(), removed, true, forgets);
+  }
+
+  /** The same, for a version that has the same rows in other files. */
+  TableChange movedOverMerges(TableEntry newer, @Nullable TableEntry merged) {
+    return new TableChange(newer, merged, reliance, absence, removed, overtaken, forgets);
+  }
+
+  TableChange removing(List<DataFile> more) {
+    Set<String> all = new HashSet<>(removed);
+    more.forEach(file -> all.add(file.location()));
+    return new TableChange(before, after, reliance, absence, all, overtaken, forgets);
   }
 }

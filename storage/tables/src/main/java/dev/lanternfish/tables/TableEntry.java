@@ -1,17 +1,46 @@
 package dev.lanternfish.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.iceberg.FileNames;
 import java.net.URLEncoder;
 import java.util.Collection;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** What the catalog holds for a table: where its current Iceberg metadata file is. */
-public record TableEntry(TableName name, String metadataLocation) {
+/**
+ * What the catalog holds for a table: where its current Iceberg metadata file is.
+ *
+ * @param mergedFrom if automatic merges made this version, the metadata file of the last one before
+ *     them
+ */
+public record TableEntry(
+    TableName name,
+    String metadataLocation,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String mergedFrom) {
   static final String PREFIX = "table/";
+
+  public TableEntry(TableName name, String metadataLocation) {
+    this(name, metadataLocation, null);
+  }
+
+  /** This version, which only merged files of an earlier one. */
+  TableEntry asMergeOf(TableEntry earlier) {
+    return new TableEntry(name, metadataLocation, earlier.lastChanged());
+  }
+
+  /** Whether nothing but automatic merges lies between the two versions. */
+  boolean hasContentOf(TableEntry other) {
+    return lastChanged().equals(other.lastChanged());
+  }
+
+  private String lastChanged() {
+    return requireNonNullElse(mergedFrom, metadataLocation);
+  }
 
   public static String key(TableName name) {
     return PREFIX

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.iceberg.FileChanges;
+import dev.lanternfish.tables.iceberg.Merges;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.schema.TableColumn;
@@ -11,6 +12,7 @@ import dev.lanternfish.tables.schema.TableSchema;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -24,10 +26,19 @@ final class TableMerge {
 
   private final MetadataFiles files;
   private final TableEditor editor;
+  private final long snapshotVersion;
+  private boolean undidMerges;
 
-  TableMerge(MetadataFiles files, TableEditor editor) {
+  /** Takes the catalog version on which the transaction began. */
+  TableMerge(MetadataFiles files, TableEditor editor, long snapshotVersion) {
     this.files = files;
     this.editor = editor;
+    this.snapshotVersion = snapshotVersion;
+  }
+
+  /** If so, the changes may name files of any version since the transaction began. */
+  boolean undidMerges() {
+    return undidMerges;
   }
 
   /** Empty if the table was only read, and is gone. */
@@ -40,18 +51,30 @@ final class TableMerge {
     if (found.equals(Optional.of(before))) {
       return Optional.of(change);
     }
+    boolean sameContent = found.filter(before::hasContentOf).isPresent();
+    if (sameContent && before.equals(change.after())) {
+      return found.map(theirs -> change.movedOverMerges(theirs, theirs));
+    }
+    if (sameContent && change.reliance() == TableChange.Reliance.ROWS) {
+      // Our version replaces the merged one.
+      return found.map(theirs -> change.movedOverMerges(theirs, change.after()));
+    }
     return switch (change.reliance()) {
       case NOTHING -> found.map(theirs -> change.movedTo(theirs, theirs));
       case SHAPE -> {
         TableEntry theirs = found.orElseThrow(() -> ConflictException.on(before.name()));
-        yield Optional.of(change.movedTo(theirs, merge(change, before, theirs, maxCost)));
+        boolean mayUndo = snapshotVersion >= Retention.horizon(catalog, theirs.folder());
+        yield Optional.of(merge(change, before, theirs, mayUndo, maxCost));
       }
       case ROWS -> throw ConflictException.of(new ConflictException.Race(before.name(), true));
     };
   }
 
-  private TableEntry merge(
-      TableChange change, TableEntry before, TableEntry theirEntry, long maxCost) {
+  /**
+   * @param mayUndo whether the files that were merged since the transaction began are still kept
+   */
+  private TableChange merge(
+      TableChange change, TableEntry before, TableEntry theirEntry, boolean mayUndo, long maxCost) {
     TableEntry ourEntry = requireNonNull(change.after());
     TableMetadata base = files.table(before.metadataLocation());
     TableMetadata ours = files.table(ourEntry.metadataLocation());
@@ -63,20 +86,30 @@ final class TableMerge {
       throw ConflictException.on(before.name());
     }
     if (ourEntry.equals(before)) {
-      return theirEntry;
+      return change.movedTo(theirEntry, theirEntry);
     }
+
     var our = new FileChanges(files, base, ours);
     var their = new FileChanges(files, base, theirs);
-    boolean checksAbsence = !change.absence().added().isEmpty();
-    if (checksAbsence || !change.removed().isEmpty()) {
+    List<DataFile> undone = List.of();
+    if (!change.absence().added().isEmpty() || !change.removed().isEmpty()) {
       requireAffordable(their, maxCost);
-      if (their.addedData().stream().anyMatch(change.absence()::mayBeIn)) {
+      var merges = new Merges(files, theirs, their);
+      if (merges.addedData().stream().anyMatch(change.absence()::mayBeIn)) {
         throw ConflictException.of(new ConflictException.Race(before.name(), true));
       }
-      if (their.changedData().stream().anyMatch(change.removed()::contains)) {
+      undone = merges.holding(change.removed());
+      if (merges.changedData().stream().anyMatch(change.removed()::contains)
+          || (!undone.isEmpty() && !mayUndo)) {
         throw ConflictException.on(before.name());
       }
+      if (!undone.isEmpty()) {
+        undidMerges = true;
+        theirs = files.table(merges.undo(editor, undone));
+        their = new FileChanges(files, base, theirs);
+      }
     }
+
     boolean repeatOurs = theyAltered || (!weAltered && our.cost() <= their.cost());
     FileChanges repeated = repeatOurs ? our : their;
     requireAffordable(repeated, maxCost);
@@ -86,8 +119,12 @@ final class TableMerge {
       requireAffordable(their, maxCost);
     }
     String merged = editor.apply(repeatOurs ? theirs : ours, repeated);
-    return new TableEntry(
-        before.name(), rewrites ? editor.rewriteManifests(files.table(merged)) : merged);
+    var after =
+        new TableEntry(
+            before.name(), rewrites ? editor.rewriteManifests(files.table(merged)) : merged);
+    return before.hasContentOf(theirEntry)
+        ? change.removing(undone).movedOverMerges(theirEntry, after)
+        : change.removing(undone).movedTo(theirEntry, after);
   }
 
   private static void requireAffordable(FileChanges changes, long maxCost) {

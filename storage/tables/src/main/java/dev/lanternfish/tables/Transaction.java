@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -91,7 +92,7 @@ public final class Transaction implements AutoCloseable {
     this.storage = storage;
     this.names = names;
     editor = new TableEditor(storage.metadata(), storage.deletes(), names);
-    merge = new TableMerge(storage.metadata(), editor);
+    merge = new TableMerge(storage.metadata(), editor, names.catalogVersion());
     this.base = base;
     view = base;
     oldestRead = base.version();
@@ -418,6 +419,22 @@ public final class Transaction implements AutoCloseable {
    * @throws SqlException 08007 if the outcome is unknown
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> last) {
+    return commitWith((_, changed) -> last.apply(changed));
+  }
+
+  /** Commits a transaction that has only moved a table's rows, and tells other writers so. */
+  void commitMerge(TableName name) {
+    var _ =
+        commitWith(
+            (before, after) ->
+                TableEntry.find(after, name)
+                    .orElseThrow()
+                    .asMergeOf(TableEntry.find(before, name).orElseThrow())
+                    .put());
+  }
+
+  /** Takes a last step, which is given the catalog without and with the transaction's changes. */
+  private CatalogSnapshot commitWith(BiFunction<CatalogSnapshot, CatalogSnapshot, Change> last) {
     Set<String> made = ownFolders;
     ownFolders = new HashSet<>();
     // A job's pin does not hold the versions that it merges onto.
@@ -436,7 +453,7 @@ public final class Transaction implements AutoCloseable {
                     List<TableChange> proposed = merged(newest, maxCost);
                     proposed.forEach(change -> WriteClaim.check(newest, change, claimant));
                     Change all = writes(proposed, newest).and(replay(newest, true));
-                    return all.and(last.apply(newest.with(all)));
+                    return all.and(last.apply(newest, newest.with(all)));
                   });
         } catch (TableMerge.TooCostly _) {
           CatalogSnapshot newest = tables.catalog().snapshot();
@@ -466,7 +483,10 @@ public final class Transaction implements AutoCloseable {
   /** Throws if the collector may have deleted a file that the changes name. */
   private void requireKept(CatalogSnapshot newest) {
     long version = names.catalogVersion();
-    long oldest = names.forJob() && Retention.isPinned(newest, version) ? mergedOnto : version;
+    long oldest =
+        names.forJob() && Retention.isPinned(newest, version) && !merge.undidMerges()
+            ? mergedOnto
+            : version;
     Retention.requireKept(oldest, Retention.horizon(newest));
     for (TableChange change : changes) {
       if (change.after() instanceof TableEntry after && !after.equals(change.before())) {

@@ -76,6 +76,8 @@ public final class TestCluster implements AutoCloseable {
           "CREATE MODEL small WITH (gateway = 'main', kind = 'chat', name = 'quill-small', input_price = 0.15, output_price = 0.60)");
       sql.run(
           "CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'quill-embed', input_price = 0.15)");
+      // Tests of pieces and splits rely on the files that they have written.
+      sql.run("ALTER SYSTEM SET auto_optimize_delay = '1 hour'");
       return this;
     } catch (IOException | SQLException e) {
       throw new IllegalStateException(e);

@@ -14,6 +14,7 @@ import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.job.WholeTableBench;
 import dev.lanternfish.bench.sql.EverydayBench;
 import dev.lanternfish.bench.sql.SqlBench;
+import dev.lanternfish.bench.storage.FeedBench;
 import dev.lanternfish.bench.storage.StorageBench;
 import dev.lanternfish.cli.Main;
 import picocli.CommandLine;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Command;
       PipelineBench.class,
       EmbeddingsBench.class,
       StorageBench.class,
+      FeedBench.class,
       AnalystsBench.class,
       SharesBench.class,
       WaitingBench.class,

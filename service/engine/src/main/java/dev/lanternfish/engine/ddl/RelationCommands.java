@@ -139,9 +139,9 @@ public final class RelationCommands {
         .transaction()
         .changeTables()
         .create(
-            register(name, body).tableName(),
+            register(name, body.withOptions(options)).tableName(),
             columns.stream().map(TableAlterations::stored).toList(),
-            options);
+            Maps.filterKeys(options, option -> !option.equals(RelationEntry.Stored.AUTO_OPTIMIZE)));
   }
 
   RelationEntry register(QualifiedName name, RelationEntry.Body body) {

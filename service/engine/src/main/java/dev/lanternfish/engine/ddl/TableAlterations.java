@@ -128,6 +128,15 @@ public final class TableAlterations {
   }
 
   private void setOption(String option, String value) {
+    if (relation.body() instanceof RelationEntry.Stored
+        && option.equals(RelationEntry.Stored.AUTO_OPTIMIZE)) {
+      scope.changeRelation(
+          relation,
+          entry ->
+              entry.withBody(
+                  ((RelationEntry.Stored) entry.body()).withOptions(Map.of(option, value))));
+      return;
+    }
     if (!(relation.body() instanceof RelationEntry.External old)
         || !RelationEntry.External.OPTIONS.contains(option)) {
       throw SqlException.unsupported("changing a table's options");

@@ -64,6 +64,14 @@ public final class JobOwners {
         .collect(Collectors.toSet());
   }
 
+  /** Whether a job only creates a table, and so never looks at a later version of what it reads. */
+  public static boolean onlyCreatesTable(CatalogView catalog, String job) {
+    return catalog
+        .get(JobDefinition.KEYSPACE, job)
+        .filter(definition -> definition.statement() instanceof DataStatement.CreateTableAs)
+        .isPresent();
+  }
+
   private static Stream<JobEntry> ownedBy(CatalogView catalog, String user) {
     return catalog.list(JobEntry.KEYSPACE).stream().filter(job -> job.user().equals(user));
   }

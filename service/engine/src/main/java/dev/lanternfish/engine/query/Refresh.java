@@ -100,11 +100,17 @@ public final class Refresh implements Submitter, CarryOver {
             Sets.difference(present.get(), byLocation.keySet()),
             List.copyOf(
                 Maps.filterKeys(byLocation, file -> !present.get().contains(file)).values()));
+    List<CallSite> sites = withData ? plan().plan().callSites() : List.of();
     var pieces =
-        new ViewFiles.Pieces(madeLineage, made, !withData || isRepeatable(), decisions().toKeep());
+        new ViewFiles.Pieces(
+            madeLineage, made, sites.stream().allMatch(CallSite::repeats), decisions().toKeep());
     var refreshed =
         new RelationEntry.Stored(
-            view.refreshed(files.write(pieces), withData, scope.context().asker()));
+            view.refreshed(
+                files.write(pieces),
+                withData,
+                scope.context().asker(),
+                ViewReuse.of(bound.query(), sites)));
     scope.changeRelation(
         entry,
         latest -> {
@@ -126,11 +132,6 @@ public final class Refresh implements Submitter, CarryOver {
     long rows = all.stream().mapToLong(WrittenFile::rows).sum();
     Provenances.record(scope, entry.qualifiedName(), bound.query(), rows);
     return rows;
-  }
-
-  /** Whether computing its rows again would give the same answers. */
-  private boolean isRepeatable() {
-    return plan().plan().callSites().stream().allMatch(CallSite::repeats);
   }
 
   private List<WrittenFile> write() {

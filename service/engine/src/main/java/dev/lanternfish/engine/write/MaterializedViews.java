@@ -55,7 +55,8 @@ public final class MaterializedViews {
     String asker = files.earlierAsker(name, scope.ownAsker());
     relations.createStored(
         name,
-        new RelationEntry.Stored(new RelationEntry.Materialized(query, answers, null, true, asker)),
+        new RelationEntry.Stored(
+            new RelationEntry.Materialized(query, answers, null, true, asker, null)),
         query.columns().stream().map(ColumnDefinition::of).toList(),
         create.options());
     return Optional.of(scope.names().require(name));

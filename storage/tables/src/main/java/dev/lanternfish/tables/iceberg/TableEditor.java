@@ -79,7 +79,9 @@ public final class TableEditor {
       if (!option.equals(PARTITIONING)) {
         throw new SqlException(
             SqlState.INVALID_PARAMETER_VALUE,
-            "unrecognized parameter \"" + option + "\"; a table takes only partitioning");
+            "unrecognized parameter \""
+                + option
+                + "\"; a table takes only partitioning and auto_optimize");
       }
     }
     TableSchema schema = TableSchema.create(columns);
@@ -170,7 +172,7 @@ public final class TableEditor {
     return change(table, changes.removed(), changes.added());
   }
 
-  private String change(
+  String change(
       TableMetadata table,
       List<? extends ContentFile<?>> removed,
       List<? extends ContentFile<?>> added) {

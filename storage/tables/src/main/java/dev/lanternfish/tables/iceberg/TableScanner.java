@@ -27,7 +27,6 @@ import io.trino.parquet.metadata.BlockMetadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -143,8 +142,7 @@ public final class TableScanner implements Scanner {
                 .toList());
     for (FileScanTask task : tasks) {
       ScanSource.File file = file(task.file());
-      List<Split.DeleteFile> deletes =
-          task.deletes().stream().map(TableScanner::deleteFile).toList();
+      List<Split.DeleteFile> deletes = deletes(task);
       List<Integer> partitionFields = ours ? List.of() : partitionFields(task);
       // The ranges cover the whole file, so each row group is read once whatever the offsets say.
       long start = 0;
@@ -175,9 +173,32 @@ public final class TableScanner implements Scanner {
     if (split.following().isEmpty()) {
       return openFile(scan, split);
     }
-    Iterator<Split> files =
-        Iterators.concat(Iterators.singletonIterator(split), split.following().iterator());
-    return new ChainedPageSource(Iterators.transform(files, file -> openFile(scan, file)));
+    return chain(scan, Stream.concat(Stream.of(split), split.following().stream()).toList());
+  }
+
+  /** Reads whole files of one of our tables, in order. */
+  PageSource openWhole(Scan scan, List<FileScanTask> tasks) {
+    return chain(
+        scan,
+        tasks.stream()
+            .map(
+                task ->
+                    new Split(
+                        file(task.file()),
+                        0,
+                        task.length(),
+                        task.file().recordCount(),
+                        deletes(task)))
+            .toList());
+  }
+
+  private PageSource chain(Scan scan, List<Split> files) {
+    return new ChainedPageSource(
+        Iterators.transform(files.iterator(), file -> openFile(scan, file)));
+  }
+
+  private static List<Split.DeleteFile> deletes(FileScanTask task) {
+    return task.deletes().stream().map(TableScanner::deleteFile).toList();
   }
 
   private PageSource openFile(Scan scan, Split split) {

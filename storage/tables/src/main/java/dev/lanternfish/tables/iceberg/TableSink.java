@@ -61,6 +61,7 @@ public final class TableSink implements PageSink {
   private final TableMetadata table;
   private final TableSchema schema;
   private final boolean keepsIdentity;
+  private final boolean merges;
   private final FileNames names;
   private final Partitioner partitioner;
   private final Map<List<@Nullable Object>, OpenFile> open = new HashMap<>();
@@ -69,6 +70,17 @@ public final class TableSink implements PageSink {
   private long pages;
 
   public TableSink(Locations locations, MetadataFiles metadata, WriteTarget target) {
+    this(locations, metadata, target, false);
+  }
+
+  /** Writes the rows of one partition to one file, whose name says that it is merged. */
+  static TableSink ofMerge(Locations locations, MetadataFiles metadata, WriteTarget target) {
+    return new TableSink(locations, metadata, target, true);
+  }
+
+  private TableSink(
+      Locations locations, MetadataFiles metadata, WriteTarget target, boolean merges) {
+    this.merges = merges;
     Descriptor descriptor = Descriptor.of(target);
     this.locations = locations;
     table = metadata.table(descriptor.metadataLocation());
@@ -129,7 +141,7 @@ public final class TableSink implements PageSink {
 
   private final class OpenFile {
     private final List<@Nullable Object> key;
-    private final String uri = names.data(table);
+    private final String uri = merges ? names.merged(table) : names.data(table);
     private final List<Page> waiting = new ArrayList<>();
     private @Nullable ParquetFileWriter writer;
     private long retainedBytes;
@@ -149,7 +161,8 @@ public final class TableSink implements PageSink {
       retainedBytes += page.getRetainedSizeInBytes();
       if (!isWide()
           && (writer != null || retainedBytes >= WAITING_BYTES)
-          && write().writtenBytes() >= FILE_BYTES) {
+          && write().writtenBytes() >= FILE_BYTES
+          && !merges) {
         finish();
       }
     }

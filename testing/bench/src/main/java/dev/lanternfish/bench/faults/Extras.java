@@ -24,9 +24,23 @@ record Extras(Client.Work setUp, List<Repeated> repeated, List<Load.Step> inCalm
         new Repeated(
             Duration.ofSeconds(1),
             client -> new Editor(client).edit(client.oneOf(Editor.Kind.values())));
+    Feed feed = new Feed();
+    Repeated feeding = new Repeated(Duration.ofMillis(100), feed::insert);
     return new Extras(
-        Notes::fill,
+        sql -> {
+          Notes.fill(sql);
+          Feed.create(sql);
+        },
         List.of(
+            feeding,
+            feeding,
+            feeding,
+            feeding,
+            feeding,
+            feeding,
+            new Repeated(Duration.ofSeconds(1), feed::update),
+            new Repeated(Duration.ofSeconds(2), feed::check),
+            new Repeated(Duration.ofSeconds(20), feed::collect),
             editing,
             editing,
             new Repeated(longer, client -> new Editor(client).editInJob()),
@@ -38,6 +52,12 @@ record Extras(Client.Work setUp, List<Repeated> repeated, List<Load.Step> inCalm
             new Repeated(longer, client -> new Picker(client, quota).pickInJob()),
             new Repeated(brief, client -> new Accountant(client).buy())),
         List.of(
+            client -> {
+              feed.insert(client);
+              feed.update(client);
+              feed.collect(client);
+              feed.check(client);
+            },
             Extras::changeNotes,
             client -> new Picker(client, quota).pickInJob(),
             Extras::checkBooks));

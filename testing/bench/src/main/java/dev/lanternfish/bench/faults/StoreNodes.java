@@ -27,8 +27,8 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException;
 
-/** A real MinIO of four nodes, which survives the loss of one. The cluster talks to the first. */
-final class StoreNodes implements AutoCloseable {
+/** A real MinIO. One of four nodes survives the loss of one. The cluster talks to the first. */
+public final class StoreNodes implements AutoCloseable {
   static final int COUNT = 4;
 
   private static final String BUCKET = "lanternfish";
@@ -38,7 +38,7 @@ final class StoreNodes implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofSeconds(90);
 
   /** What the cluster's nodes need to use it. */
-  static final Map<String, String> ENVIRONMENT =
+  public static final Map<String, String> ENVIRONMENT =
       Map.of(
           "AWS_ACCESS_KEY_ID",
           KEY,
@@ -55,6 +55,10 @@ final class StoreNodes implements AutoCloseable {
   private final Map<Integer, Process> running = new TreeMap<>();
 
   StoreNodes(Path program, Path dir, String address) throws IOException {
+    this(program, dir, address, COUNT);
+  }
+
+  public StoreNodes(Path program, Path dir, String address, int count) throws IOException {
     this.program = program;
     this.dir = Files.createDirectories(dir);
     // Below the ports of outgoing connections, so that a restart finds its own free.
@@ -62,13 +66,13 @@ final class StoreNodes implements AutoCloseable {
         .ints(1000, 8000, 10_000)
         .distinct()
         .filter(port -> isFree(address, port))
-        .limit(COUNT)
+        .limit(count)
         .forEach(port -> urls.add(URI.create("http://" + address + ":" + port)));
   }
 
   /** Starts the nodes, and returns the place of an empty bucket. */
-  NodeConfig.Store start() throws IOException, InterruptedException {
-    for (int node = 0; node < COUNT; node++) {
+  public NodeConfig.Store start() throws IOException, InterruptedException {
+    for (int node = 0; node < urls.size(); node++) {
       launch(node);
     }
     for (URI url : urls) {
@@ -96,8 +100,9 @@ final class StoreNodes implements AutoCloseable {
                 "server",
                 "--address=" + urls.get(node).getAuthority(),
                 "--certs-dir=" + dir.resolve("certs")));
-    for (int drive = 0; drive < COUNT; drive++) {
-      command.add(urls.get(drive) + dir.resolve("drive-" + drive).toString());
+    for (int drive = 0; drive < urls.size(); drive++) {
+      command.add(
+          (urls.size() == 1 ? "" : urls.get(drive)) + dir.resolve("drive-" + drive).toString());
     }
     ProcessBuilder process =
         new ProcessBuilder(command)

@@ -1,0 +1,50 @@
+package dev.lanternfish.tables;
+
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.tables.iceberg.FileMerger;
+import dev.lanternfish.tables.iceberg.MergePolicy;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.iceberg.FileScanTask;
+
+/** Merges some of a table's small or marked files, in a commit that other writers may take back. */
+public final class AutomaticMerge {
+  private AutomaticMerge() {}
+
+  /**
+   * @param quiet as in {@link MergePolicy#choose}
+   * @param allowed is asked about the snapshot, and again about the catalog that the commit follows
+   * @return false if there was nothing to merge
+   * @throws ConflictException if it is not allowed, or another writer changed one of the files
+   *     first
+   */
+  public static boolean run(
+      Tables tables, TableName name, boolean quiet, Predicate<CatalogSnapshot> allowed) {
+    Consumer<CatalogSnapshot> check =
+        catalog -> {
+          if (!allowed.test(catalog)) {
+            throw ConflictException.on(name);
+          }
+        };
+    try (Transaction transaction = tables.begin()) {
+      check.accept(transaction.catalog());
+      Table table = transaction.table(name).orElseThrow(() -> ConflictException.on(name));
+      List<List<FileScanTask>> groups = MergePolicy.choose(table.metadata(), table.tasks(), quiet);
+      if (groups.isEmpty()) {
+        return false;
+      }
+
+      FileMerger merger = tables.storage().merger();
+      transaction.replace(
+          name,
+          groups.stream().flatMap(List::stream).map(task -> task.file().location()).toList(),
+          groups.stream()
+              .map(group -> merger.merge(table.source(), table.rewriteTarget(), group))
+              .toList());
+      transaction.require(check);
+      transaction.commitMerge(name);
+      return true;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.lanternfish.tables.iceberg;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.spi.PageSink;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.WrittenFile;
+import io.trino.spi.connector.SourcePage;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * Copies the rows of several data files into one, on the calling thread, and keeps their identity.
+ */
+public record FileMerger(Locations locations, MetadataFiles metadata, TableScanner scanner) {
+  /**
+   * Also records the inputs, for {@link Merges}.
+   *
+   * @param target takes the rows' identity too
+   */
+  @SuppressWarnings("ThreadPriorityCheck")
+  public WrittenFile merge(ScanSource.Table source, WriteTarget target, List<FileScanTask> inputs) {
+    TableMetadata table = metadata.table(source.metadataLocation());
+    List<Integer> columns =
+        IntStream.concat(
+                IntStream.range(0, source.columns().size()),
+                IntStream.of(Scan.FIRST_FILE, Scan.FIRST_POSITION))
+            .boxed()
+            .toList();
+    WrittenFile merged;
+    try (PageSource rows = scanner.openWhole(new Scan(source, columns, null), inputs);
+        PageSink sink = TableSink.ofMerge(locations, metadata, target)) {
+      for (SourcePage page = rows.next(); page != null; page = rows.next()) {
+        sink.append(page.getPage());
+        // Sessions share this virtual thread's carrier, and come first.
+        Thread.yield();
+      }
+      merged = requireNonNull(Iterables.getOnlyElement(sink.finish()));
+    }
+
+    long expected = inputs.stream().mapToLong(FileMerger::liveRows).sum();
+    checkState(merged.rows() == expected, "merged %s rows of %s", merged.rows(), expected);
+    Merges.record(metadata, table, TableEditor.dataFile(table, merged), inputs);
+    return merged;
+  }
+
+  private static long liveRows(FileScanTask task) {
+    return task.file().recordCount()
+        - task.deletes().stream().mapToLong(DeleteFile::recordCount).sum();
+  }
+}

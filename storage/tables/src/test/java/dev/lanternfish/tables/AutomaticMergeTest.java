@@ -1,0 +1,206 @@
+package dev.lanternfish.tables;
+
+import static dev.lanternfish.tables.Warehouse.T;
+import static dev.lanternfish.tables.Warehouse.column;
+import static dev.lanternfish.tables.Warehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.store.InMemoryStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A merge changes no row, and fails no transaction that began before it. */
+class AutomaticMergeTest {
+  private final InMemoryStore store = new InMemoryStore();
+  private final Warehouse user = new Warehouse(store);
+  private final Warehouse leader = new Warehouse(store);
+  private long nextId;
+
+  @BeforeEach
+  void createTable() {
+    user.create("", column("id", SqlType.BIGINT));
+    for (int i = 0; i < 4; i++) {
+      user.insert(newRows());
+    }
+  }
+
+  private List<List<Object>> newRows() {
+    return List.of(row(nextId++), row(nextId++), row(nextId++));
+  }
+
+  private boolean merge() {
+    return AutomaticMerge.run(leader.tables, T, true, _ -> true);
+  }
+
+  /** Marks the row, or removes its file and writes the file's other rows again. */
+  private void delete(Transaction transaction, long id, boolean byMarking) {
+    Table table = transaction.table(T).orElseThrow();
+    List<List<Object>> all =
+        user.read(new Scan(table.source(), List.of(0, Scan.FILE_PATH, Scan.ROW_POSITION), null));
+    List<Object> victim =
+        all.stream().filter(row -> row.getFirst().equals(id)).findAny().orElseThrow();
+    String file = (String) victim.get(1);
+    List<List<Object>> others =
+        all.stream()
+            .filter(row -> row != victim && row.get(1).equals(file))
+            .map(row -> row.subList(0, 1))
+            .toList();
+    if (byMarking && !others.isEmpty()) {
+      transaction.replace(
+          T, List.of(), Map.of(file, new int[] {((Long) victim.get(2)).intValue()}), List.of());
+    } else {
+      transaction.replace(T, List.of(file), user.write(table, others));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletionCommitsThoughItsFileWasMergedTwice(boolean byMarking) {
+    user.commit(earlier -> delete(earlier, 3, true));
+
+    user.commit(
+        transaction -> {
+          delete(transaction, 4, byMarking);
+          for (int i = 0; i < 2; i++) {
+            leader.insert(newRows());
+            assertThat(merge()).isTrue();
+            assertThat(leader.table().files()).hasSize(1);
+          }
+        });
+
+    assertThat(user.read())
+        .hasSize(16)
+        .doesNotHaveDuplicates()
+        .doesNotContain(row(3L))
+        .doesNotContain(row(4L));
+  }
+
+  @Test
+  void anUpsertIsFailedOnlyByRowsThatAreReallyNew() {
+    user.commit(earlier -> delete(earlier, 5, false));
+    try (Transaction first = user.tables.begin();
+        Transaction second = user.tables.begin()) {
+      for (Transaction upsert : List.of(first, second)) {
+        upsert.relyOnAbsence(T, List.of(Set.of(0)));
+        user.insert(upsert, List.of(row(5L)));
+      }
+
+      assertThat(merge()).isTrue();
+      first.commit();
+      assertThat(merge()).isTrue();
+
+      assertThatThrownBy(second::commit).isInstanceOf(ConflictException.class);
+    }
+    assertThat(user.read()).hasSize(12);
+  }
+
+  @Test
+  void whatMustHaveSeenEveryRowCommitsAfterAMerge() {
+    user.commit(
+        transaction -> {
+          transaction.alterColumn(T, "id", column("key", SqlType.BIGINT));
+          assertThat(merge()).isTrue();
+        });
+    assertThat(user.read()).hasSize(12);
+
+    user.commit(
+        transaction -> {
+          transaction.noteRead(T);
+          assertThat(merge()).isTrue();
+          transaction.refresh();
+          transaction.truncate(T);
+        });
+    assertThat(user.read()).isEmpty();
+  }
+
+  @Test
+  void aMergeDoesNotHideNewRowsFromATruncation() {
+    try (Transaction transaction = user.tables.begin()) {
+      transaction.truncate(T);
+      // The insert lands while the merge runs.
+      var inserted = new AtomicBoolean();
+      AutomaticMerge.run(
+          leader.tables,
+          T,
+          true,
+          _ -> {
+            if (!inserted.getAndSet(true)) {
+              user.insert(newRows());
+            }
+            return true;
+          });
+
+      assertThatThrownBy(transaction::commit).isInstanceOf(ConflictException.class);
+    }
+    assertThat(user.read()).hasSize(15);
+  }
+
+  private record Open(
+      Transaction transaction, List<List<Object>> added, List<List<Object>> deleted) {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void randomHistoriesLeaveExactlyTheCommittedRows(int seed) {
+    var random = new Random(seed);
+    int deleters = 1 + seed % 3;
+    List<List<Object>> expected = new ArrayList<>(user.read());
+    List<Open> open = new ArrayList<>();
+
+    for (int step = 0; step < 150; step++) {
+      while (open.size() < deleters) {
+        open.add(new Open(user.tables.begin(), new ArrayList<>(), new ArrayList<>()));
+      }
+      Open one = open.get(random.nextInt(deleters));
+      try {
+        switch (random.nextInt(9)) {
+          case 0, 1 -> AutomaticMerge.run(leader.tables, T, random.nextBoolean(), _ -> true);
+          case 2 -> {
+            List<List<Object>> rows = newRows();
+            leader.insert(rows);
+            expected.addAll(rows);
+          }
+          case 3 -> {
+            List<List<Object>> rows = newRows();
+            user.insert(one.transaction, rows);
+            one.added.addAll(rows);
+          }
+          case 4, 5 -> {
+            List<List<Object>> seen = user.read(one.transaction);
+            one.deleted.add(seen.get(random.nextInt(seen.size())));
+            delete(one.transaction, (Long) one.deleted.getLast().getFirst(), random.nextBoolean());
+          }
+          case 6 -> one.transaction.refresh();
+          case 7 -> user.tables.vacuum(user.table(), Duration.ZERO);
+          default -> {
+            one.transaction.commit();
+            expected.addAll(one.added);
+            one.deleted.forEach(
+                row -> assertThat(expected.remove(row)).as("deleted once").isTrue());
+            open.remove(one);
+            one.transaction.close();
+          }
+        }
+      } catch (ConflictException e) {
+        assertThat(deleters).as("only another writer's deletion may conflict").isGreaterThan(1);
+        open.remove(one);
+        one.transaction.close();
+      }
+      // A new node has nothing cached, so it notices a file that was collected too soon.
+      Warehouse reader = step % 10 == 9 ? new Warehouse(store) : leader;
+      assertThat(reader.read()).as("step " + step).containsExactlyInAnyOrderElementsOf(expected);
+    }
+    open.forEach(each -> each.transaction.close());
+  }
+}
