@@ -2,7 +2,7 @@
 
 Status: fixed
 Found by: an independent tester (a model), on collected lists
-Test: `CollectedListsTest.listsOverTheSameRowsAgreeWithEachOtherAndWithTheNextRun`, `CollectedListsTest.descriptionsThatCannotBePairedAreRefused`
+Test: `CollectedListsTest.sortedLabelsOfRowsThatAWindowPicksAreBoughtOnce`, `CollectedListsTest.listsOverTheSameRowsAgreeWithEachOtherAndWithTheNextRun`, `CollectedListsTest.descriptionsThatCannotBePairedAreRefused`
 
 The fix of [Z534](Z534-labels-and-descriptions-paired-at-random.md) broke the ties of a list and of a sort, but not those of a window beneath them. Each subquery numbered tied rows as they came, so labels got other rows' descriptions and ids, and each run paid again.
 A recursion's rows are numbered as they arrive, and that number passed for an order, so the refusal missed it.

@@ -46,7 +46,8 @@ public final class BreakListTies {
   public static Rel apply(Rel rel) {
     CollectedLists lists = new CollectedLists(rel);
     if (!lists.reachAQuestion()
-        || SharedQueries.nodes(rel).stream().allMatch(node -> withTies(node).isEmpty())) {
+        || SharedQueries.nodes(rel).stream()
+            .allMatch(node -> withTies(node).isEmpty() && !(node instanceof Rel.Window))) {
       return rel;
     }
     var rule = new BreakListTies();
@@ -85,11 +86,14 @@ public final class BreakListTies {
   }
 
   private Rel order(Rel node) {
-    Set<Variable> lists = withTies(node);
-    if (lists.isEmpty()) {
+    if (CollectedLists.collectedBy(node).isEmpty()) {
       return node;
     }
     Rel collector = Rels.mapInputs(node, this::orderWindows);
+    Set<Variable> lists = withTies(collector);
+    if (lists.isEmpty()) {
+      return collector;
+    }
     return collector instanceof Rel.Aggregate aggregate
         ? orderGroups(aggregate, lists)
         : orderFrames((Rel.Window) collector, lists);

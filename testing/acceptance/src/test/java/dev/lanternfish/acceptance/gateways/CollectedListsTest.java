@@ -300,6 +300,16 @@ class CollectedListsTest {
   }
 
   @Test
+  void sortedLabelsOfRowsThatAWindowPicksAreBoughtOnce() throws Exception {
+    sql.run("SET model_cache = 'on'");
+    for (int run = 0; run < 4; run++) {
+      sql.run("SELECT ai_classify('a', ARRAY(SELECT DISTINCT ON (id % 3) n FROM scattered))");
+    }
+
+    assertThat(cluster.gateway().stats().arrivals).isOne();
+  }
+
+  @Test
   void aWindowsListAgreesWithASubquerys() throws Exception {
     List<String> row =
         sql.rows(
