@@ -1,5 +1,7 @@
 package dev.lanternfish.cluster;
 
+import dev.lanternfish.net.Peer;
+import java.util.concurrent.Executor;
 import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.core.model.Route;
 import java.util.List;
@@ -62,6 +64,16 @@ public interface Membership {
 
   /** Counts answers that this node has stored, since a gateway with large ones gets more owners. */
   default void noteAnswers(String gateway, long bytes) {}
+
+  /**
+   * Has one of this node's threads watched. While it neither starts tasks nor computes, the node
+   * counts as waiting for the resource, and may be found slow.
+   */
+  default void watch(Resource resource, Executor thread) {}
+
+  default boolean isSlow(Peer worker) {
+    return member(worker.name()).filter(Member::isSlow).isPresent();
+  }
 
   default Optional<Member> member(String name) {
     return members().stream().filter(member -> member.name().equals(name)).findAny();

@@ -201,6 +201,7 @@ final class LeaderTerm {
     if (now - lastReview >= SECOND) {
       lastReview = now;
       accountants.values().forEach(Accountant::review);
+      roster.reviewStalls(accountants.values().stream().map(Accountant::owners).toList(), now);
     }
     if (catalogInForce < ledger.catalogVersion()
         && accountants.values().stream()

@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.leader;
 
+import java.util.function.Predicate;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.RECONNECT;
 import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
@@ -14,10 +15,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Who the leader takes to be alive. */
+/** Who the leader takes to be alive, and who to be slow. */
 final class Roster {
   private static final class Entry {
+    /** As it describes itself, which is never as slow. */
     final Member member;
+
     final long since;
     NodeLoad load = NodeLoad.NONE;
     List<String> unreachable = List.of();
@@ -32,11 +35,13 @@ final class Roster {
   }
 
   private final Map<String, Entry> byName = new TreeMap<>();
+  private final SlowWorkers slowWorkers;
   private long changes;
 
   /** Starts with a predecessor's members, each of which gets the full time to be heard. */
   Roster(List<Member> inherited, long now) {
-    inherited.forEach(member -> byName.put(member.name(), new Entry(member, NEVER, now + SILENCE)));
+    slowWorkers = new SlowWorkers(inherited, now);
+    inherited.forEach(member -> byName.put(member.name(), new Entry(member.withSlowedBy(null), NEVER, now + SILENCE)));
   }
 
   /** Whether a member was heard a moment ago, and is not just waiting to be dropped. */
@@ -55,11 +60,12 @@ final class Roster {
   }
 
   void heard(Heartbeat beat, long now) {
+    slowWorkers.heard(beat, now);
     Entry entry = byName.get(beat.member().name());
     if (entry == null || !entry.member.equals(beat.member())) {
       entry = new Entry(beat.member(), now, now);
       byName.put(beat.member().name(), entry);
-      changes++;
+      membersChanged(now);
     }
     if (!entry.unreachable.equals(beat.unreachable())) {
       entry.unreachable = beat.unreachable();
@@ -84,8 +90,24 @@ final class Roster {
 
   void dropSilent(long now) {
     if (byName.values().removeIf(entry -> entry.deadline < now)) {
+      membersChanged(now);
+    }
+  }
+
+  private void membersChanged(long now) {
+    changes++;
+    slowWorkers.membersChanged(peers(_ -> true), peers(Member::isActiveWorker), now);
+  }
+
+  /** To be called about once a second, with each gateway's owners. */
+  void reviewStalls(List<List<Peer>> owners, long now) {
+    if (slowWorkers.review(peers(Member::isActiveWorker), owners, now)) {
       changes++;
     }
+  }
+
+  private List<Peer> peers(Predicate<Member> which) {
+    return byName.values().stream().map(entry -> entry.member).filter(which).map(Member::peer).toList();
   }
 
   /** Grows with each change that can alter the members or a deal. */
@@ -94,12 +116,12 @@ final class Roster {
   }
 
   List<Member> members() {
-    return byName.values().stream().map(entry -> entry.member).toList();
+    return byName.values().stream().map(entry -> slowWorkers.judged(entry.member)).toList();
   }
 
   List<OwnerChoice.Candidate> candidates() {
     return byName.values().stream()
-        .filter(entry -> entry.member.isActiveWorker())
+        .filter(entry -> slowWorkers.judged(entry.member).isActiveWorker())
         .map(e -> new OwnerChoice.Candidate(e.member.peer(), e.since, e.unreachable))
         .toList();
   }

@@ -1,5 +1,7 @@
 package dev.lanternfish.cluster.node;
 
+import java.util.concurrent.Executor;
+import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
@@ -162,6 +164,11 @@ public final class ControlNode implements Cluster, Membership {
   /** Completes if this node can never be a member again, so that it must be started anew. */
   public CompletableFuture<SqlException> stranded() {
     return follower.stranded().copy();
+  }
+
+  @Override
+  public void watch(Resource resource, Executor thread) {
+    follower.stalls().watch(resource, thread);
   }
 
   @Override

@@ -38,6 +38,7 @@ final class Follower implements LeaderSearch.Listener {
   private final Runnable onViewChange;
   private final Allowances allowances;
   private final LeaderSearch search;
+  private final StallMeter stalls;
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private final CompletableFuture<SqlException> stranded = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -69,6 +70,7 @@ final class Follower implements LeaderSearch.Listener {
     this.load = load;
     this.onViewChange = onViewChange;
     this.allowances = new Allowances(environment::now);
+    this.stalls = new StallMeter(environment);
     this.search = new LeaderSearch(environment, self, log, office, this);
     this.lastContact = environment.now();
   }
@@ -84,6 +86,10 @@ final class Follower implements LeaderSearch.Listener {
   Allowances allowances() {
     return allowances;
   }
+
+  StallMeter stalls() {
+ return stalls;
+}
 
   LeaderSearch search() {
     return search;
@@ -133,6 +139,7 @@ final class Follower implements LeaderSearch.Listener {
   }
 
   void tick() {
+    stalls.tick();
     if (isDraining() && !search.hearsLeader()) {
       drained.complete(null);
     }
@@ -156,6 +163,7 @@ final class Follower implements LeaderSearch.Listener {
     boolean wasHearing = search.hearsLeader();
     adopted = renewal.ledger();
     lastAnswered = renewal.askedAt();
+    stalls.answered(renewal.askedAt());
     stampedBy = from;
     stamp = renewal.stamp();
     boolean wasLeased = leased;
@@ -262,6 +270,7 @@ final class Follower implements LeaderSearch.Listener {
         Math.min(adopted, allowances.oldestUndeliveredLedger()),
         awaitedCatalogs.isEmpty() ? 0 : awaitedCatalogs.lastKey(),
         allowances.unreachable(),
-        usage);
+        usage,
+ stalls.totals());
   }
 }

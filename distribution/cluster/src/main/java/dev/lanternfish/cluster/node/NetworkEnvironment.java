@@ -1,5 +1,7 @@
 package dev.lanternfish.cluster.node;
 
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -52,6 +54,7 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
   private final RpcServer rpc;
   private final ObjectStore store;
   private final EventLoop thread;
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long origin = System.nanoTime();
 
   /** Real threads, since virtual ones wait their turn behind whatever statements compute. */
@@ -91,6 +94,11 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
   @Override
   public long now() {
     return System.nanoTime() - origin;
+  }
+
+  @Override
+  public long cpuNanos(Thread watched) {
+    return threads.getThreadCpuTime(watched.threadId());
   }
 
   @Override

@@ -11,6 +11,9 @@ public interface Environment {
   /** Nanoseconds on this node's monotonic clock, never negative. Any thread may ask. */
   long now();
 
+  /** How long one of this node's threads has run on a core. */
+  long cpuNanos(Thread thread);
+
   /** Runs a task on the control thread, which runs all of the control plane. Any thread may ask. */
   void execute(Runnable task);
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.protocol;
 
+import dev.lanternfish.cluster.Resource;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -37,6 +38,7 @@ public sealed interface Message {
    *     else {@code adopted}
    * @param wantedCatalog a catalog version whose quotas someone on the node waits for
    * @param unreachable the gateways that it cannot reach
+   * @param stalls the nanoseconds for which its machine has kept it waiting, since it started
    */
   record Heartbeat(
       long askedAt,
@@ -51,7 +53,8 @@ public sealed interface Message {
       long settled,
       long wantedCatalog,
       List<String> unreachable,
-      Map<String, PermitUsage> usage)
+      Map<String, PermitUsage> usage,
+ Map<Resource, Long> stalls)
       implements Message {}
 
   /**

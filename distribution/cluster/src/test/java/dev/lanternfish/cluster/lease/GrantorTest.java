@@ -44,6 +44,11 @@ class GrantorTest implements Environment {
   }
 
   @Override
+  public long cpuNanos(Thread thread) {
+ throw new UnsupportedOperationException();
+}
+
+  @Override
   public void execute(Runnable task) {
     task.run();
   }

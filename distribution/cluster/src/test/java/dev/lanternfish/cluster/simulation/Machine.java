@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.simulation;
 
+import java.util.function.LongSupplier;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.net.Peer;
@@ -20,6 +21,12 @@ final class Machine {
 
   /** What each packet to or from the gateway takes at least. */
   long distance;
+
+  /** Until then, its disk takes 0.1 to 1 s for anything. */
+  long slowDiskUntil;
+
+  /** Until then, 15% of the packets between it and other nodes are lost. */
+  long lossyUntil;
 
   /** If set, its next process is pointed at this and not at the cluster's store. */
   InMemoryStore copyOfStore;
@@ -58,6 +65,19 @@ final class Machine {
       node = new Node(world, this, new Member(peer, role, Member.State.ACTIVE, 0, 0));
       world.onStart(node);
     }
+  }
+
+  /** Lets its process run and pauses it, by turns, until then. */
+  void stutter(LongSupplier runs, LongSupplier pauses, long until) {
+    world.time.after(
+        runs.getAsLong(),
+        () -> {
+          long pause = Math.min(pauses.getAsLong(), until - world.time.now());
+          if (pause > 0) {
+            node.pause(pause);
+            world.time.after(pause, () -> stutter(runs, pauses, until));
+          }
+        });
   }
 
   /** The next process starts on another host. */

@@ -64,7 +64,7 @@ final class Network {
   void send(Node from, Peer to, Message message) {
     observer.accept(message);
     Machine target = machines.get(to.name());
-    long held = held(from.machine, target);
+    long held = held(from.machine, target) + retransmissions(from.machine, target);
     if (time.now() >= erraticUntil) {
       // Half of what a long cut holds back is lost with its connection.
       if (held < 2 * SECOND || time.chance(0.5)) {
@@ -89,6 +89,15 @@ final class Network {
   private void reset(Node node, Peer peer, long delay) {
     node.after(
         delay, () -> node.control.connectionLost(peer, new PeerLostException(peer, "reset")));
+  }
+
+  /** TCP sends a lost packet again after 200 ms, and then waits twice as long each time. */
+  private long retransmissions(Machine from, Machine to) {
+    long delay = 0;
+    while (from != to && time.now() < Math.max(from.lossyUntil, to.lossyUntil) && time.chance(0.15)) {
+      delay = 2 * delay + 200 * MILLISECOND;
+    }
+    return delay;
   }
 
   private long held(Machine from, Machine to) {
@@ -156,7 +165,7 @@ final class Network {
               0,
               0,
               List.of(),
-              Map.of()));
+              Map.of(), Map.of()));
     }
   }
 
@@ -200,6 +209,6 @@ final class Network {
         beat.settled(),
         beat.wantedCatalog(),
         beat.unreachable(),
-        usage);
+        usage, beat.stalls());
   }
 }

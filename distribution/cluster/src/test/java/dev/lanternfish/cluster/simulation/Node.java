@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.simulation;
 
+import dev.lanternfish.cluster.Resource;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.cluster.protocol.Timing.TICK;
@@ -57,7 +58,16 @@ final class Node implements Environment {
             this::quotas,
             world.ownerCount,
             () -> NodeLoad.NONE);
+    control.watch(Resource.DISK, this::useDisk);
     after(0, this::tick);
+  }
+
+  private void useDisk(Runnable task) {
+    if (world.time.now() < machine.slowDiskUntil) {
+      after(world.time.between(100 * MILLISECOND, SECOND), task);
+    } else {
+      task.run();
+    }
   }
 
   boolean isAlive() {
@@ -100,6 +110,11 @@ final class Node implements Environment {
   public long now() {
     return clockOrigin + world.time.now() + (long) (world.time.now() * drift);
   }
+
+  @Override
+  public long cpuNanos(Thread thread) {
+ return 0;
+}
 
   @Override
   public void execute(Runnable task) {

@@ -72,7 +72,7 @@ final class ElasticStage {
       throw new IllegalStateException("a task that has ended asked for a split");
     }
     awaitsTurn = false;
-    reader.fed &= !stage.splits.isEmpty() && !statement.workers.isDraining(placement.node);
+    reader.fed &= !stage.splits.isEmpty() && statement.workers.takesSplits(placement.node);
     if (!reader.fed) {
       return null;
     }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class OpenPiece {
   record Unsaved(Report lastReport, CompletableFuture<Long> savedIn) {}
 
+  private static final int WORK_PER_PATIENCE = 10;
+
   final Placement placement;
   final Coverage.Line line;
   final List<Unit> units = new ArrayList<>();
@@ -36,6 +38,9 @@ final class OpenPiece {
   /** Set once its task has ended, while it waits for its outcomes to be saved. */
   @Nullable Unsaved unsaved;
 
+  /** When its worker was last seen not to be slow. */
+  long healthyAtNanos = startNanos;
+
   OpenPiece(Placement placement, Coverage.Line line, boolean fed) {
     this.placement = placement;
     this.line = line;
@@ -45,6 +50,11 @@ final class OpenPiece {
   /** That of its first unit. */
   int position() {
     return units.getFirst().position();
+  }
+
+  /** The more work a move would lose, the longer its slow worker is given to recover. */
+  boolean isWorthMoving(long now) {
+    return unsaved == null && WORK_PER_PATIENCE * (now - healthyAtNanos) > healthyAtNanos - startNanos;
   }
 
   long rows() {

@@ -116,6 +116,7 @@ final class PieceStage {
   /** Opens the pieces that have both a unit and a lane. The caller starts them. */
   List<OpenPiece> openPieces(List<Peer> nodes, Placement.Splits splits) {
     breadth.observe(open.stream().flatMap(piece -> piece.report().stream()).toList());
+    takeBackFromSlowWorkers();
     int alreadyOpen = open.size();
     for (Coverage.Line line : Coverage.Line.values()) {
       if (!(coverage.peek(line).orElse(null) instanceof Unit next)) {
@@ -143,6 +144,20 @@ final class PieceStage {
       limited.allow(open);
     }
     return List.copyOf(open.subList(alreadyOpen, open.size()));
+  }
+
+  /** Units that were lost before stay: they may be what makes each of their workers slow. */
+  private void takeBackFromSlowWorkers() {
+    long now = System.nanoTime();
+    for (OpenPiece piece : List.copyOf(open)) {
+      if (!statement.workers.isSlow(piece.placement.node)) {
+        piece.healthyAtNanos = now;
+      } else if (piece.line != Coverage.Line.LOST && piece.isWorthMoving(now)) {
+        piece.placement.stop();
+        open.remove(piece);
+        coverage.giveBack(piece.units, Coverage.Line.LOST);
+      }
+    }
   }
 
   /** Under a LIMIT the units go in order, and every lost one comes before the fresh ones. */
@@ -235,7 +250,7 @@ final class PieceStage {
           (limited == null
                   ? coverage.peek(piece.line).isPresent()
                   : nextFollows(piece.line, piece.units))
-              && !statement.workers.isDraining(piece.placement.node)
+              && statement.workers.takesSplits(piece.placement.node)
               && !isRipe(piece, request);
       if (piece.fed) {
         piece.units.add(coverage.take(piece.line));

@@ -65,7 +65,7 @@ final class Workers {
         .anyMatch(blame -> blame.isNewerThan(desperate ? IF_NO_OTHER : blame.lasts()));
   }
 
-  /** Also those that are draining, or that it may not use. */
+  /** Also those that are draining or slow, or that it may not use. */
   Set<Peer> all() {
     return membership.members().stream()
         .filter(member -> member.role() == Member.Role.WORKER)
@@ -75,6 +75,15 @@ final class Workers {
 
   int active() {
     return membership.activeWorkers().size();
+  }
+
+  /** Whether a task on that node may be given further splits. */
+  boolean takesSplits(Peer peer) {
+    return !isDraining(peer) && !isSlow(peer);
+  }
+
+  boolean isSlow(Peer peer) {
+    return membership.isSlow(peer);
   }
 
   boolean isDraining(Peer peer) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.cluster.Resource;
 import com.google.common.collect.Lists;
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.calls.wire.CallKey;
@@ -53,6 +54,7 @@ public final class DiskAnswers implements AnswerDisk {
             store,
             local,
             () -> node.loop().execute(() -> indexListener.accept(local.index.generation())));
+    node.membership().watch(Resource.DISK, thread);
   }
 
   @Override

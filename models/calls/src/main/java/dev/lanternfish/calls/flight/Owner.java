@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.cluster.Resource;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.batch.Delivery;
@@ -69,6 +70,7 @@ public final class Owner {
     this.flusher = flusher;
     this.parts = parts;
     this.accounts = accounts;
+    cluster.membership().watch(Resource.PROCESSOR, loop);
     resources.storage().pursues(flights.byKey);
     room = new Room(resources.memoryBytes(), resources.spool());
     services =

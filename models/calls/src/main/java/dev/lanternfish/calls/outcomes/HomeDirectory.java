@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * and given it up. If a home is lost instead, its shards are free only in the next epoch.
  */
 public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
-  /** A home that answers no request to save for so long counts as lost. */
+  /** A home is lost if for so long it answers no request to save, or is slow and has shards. */
   private static final long PATIENCE = SECONDS.toNanos(10);
 
   private static final long RETRY_AFTER = MILLISECONDS.toNanos(200);
@@ -43,6 +43,9 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
 
     boolean handingOver;
     boolean lost;
+
+    /** Null unless its worker is slow. */
+    @Nullable Long slowSince;
 
     Seat(Messages.HomeId id, Peer worker, CacheNamespace namespace) {
       this.id = id;
@@ -215,6 +218,7 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
   synchronized boolean review() {
     noteLostWorkers();
     for (Seat seat : List.copyOf(seats)) {
+      fenceIfTooSlow(seat);
       if (!seat.lost && !seat.handingOver && !misplaced(seat).isEmpty()) {
         seat.handingOver = true;
         // The home goes on serving during the first save, which leaves little for the second.
@@ -222,6 +226,17 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
       }
     }
     return !closed;
+  }
+
+  /** A home that answers, but never saves in time, would keep every call in its shards waiting. */
+  private void fenceIfTooSlow(Seat seat) {
+    if (seat.shards.isEmpty() || !node.membership.isSlow(seat.worker)) {
+      seat.slowSince = null;
+    } else if (seat.slowSince == null) {
+      seat.slowSince = node.loop.nanos();
+    } else {
+      seat.lost |= node.loop.nanos() - seat.slowSince > PATIENCE;
+    }
   }
 
   private BitSet misplaced(Seat seat) {
