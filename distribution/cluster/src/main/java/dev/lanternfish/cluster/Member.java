@@ -1,7 +1,7 @@
 package dev.lanternfish.cluster;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.net.Peer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A live node.
@@ -9,7 +9,8 @@ import dev.lanternfish.net.Peer;
  * @param sqlPort 0 on a worker
  * @param slowedBy null unless it is slow
  */
-public record Member(Peer peer, Role role, State state, int sqlPort, int httpPort, @Nullable Resource slowedBy) {
+public record Member(
+    Peer peer, Role role, State state, int sqlPort, int httpPort, @Nullable Resource slowedBy) {
   public enum Role {
     COORDINATOR,
     WORKER
@@ -43,7 +44,8 @@ public record Member(Peer peer, Role role, State state, int sqlPort, int httpPor
   public Member withSlowedBy(@Nullable Resource cause) {
     return state == State.DRAINING || cause == slowedBy
         ? this
-        : new Member(peer, role, cause == null ? State.ACTIVE : State.SLOW, sqlPort, httpPort, cause);
+        : new Member(
+            peer, role, cause == null ? State.ACTIVE : State.SLOW, sqlPort, httpPort, cause);
   }
 
   public Member draining() {

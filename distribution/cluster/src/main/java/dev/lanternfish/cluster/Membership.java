@@ -1,13 +1,13 @@
 package dev.lanternfish.cluster;
 
-import dev.lanternfish.net.Peer;
-import java.util.concurrent.Executor;
 import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.core.model.Route;
+import dev.lanternfish.net.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -70,6 +70,11 @@ public interface Membership {
    * counts as waiting for the resource, and may be found slow.
    */
   default void watch(Resource resource, Executor thread) {}
+
+  /** Whether its machine has kept this node waiting for much of the last seconds. */
+  default boolean isStalling() {
+    return false;
+  }
 
   default boolean isSlow(Peer worker) {
     return member(worker.name()).filter(Member::isSlow).isPresent();

@@ -5,6 +5,7 @@ import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.model.Pool;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Members and leases that all nodes share in memory. It has no thread and reads no clock, so it
@@ -33,6 +35,12 @@ public class FakeCluster {
 
   public void leave(Member member) {
     members.remove(member);
+    changed();
+  }
+
+  /** As the leader does when it finds a worker slow, or with no cause, recovered. */
+  public void setSlowedBy(Member worker, @Nullable Resource cause) {
+    members.replaceAll(each -> each.peer().equals(worker.peer()) ? each.withSlowedBy(cause) : each);
     changed();
   }
 
@@ -58,6 +66,10 @@ public class FakeCluster {
     return Optional.of(activeWorkers().stream().map(Member::peer).toList())
         .filter(owners -> !owners.isEmpty())
         .map(ShardAssignment::new);
+  }
+
+  protected boolean isStalling(Member node) {
+    return false;
   }
 
   protected Permits permits(Member owner, String gateway) {
@@ -94,6 +106,11 @@ public class FakeCluster {
     @Override
     public void onChange(Consumer<Membership> listener) {
       listeners.add(() -> listener.accept(this));
+    }
+
+    @Override
+    public boolean isStalling() {
+      return FakeCluster.this.isStalling(self);
     }
 
     @Override

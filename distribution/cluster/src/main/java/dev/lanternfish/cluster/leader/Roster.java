@@ -1,6 +1,5 @@
 package dev.lanternfish.cluster.leader;
 
-import java.util.function.Predicate;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.RECONNECT;
 import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Who the leader takes to be alive, and who to be slow. */
 final class Roster {
@@ -41,7 +41,9 @@ final class Roster {
   /** Starts with a predecessor's members, each of which gets the full time to be heard. */
   Roster(List<Member> inherited, long now) {
     slowWorkers = new SlowWorkers(inherited, now);
-    inherited.forEach(member -> byName.put(member.name(), new Entry(member.withSlowedBy(null), NEVER, now + SILENCE)));
+    inherited.forEach(
+        member ->
+            byName.put(member.name(), new Entry(member.withSlowedBy(null), NEVER, now + SILENCE)));
   }
 
   /** Whether a member was heard a moment ago, and is not just waiting to be dropped. */
@@ -107,7 +109,11 @@ final class Roster {
   }
 
   private List<Peer> peers(Predicate<Member> which) {
-    return byName.values().stream().map(entry -> entry.member).filter(which).map(Member::peer).toList();
+    return byName.values().stream()
+        .map(entry -> entry.member)
+        .filter(which)
+        .map(Member::peer)
+        .toList();
   }
 
   /** Grows with each change that can alter the members or a deal. */

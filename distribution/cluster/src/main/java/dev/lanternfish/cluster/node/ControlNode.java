@@ -1,11 +1,10 @@
 package dev.lanternfish.cluster.node;
 
-import java.util.concurrent.Executor;
-import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.cluster.leader.Leader;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -169,6 +169,11 @@ public final class ControlNode implements Cluster, Membership {
   @Override
   public void watch(Resource resource, Executor thread) {
     follower.stalls().watch(resource, thread);
+  }
+
+  @Override
+  public boolean isStalling() {
+    return follower.stalls().isStalling();
   }
 
   @Override

@@ -88,8 +88,8 @@ final class Follower implements LeaderSearch.Listener {
   }
 
   StallMeter stalls() {
- return stalls;
-}
+    return stalls;
+  }
 
   LeaderSearch search() {
     return search;
@@ -271,6 +271,6 @@ final class Follower implements LeaderSearch.Listener {
         awaitedCatalogs.isEmpty() ? 0 : awaitedCatalogs.lastKey(),
         allowances.unreachable(),
         usage,
- stalls.totals());
+        stalls.totals());
   }
 }

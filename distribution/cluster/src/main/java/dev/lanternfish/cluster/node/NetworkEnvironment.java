@@ -1,7 +1,5 @@
 package dev.lanternfish.cluster.node;
 
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -25,6 +23,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.security.SecureRandom;

@@ -3,6 +3,7 @@ package dev.lanternfish.cluster.node;
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
 import dev.lanternfish.cluster.Resource;
@@ -34,10 +35,13 @@ final class StallMeter {
   /** Heartbeats are few among a link's packets, so a late one stands for this long a stall. */
   private static final long STALL_PER_LATE_ANSWER = 2 * HEARTBEAT;
 
+  private static final double RECENT = 2.0 * SECOND;
+
   private final Environment environment;
   private final List<Probe> probes = new CopyOnWriteArrayList<>();
   private final Map<Resource, Long> totals = new EnumMap<>(Resource.class);
   private long tickedAt = NEVER;
+  private volatile double recentShare;
   private long wokeAt = NEVER;
   private long lateAnswerAt = NEVER;
 
@@ -78,7 +82,14 @@ final class StallMeter {
     if (!awaited.isEmpty()) {
       totals.merge(awaited.iterator().next(), now - tickedAt, Long::sum);
     }
+    double kept = Math.exp((tickedAt - now) / RECENT);
+    recentShare = kept * recentShare + (awaited.isEmpty() ? 0 : 1 - kept);
     tickedAt = now;
+  }
+
+  /** Any thread. */
+  boolean isStalling() {
+    return recentShare > 1.0 / 3;
   }
 
   private boolean isTickLate(long now) {

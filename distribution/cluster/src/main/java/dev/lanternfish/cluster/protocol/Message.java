@@ -1,11 +1,11 @@
 package dev.lanternfish.cluster.protocol;
 
-import dev.lanternfish.cluster.Resource;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.net.Peer;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ public sealed interface Message {
       long wantedCatalog,
       List<String> unreachable,
       Map<String, PermitUsage> usage,
- Map<Resource, Long> stalls)
+      Map<Resource, Long> stalls)
       implements Message {}
 
   /**

@@ -45,8 +45,8 @@ class GrantorTest implements Environment {
 
   @Override
   public long cpuNanos(Thread thread) {
- throw new UnsupportedOperationException();
-}
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public void execute(Runnable task) {

@@ -1,10 +1,10 @@
 package dev.lanternfish.cluster.simulation;
 
-import java.util.function.LongSupplier;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.InMemoryStore;
+import java.util.function.LongSupplier;
 
 /** A host: it outlives the processes that run on it, and has its own paths to the outside. */
 final class Machine {

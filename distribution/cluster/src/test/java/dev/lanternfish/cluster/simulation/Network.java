@@ -94,7 +94,9 @@ final class Network {
   /** TCP sends a lost packet again after 200 ms, and then waits twice as long each time. */
   private long retransmissions(Machine from, Machine to) {
     long delay = 0;
-    while (from != to && time.now() < Math.max(from.lossyUntil, to.lossyUntil) && time.chance(0.15)) {
+    while (from != to
+        && time.now() < Math.max(from.lossyUntil, to.lossyUntil)
+        && time.chance(0.15)) {
       delay = 2 * delay + 200 * MILLISECOND;
     }
     return delay;
@@ -165,7 +167,8 @@ final class Network {
               0,
               0,
               List.of(),
-              Map.of(), Map.of()));
+              Map.of(),
+              Map.of()));
     }
   }
 
@@ -209,6 +212,7 @@ final class Network {
         beat.settled(),
         beat.wantedCatalog(),
         beat.unreachable(),
-        usage, beat.stalls());
+        usage,
+        beat.stalls());
   }
 }

@@ -1,12 +1,12 @@
 package dev.lanternfish.cluster.simulation;
 
-import dev.lanternfish.cluster.Resource;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.cluster.leader.LedgerLog;
 import dev.lanternfish.cluster.leader.Quotas;
 import dev.lanternfish.cluster.node.ControlNode;
@@ -113,8 +113,8 @@ final class Node implements Environment {
 
   @Override
   public long cpuNanos(Thread thread) {
- return 0;
-}
+    return 0;
+  }
 
   @Override
   public void execute(Runnable task) {

@@ -54,7 +54,8 @@ final class OpenPiece {
 
   /** The more work a move would lose, the longer its slow worker is given to recover. */
   boolean isWorthMoving(long now) {
-    return unsaved == null && WORK_PER_PATIENCE * (now - healthyAtNanos) > healthyAtNanos - startNanos;
+    return unsaved == null
+        && WORK_PER_PATIENCE * (now - healthyAtNanos) > healthyAtNanos - startNanos;
   }
 
   long rows() {

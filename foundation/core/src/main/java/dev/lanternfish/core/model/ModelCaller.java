@@ -26,6 +26,14 @@ public interface ModelCaller extends AutoCloseable {
   long unsent(CallSite site);
 
   /**
+   * About how many of those are queued at owners that have fallen behind, beyond what others have.
+   * It is 0 except in a job, since a client that stops reading must leave few calls behind.
+   */
+  default long overflow(CallSite site) {
+    return 0;
+  }
+
+  /**
    * The bytes of open asks' texts that are in memory. Past a few megabytes, long ones go to disk.
    */
   long heldBytes();

@@ -126,6 +126,11 @@ public final class AnswerStore implements AutoCloseable {
     open(namespace).lookUp(lookup);
   }
 
+  /** Whether look-ups there wait for a long load of its index. */
+  public boolean isLoading(CacheNamespace namespace) {
+    return namespaces.get(namespace) instanceof OpenNamespace open && open.gate.holdsUp();
+  }
+
   /** Never drops the answer, whether or not there is room. */
   public void put(CacheNamespace namespace, CallKey key, Stored stored) {
     unflushedPuts++;

@@ -1,9 +1,9 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.cluster.Resource;
 import com.google.common.collect.Lists;
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;

@@ -36,6 +36,7 @@ final class NamespaceGate {
   static final int SEGMENTS_IN_A_SHORT_LOAD = 32;
   static final int MOST_ROUNDS_IF_SMALL = 12;
   static final int MOST_ROUNDS_WITHOUT_PROGRESS = 40;
+  private static final int NOTABLE_ROUNDS = 4;
   private static final int MOST_ROUNDS = 1200;
 
   /**
@@ -162,6 +163,13 @@ final class NamespaceGate {
         loop.execute(this::startLoad);
       }
     }
+  }
+
+  /** Whether look-ups wait for a load that has already taken a while. */
+  boolean holdsUp() {
+    return load != null
+        && load.rounds >= NOTABLE_ROUNDS
+        && !(held.isEmpty() && load.earlier.isEmpty());
   }
 
   private boolean tryPass(Lookup lookup) {

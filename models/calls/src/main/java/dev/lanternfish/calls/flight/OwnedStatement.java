@@ -11,6 +11,7 @@ import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Membership;
@@ -27,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -96,6 +98,8 @@ final class OwnedStatement implements Account.Spender {
         answers.computeIfAbsent(
             site.model(),
             model -> new StatementAnswers(services.answers(), account.statement(), share, model));
+    report(site, Holdup.Kind.LOADING, stored::isLoading);
+    report(site, Holdup.Kind.STALLING, services.membership()::isStalling);
     Precedent precedent = new Precedent();
     var queue =
         new SiteQueue(
@@ -119,6 +123,11 @@ final class OwnedStatement implements Account.Spender {
         account.statement().models().cache() != ModelSettings.Cache.OFF,
         now -> fedAt = now,
         this::fail);
+  }
+
+  private void report(CallSite site, Holdup.Kind kind, BooleanSupplier applies) {
+    var holdup = Optional.of(new Holdup(kind, services.membership().self().name()));
+    account.tally(site).watchHoldups(() -> holdup.filter(_ -> applies.getAsBoolean()));
   }
 
   @Override

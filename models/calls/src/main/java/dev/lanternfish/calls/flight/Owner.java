@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.cluster.Resource;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.batch.Delivery;
@@ -17,6 +16,7 @@ import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Parts;
 import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Question;

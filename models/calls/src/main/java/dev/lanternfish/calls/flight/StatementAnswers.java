@@ -66,6 +66,11 @@ final class StatementAnswers {
             statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
   }
 
+  boolean isLoading() {
+    return services.storage().isLoading(own.namespace)
+        || (common != null && services.storage().isLoading(common.namespace));
+  }
+
   /** Null for a random answer, whose key no other row has. */
   @Nullable OutcomeTable table(long epoch) {
     return model.reuseAnswers() ? services.homes().table(statement, epoch, own.namespace) : null;

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.outcomes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -222,7 +223,9 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
       if (!seat.lost && !seat.handingOver && !misplaced(seat).isEmpty()) {
         seat.handingOver = true;
         // The home goes on serving during the first save, which leaves little for the second.
-        saveOrLose(seat).thenRun(() -> release(seat));
+        // A slow one needs all its time for saving.
+        (seat.slowSince == null ? saveOrLose(seat) : completedFuture(null))
+            .thenRun(() -> release(seat));
       }
     }
     return !closed;

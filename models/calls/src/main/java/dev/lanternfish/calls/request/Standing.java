@@ -2,6 +2,7 @@ package dev.lanternfish.calls.request;
 
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,6 +109,7 @@ final class Standing {
         check,
         standing(failedRows),
         trouble == null ? pace : Bottleneck.NO_CALLS,
-        trouble);
+        trouble,
+        Set.of());
   }
 }

@@ -4,6 +4,7 @@ import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.net.Peer;
 import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,6 +52,8 @@ final class Lane implements PendingCall.Place {
 
   /** The link that it shares with other lanes. */
   interface Wire {
+    Peer owner();
+
     /** Has {@link #write} called, the sooner the larger a part {@code held} is of {@code open}. */
     void schedule(Lane lane, int held, int open);
 
@@ -83,6 +86,11 @@ final class Lane implements PendingCall.Place {
   void add(PendingCall call) {
     unsent.add(call);
     wake();
+  }
+
+  /** Its calls that have no request behind them yet, here or at the owner. */
+  int queued() {
+    return unsent.size() + sent.size() - departed;
   }
 
   /** Calls may wait for company while the owner has many open, and more than these to send. */

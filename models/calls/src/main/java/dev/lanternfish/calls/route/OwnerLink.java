@@ -8,6 +8,7 @@ import dev.lanternfish.calls.wire.Parts;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
+import dev.lanternfish.net.Peer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,11 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
     lanes.put(lane.id, lane);
     send(new Frame.Open(lane.id, epoch, statement, site));
     return lane;
+  }
+
+  @Override
+  public Peer owner() {
+    return link.peer();
   }
 
   @Override

@@ -57,6 +57,14 @@ final class OwnerLinks {
         : links.computeIfAbsent(assignment.get().owner(shard), this::connect);
   }
 
+  List<Peer> ownersOf(Pool pool) {
+    return routes.assignment(pool).map(ShardAssignment::owners).orElse(List.of());
+  }
+
+  boolean isSlow(Peer worker) {
+    return membership.isSlow(worker);
+  }
+
   Gateway firstGateway(Pool pool) {
     return membership.routes(pool).getFirst().gateway();
   }

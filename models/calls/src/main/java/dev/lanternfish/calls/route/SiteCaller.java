@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Accounts;
+import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Frame;
@@ -17,13 +18,16 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.net.Peer;
 import io.airlift.slice.Slice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One task's calls at one call site, spread over a lane to each owner. */
@@ -51,12 +55,16 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     void fail(SqlException error);
   }
 
+  final OwnerQueues queues = new OwnerQueues();
+
   private final Services services;
   private final StatementContext statement;
   private final CallSite site;
   private final Task task;
   private final Texts texts;
   private final Runnable retry = this::retryUnrouted;
+  private final Runnable review = this::reviewQueues;
+  private final Supplier<Optional<Holdup>> holdup = queues::holdup;
   private final AtomicLong asked = new AtomicLong();
   private final AtomicLong paidAnswers = new AtomicLong();
 
@@ -71,6 +79,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   private List<PendingCall> unrouted = new ArrayList<>();
   private @Nullable Account account;
   private long freeInARow;
+  private boolean reviewDue;
   private @Nullable SiteTally stalledIn;
   private long stalledSince;
   private long lastStalledAt;
@@ -150,6 +159,32 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
       keepUnrouted(call);
     } else {
       lanes.computeIfAbsent(link, _ -> openLane(link)).add(call);
+      reviewQueuesSoon();
+    }
+  }
+
+  private void reviewQueuesSoon() {
+    if (!reviewDue && statement.workload().job()) {
+      reviewDue = true;
+      services.owners().retryLater(review);
+    }
+  }
+
+  private void reviewQueues() {
+    reviewDue = false;
+    Map<Peer, Integer> unsent = new LinkedHashMap<>();
+    lanes.values().stream()
+        .filter(lane -> lane.queued() > 0)
+        .forEach(lane -> unsent.put(lane.wire.owner(), lane.queued()));
+    queues.review(
+        unsent, services.owners().ownersOf(site.model().pool()), services.owners()::isSlow);
+    if (queues.holdup().isPresent()) {
+      liveTally().watchHoldups(holdup);
+    } else if (tally instanceof SiteTally last) {
+      last.ignoreHoldups(holdup);
+    }
+    if (!unsent.isEmpty()) {
+      reviewQueuesSoon();
     }
   }
 

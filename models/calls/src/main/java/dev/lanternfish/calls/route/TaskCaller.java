@@ -106,6 +106,11 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   }
 
   @Override
+  public long overflow(CallSite site) {
+    return sites.get(site.id()) instanceof SiteCaller caller ? caller.queues.overflow() : 0;
+  }
+
+  @Override
   public long heldBytes() {
     return texts.memoryBytes();
   }

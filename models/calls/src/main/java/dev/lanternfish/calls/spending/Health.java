@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.spending;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,25 +21,42 @@ public record Health(
     Check check,
     Standing standing,
     Bottleneck pace,
-    @Nullable Trouble trouble) {
+    @Nullable Trouble trouble,
+    Set<Holdup> holdups) {
   public static final Health IDLE =
-      new Health(0, 0, 0, 0, "", Check.NONE, Standing.SOUND, Bottleneck.NO_CALLS, null);
+      new Health(0, 0, 0, 0, "", Check.NONE, Standing.SOUND, Bottleneck.NO_CALLS, null, Set.of());
 
   /** Whether it has requests queued or open, and no trouble. */
   boolean busy() {
     return pace != Bottleneck.NO_CALLS;
   }
 
-  /** Whether the ledger's verdict may depend on it, so that its owner must keep reporting. */
-  boolean isPending() {
-    return busy() || trouble != null || failedInARow > 0;
+  boolean usesItsPermits() {
+    return pace == Bottleneck.QUOTA
+        && holdups.stream().noneMatch(holdup -> holdup.kind() == Holdup.Kind.STALLING);
   }
 
-  Health orStalled(@Nullable Trouble stall) {
-    return stall == null || trouble != null
-        ? this
-        : new Health(
-            answers, replies, failedRows, failedInARow, lastFailure, check, standing, pace, stall);
+  /** Whether the ledger's verdict may depend on it, so that its owner must keep reporting. */
+  boolean isPending() {
+    return busy()
+        || trouble != null
+        || holdups.stream().anyMatch(Holdup::keepsCalls)
+        || failedInARow > 0;
+  }
+
+  /** Adds what its node knows besides the queue. */
+  Health with(@Nullable Trouble stall, Set<Holdup> holdups) {
+    return new Health(
+        answers,
+        replies,
+        failedRows,
+        failedInARow,
+        lastFailure,
+        check,
+        standing,
+        pace,
+        trouble == null ? stall : trouble,
+        holdups);
   }
 
   /** Only its counts still matter. */
@@ -52,7 +70,8 @@ public record Health(
         Check.NONE,
         standing,
         Bottleneck.NO_CALLS,
-        null);
+        null,
+        Set.of());
   }
 
   /** What a job's failed rows say about its question. */

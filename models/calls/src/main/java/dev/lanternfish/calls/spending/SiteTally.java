@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.spending;
 
 import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.wire.Frame;
@@ -11,7 +12,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,6 +48,7 @@ public final class SiteTally {
   private long hedgesLost;
   private Supplier<Health> health = () -> Health.IDLE;
   private final Map<Object, Health.Trouble> stalls = new LinkedHashMap<>();
+  private final Set<Supplier<Optional<Holdup>>> holdups = new LinkedHashSet<>();
   private Reports.SiteGrant grant = Reports.SiteGrant.NONE;
   private long failedRowsHeard;
   private int open;
@@ -79,6 +83,15 @@ public final class SiteTally {
 
   public void movesOn(Object asker) {
     stalls.remove(asker);
+  }
+
+  /** The source is asked at each report. */
+  public void watchHoldups(Supplier<Optional<Holdup>> source) {
+    holdups.add(source);
+  }
+
+  public void ignoreHoldups(Supplier<Optional<Holdup>> source) {
+    holdups.remove(source);
   }
 
   public void took(long nanos) {
@@ -228,6 +241,12 @@ public final class SiteTally {
         stats,
         new Reports.Times(latencies, usualMillis),
         new Reports.Races(hedges + hedgesDue, hedgesWon, hedgesLost),
-        health.get().orStalled(Iterables.getFirst(stalls.values(), null)));
+        health
+            .get()
+            .with(
+                Iterables.getFirst(stalls.values(), null),
+                holdups.stream()
+                    .flatMap(source -> source.get().stream())
+                    .collect(toImmutableSet())));
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's accounts on all nodes, as its coordinator last heard of them. */
@@ -144,13 +145,28 @@ final class StatementLedger {
     return stats;
   }
 
-  Bottleneck pace(long now) {
+  /** As the nodes that are not silent report it. */
+  private Stream<Health> healths(long now) {
     return sites.values().stream()
         .flatMap(book -> book.shares.entrySet().stream())
         .filter(share -> now - requireNonNull(heard.get(share.getKey().account())).at() < SILENCE)
-        .map(share -> share.getValue().health().pace())
+        .map(share -> share.getValue().health());
+  }
+
+  Bottleneck pace(long now) {
+    return healths(now)
+        .map(Health::pace)
         .max(Comparator.naturalOrder())
         .orElse(Bottleneck.NO_CALLS);
+  }
+
+  /** While a sound owner waits for permits, it is the quota that sets the pace. */
+  private Optional<Holdup> holdup(long now) {
+    boolean quotaBinds = healths(now).anyMatch(Health::usesItsPermits);
+    return healths(now)
+        .flatMap(health -> health.holdups().stream())
+        .filter(holdup -> quotaBinds ? holdup.kind() == Holdup.Kind.SLOW : holdup.keepsCalls())
+        .min(Comparator.comparing(Holdup::kind).thenComparing(Holdup::owner));
   }
 
   Optional<String> objection() {
@@ -170,7 +186,8 @@ final class StatementLedger {
         .or(
             () ->
                 Optional.ofNullable(
-                    waitsForPermits ? "its gateway's quota has no room for a request" : null));
+                    waitsForPermits ? "its gateway's quota has no room for a request" : null))
+        .or(() -> holdup(now).map(Holdup::describe));
   }
 
   /** Takes an account's last report. */

@@ -36,6 +36,10 @@ public final class SimulatedDisk implements AnswerDisk {
   }
 
   public boolean impaired;
+
+  /** What each load takes at least. */
+  public long loadNanos;
+
   private final Store store;
   private final Loop loop;
   private final Map<CallKey, Stored> known = new HashMap<>();
@@ -62,8 +66,12 @@ public final class SimulatedDisk implements AnswerDisk {
   }
 
   private <T> CompletableFuture<T> within(long nanos, T result) {
+    return within(0, nanos, result);
+  }
+
+  private <T> CompletableFuture<T> within(long least, long nanos, T result) {
     CompletableFuture<T> done = new CompletableFuture<>();
-    loop.schedule(() -> done.complete(result), loop.random().nextLong(100_000, nanos));
+    loop.schedule(() -> done.complete(result), least + loop.random().nextLong(100_000, nanos));
     return done;
   }
 
@@ -74,6 +82,7 @@ public final class SimulatedDisk implements AnswerDisk {
       @Override
       public CompletableFuture<Void> load(BitSet shards, Runnable ifSomeAreUnreadable) {
         return within(
+                loadNanos,
                 20_000_000,
                 new HashMap<>(Maps.filterKeys(store.answers, key -> shards.get(key.shard()))))
             .thenAccept(listed -> listed.forEach((key, stored) -> keep(known, key, stored)));

@@ -31,10 +31,12 @@ final class Control extends FakeCluster {
   boolean shardsMoved;
 
   private final Timeline time;
+  private final Network network;
   private final Set<List<Object>> unreachable = new HashSet<>();
   private final Map<String, ShardAssignment> assignments = new HashMap<>();
 
-  Control(Timeline time) {
+  Control(Timeline time, Network network) {
+    this.network = network;
     this.time = time;
   }
 
@@ -70,6 +72,11 @@ final class Control extends FakeCluster {
   @Override
   protected Optional<ShardAssignment> assignment(String gateway) {
     return Optional.ofNullable(assignments.get(gateway));
+  }
+
+  @Override
+  protected boolean isStalling(Member node) {
+    return network.starved.contains(node.peer());
   }
 
   @Override

@@ -288,7 +288,7 @@ class GatewaysTest extends Simulated {
   void anAnswerDatesFromItsRequestSoALateOneReplacesNoOther() {
     gateway.slowdown = _ -> 30;
     world.job(List.of("row")).finish().assertRight();
-    long receivedAt = world.time.loop(() -> true).epochMillis();
+    long receivedAt = world.time.loop(() -> true, _ -> 0).epochMillis();
     world.time.run(1);
 
     assertThat(world.store.answers.values())

@@ -28,6 +28,7 @@ import java.util.function.BiFunction;
 /** Calls and links between nodes, with random delays. Messages pass in their real encodings. */
 final class Network {
   private static final int LINK_BYTES = 1 << 20;
+  private static final long STARVED_PERIOD = Timeline.nanos(0.5);
 
   /** What each link carries in a second. */
   double bytesPerSecond = 1e9;
@@ -37,6 +38,9 @@ final class Network {
 
   /** The names of the methods whose calls never arrive. */
   Set<String> lost = Set.of();
+
+  /** The nodes that run only for the first 50 ms of each half second. */
+  Set<Peer> starved = Set.of();
 
   long requestBytes;
   long mostQueuedBytes;
@@ -63,6 +67,17 @@ final class Network {
     if (!links.isEmpty()) {
       links.get(time.random.nextInt(links.size())).close();
     }
+  }
+
+  /** How long after that time the node next runs. */
+  long pauseOf(Peer node, long at) {
+    long phase = at % STARVED_PERIOD;
+    return starved.contains(node) && phase >= STARVED_PERIOD / 10 ? STARVED_PERIOD - phase : 0;
+  }
+
+  private long delayTo(Peer node) {
+    long delay = delay();
+    return delay + pauseOf(node, time.now() + delay);
   }
 
   private long delay() {
@@ -94,7 +109,7 @@ final class Network {
           method.timeout().toNanos(),
           () -> reply.completeExceptionally(new PeerLostException(to, "no reply")));
       time.after(
-          delay(),
+          delayTo(to),
           () -> {
             if (!ports.containsKey(to)) {
               reply.completeExceptionally(new PeerLostException(to, "its port is closed"));
@@ -189,7 +204,8 @@ final class Network {
       queuedBytes += bytes;
       mostQueuedBytes = Math.max(mostQueuedBytes, queuedBytes);
       lastArrival =
-          Math.max(lastArrival, time.now() + delay()) + Timeline.nanos(bytes / bytesPerSecond);
+          Math.max(lastArrival, time.now() + delayTo(peer()))
+              + Timeline.nanos(bytes / bytesPerSecond);
       time.after(
           lastArrival - time.now(),
           () -> {

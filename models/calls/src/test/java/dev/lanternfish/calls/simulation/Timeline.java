@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Simulated time and chance. Events at one instant run in the order in which they were made. */
@@ -72,8 +73,8 @@ final class Timeline {
     return result.join();
   }
 
-  /** A node's loop, which runs nothing once the node is dead. */
-  Loop loop(BooleanSupplier alive) {
+  /** A node's loop, which runs nothing once the node is dead, or while it is paused. */
+  Loop loop(BooleanSupplier alive, LongUnaryOperator pauseAt) {
     return new Loop() {
       @Override
       public long nanos() {
@@ -93,7 +94,7 @@ final class Timeline {
       @Override
       public void schedule(Runnable task, long delayNanos) {
         after(
-            delayNanos,
+            delayNanos + pauseAt.applyAsLong(now + delayNanos),
             () -> {
               if (alive.getAsBoolean()) {
                 task.run();

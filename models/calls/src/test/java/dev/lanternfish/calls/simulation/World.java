@@ -70,7 +70,7 @@ final class World implements AutoCloseable {
   World(long seed, int workerCount, Quota quota, Path directory) {
     time = new Timeline(seed);
     network = new Network(time);
-    control = new Control(time);
+    control = new Control(time, network);
     main = new Service(time);
     spare = new Service(time);
     spool = new Spool(directory);
@@ -156,7 +156,7 @@ final class World implements AutoCloseable {
 
     Node(String name, Member.Role role) {
       member = new Member(new Peer(name, started, name, 0), role, Member.State.ACTIVE, 0, 0);
-      loop = time.loop(() -> alive);
+      loop = time.loop(() -> alive, at -> network.pauseOf(member.peer(), at));
       Rpc rpc = network.attach(member.peer());
       Cluster cluster = control.seenBy(member);
       var flusher = new Flusher(loop);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What a coordinator makes of reports that are late, repeated or missing. */
@@ -173,7 +174,16 @@ class StatementLedgerTest {
     hear(
         1,
         new Health(
-            0, 0, 0, 0, "", Health.Check.NONE, Health.Standing.SOUND, Bottleneck.NO_CALLS, outage),
+            0,
+            0,
+            0,
+            0,
+            "",
+            Health.Check.NONE,
+            Health.Standing.SOUND,
+            Bottleneck.NO_CALLS,
+            outage,
+            Set.of()),
         0);
     hear(2, Health.IDLE, 2);
     assertThat(ledger.waitingFor(0)).hasValue(outage.describe());
@@ -194,7 +204,8 @@ class StatementLedgerTest {
             Health.Check.FAILED,
             Health.Standing.SOUND,
             Bottleneck.NO_CALLS,
-            null);
+            null,
+            Set.of());
     assertThat(hear(1, failing, 0).failure()).isNull();
     assertThat(hear(2, failing, 60).failure()).isNotNull();
   }

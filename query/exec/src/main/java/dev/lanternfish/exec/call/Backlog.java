@@ -13,6 +13,8 @@ import java.util.function.Consumer;
  * One operator's asks at one gateway that have no request yet. It keeps as many at their owners as
  * left in about the last second, and parks the rest. So idle permits pull rows at once, however
  * long an answer takes, and a client that stops reading leaves about a second of calls behind.
+ *
+ * <p>Asks that pile up at one owner do not count, so that it does not keep rows from the others.
  */
 final class Backlog {
   private static final double MEMORY_NANOS = 1e9;
@@ -28,6 +30,9 @@ final class Backlog {
 
   /** With more than this of a second's requests unsent, it is the quota that holds them back. */
   private static final double LONG_QUEUE_SECONDS = 0.4;
+
+  /** Enough to go on until the leader has moved a slow owner's shards. Each ask holds its row. */
+  private static final int MOST_TARGETS_IN_OVERFLOW = 4;
 
   /**
    * @param bytes what its arguments hold while it is parked
@@ -54,6 +59,7 @@ final class Backlog {
   private long parkedBytes;
   private long asked;
   private long unsent;
+  private long overflow;
 
   // Asks that left with a request and without one: in all, and lately.
   private long paid;
@@ -81,9 +87,11 @@ final class Backlog {
   /** Takes in what the owners have reported, and makes the parked asks that now have room. */
   void update(long now) {
     unsent = 0;
+    overflow = 0;
     long nowFree = answered.sum();
     for (CallSite site : sites) {
       unsent += caller.unsent(site);
+      overflow += caller.overflow(site);
       nowFree -= caller.paidAnswers(site);
     }
     long nowPaid = asked - unsent - nowFree;
@@ -135,7 +143,8 @@ final class Backlog {
   }
 
   private long target() {
-    return Math.max(fewest, (long) (recentlyPaid + lookUps()));
+    long even = Math.max(fewest, (long) (recentlyPaid + lookUps()));
+    return even + Math.min(overflow, MOST_TARGETS_IN_OVERFLOW * even);
   }
 
   private double lookUps() {

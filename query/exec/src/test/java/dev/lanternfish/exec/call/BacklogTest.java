@@ -20,6 +20,10 @@ class BacklogTest {
   private static final int TURNS_A_SECOND = 20;
 
   private final ArrayDeque<CompletableFuture<Answer>> queue = new ArrayDeque<>();
+
+  /** The asks that have gone to an owner which sends none. */
+  private long stuck;
+
   private final ModelCaller owners =
       new ModelCaller() {
         @Override
@@ -36,7 +40,12 @@ class BacklogTest {
 
         @Override
         public long unsent(CallSite site) {
-          return queue.size();
+          return queue.size() + stuck;
+        }
+
+        @Override
+        public long overflow(CallSite site) {
+          return stuck;
         }
 
         @Override
@@ -90,6 +99,25 @@ class BacklogTest {
 
     run(30, 1000, false);
     assertThat(queue).hasSizeBetween(800, 1200);
+  }
+
+  @Test
+  void aStalledOwnerKeepsNoRowsFromTheOthersUntilItHoldsFourSecondsOfAsks() {
+    run(10, 1000, false);
+    for (int second = 0; second < 10; second++) {
+      assertThat(secondInWhich300GetStuck()).isEqualTo(1000);
+    }
+    for (int second = 0; second < 30; second++) {
+      secondInWhich300GetStuck();
+    }
+    assertThat(stuck).isBetween(4000L, 5200L);
+  }
+
+  private long secondInWhich300GetStuck() {
+    for (int i = 0; i < 300 && queue.pollLast() != null; i++) {
+      stuck++;
+    }
+    return run(1, 1000, false);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.job;
 
 import dev.lanternfish.calls.spending.Bottleneck;
+import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.engine.activity.Admission;
 import java.util.Arrays;
 import java.util.Locale;
@@ -17,6 +18,8 @@ final class JobClock {
     GATEWAY(null),
     STORE("the store"),
     WORKERS("a worker"),
+    SLOW_OWNER(Holdup.SLOW_OWNER),
+    STORED_ANSWERS(Holdup.STORED_ANSWERS),
     MEMORY("memory"),
     QUEUE(Admission.WAIT),
     BATCHES("batches"),

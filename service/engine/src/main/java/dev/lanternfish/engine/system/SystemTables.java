@@ -209,7 +209,8 @@ final class SystemTables {
         .bool("keeper", Node::leader)
         .text("host", node -> node.member().peer().host())
         .integer("sql_port", node -> node.member().sqlPort() == 0 ? null : node.member().sqlPort())
-        .integer("http_port", node -> node.member().httpPort());
+        .integer("http_port", node -> node.member().httpPort())
+        .text("slowed_by", node -> node.member().slowedBy());
   }
 
   private static List<Node> nodes(StatementScope scope) {

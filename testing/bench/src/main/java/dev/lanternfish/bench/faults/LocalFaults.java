@@ -1,11 +1,11 @@
 package dev.lanternfish.bench.faults;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lanternfish.bench.faults.Network.Route;
+import dev.lanternfish.bench.process.Signals;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
@@ -80,10 +80,10 @@ public final class LocalFaults implements FaultCheck.Faults {
         process.onExit().join();
       }
       case PAUSE_WORKER, PAUSE_COORDINATOR, PAUSE_LEADER, PAUSE_ALL ->
-          pause(processes(victims), random.nextInt(2500, 9000));
+          Signals.pause(processes(victims), random.nextInt(2500, 9000));
       case STUTTER_WORKER -> {
         for (int i = 0; i < 10; i++) {
-          pause(processes(victims), random.nextInt(50, 1200));
+          Signals.pause(processes(victims), random.nextInt(50, 1200));
           Thread.sleep(random.nextInt(20, 400));
         }
       }
@@ -108,7 +108,7 @@ public final class LocalFaults implements FaultCheck.Faults {
         }
       }
       case PAUSE_STORE ->
-          pause(requireNonNull(testbed.store()).processes(), random.nextInt(5000, 20_000));
+          Signals.pause(requireNonNull(testbed.store()).processes(), random.nextInt(5000, 20_000));
       case CUT_WORKER, CUT_LEADER, SPLIT_NODES -> cut(bothWays(victims));
       case MUTE_COORDINATOR -> cut(between(victims, others(victims)));
       case CUT_WORKER_FROM_GATEWAY -> cut(towards(victims, Network.GATEWAY));
@@ -206,19 +206,9 @@ public final class LocalFaults implements FaultCheck.Faults {
   }
 
   private static void kill(List<LocalNode> nodes) throws IOException, InterruptedException {
-    signal("KILL", processes(nodes));
+    Signals.send("KILL", processes(nodes));
     for (LocalNode node : nodes) {
       node.kill();
-    }
-  }
-
-  private static void pause(List<ProcessHandle> processes, int millis)
-      throws IOException, InterruptedException {
-    signal("STOP", processes);
-    try {
-      Thread.sleep(millis);
-    } finally {
-      signal("CONT", processes);
     }
   }
 
@@ -230,12 +220,5 @@ public final class LocalFaults implements FaultCheck.Faults {
               .orElseThrow(() -> new IllegalStateException(node.name() + " died by itself")));
     }
     return processes;
-  }
-
-  private static void signal(String signal, List<ProcessHandle> processes)
-      throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal));
-    processes.forEach(process -> command.add(Long.toString(process.pid())));
-    checkState(new ProcessBuilder(command).start().waitFor() == 0, "cannot send SIG%s", signal);
   }
 }

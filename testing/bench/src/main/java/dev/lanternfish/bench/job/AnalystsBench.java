@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.job;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
@@ -48,6 +50,12 @@ public final class AnalystsBench implements Callable<Integer> {
   @Option(names = "--large-for", description = "The seconds until they cancel.")
   int largeSeconds = 60;
 
+  @Option(
+      names = "--slow-owner",
+      description =
+          "For so many seconds, from 40 s into the job, one owner runs 50 ms in every 500.")
+  int slowOwnerSeconds;
+
   @Option(names = "--waits", description = "A CSV file for each query's start and time.")
   @Nullable Path waitsFile;
 
@@ -56,6 +64,11 @@ public final class AnalystsBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException, ExecutionException {
+    checkArgument(
+        slowOwnerSeconds == 0
+            || (slowOwnerSeconds > SlowOwner.SETTLING_SECONDS && options.connect == null),
+        "--slow-owner needs a local cluster, and more than %s seconds",
+        SlowOwner.SETTLING_SECONDS);
     try (Rig rig = new Rig(options)) {
       Analysts.createUsers(rig, analysts);
       Analysts alone = new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds), predicates);
@@ -75,6 +88,11 @@ public final class AnalystsBench implements Callable<Integer> {
                       rig, large, Duration.ofSeconds(20), Duration.ofSeconds(largeSeconds)));
       if (large > 0) {
         Thread.ofVirtual().start(crowd);
+      }
+      FutureTask<SlowOwner> slowOwner =
+          new FutureTask<>(() -> SlowOwner.inflict(rig, slowOwnerSeconds));
+      if (slowOwnerSeconds > 0) {
+        Thread.ofPlatform().daemon().start(slowOwner);
       }
       String table = "digest_" + System.currentTimeMillis();
       Duration elapsed = rig.runJob(table);
@@ -115,6 +133,9 @@ public final class AnalystsBench implements Callable<Integer> {
           stats.tag(Analysts.TAG).arrivals,
           stats.tag(LargeQueries.TAG).arrivals);
       System.out.print(rig.check(table, stats, elapsed).format(stats.bill));
+      if (slowOwnerSeconds > 0) {
+        System.out.print(slowOwner.get().report(stats, options.quota, busy));
+      }
     }
     return 0;
   }
