@@ -12,6 +12,7 @@ import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
 import dev.lanternfish.tables.load.LoadRecord;
 import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -69,14 +70,19 @@ final class Collector {
   record Swept(CatalogSnapshot catalog, int files, Set<String> unreadable, boolean copiesErased) {}
 
   Swept sweep(long formerHorizon) {
-    List<Replaced<TableEntry>> replaced =
-        catalog.replacedSince(formerHorizon, newest, TableEntry.PREFIX, TableEntry.class);
+    List<Replaced<TableEntry>> replaced = new ArrayList<>();
+    List<Replaced<LoadRecord>> replacedLoads = new ArrayList<>();
+    catalog.forEachCommitSince(
+        formerHorizon,
+        newest,
+        commit -> {
+          replaced.addAll(commit.replaced(TableEntry.PREFIX, TableEntry.class));
+          replacedLoads.addAll(commit.replaced(LoadRecord.PREFIX, LoadRecord.class));
+        });
     TableEntry.all(newest).forEach(this::keep);
-    replaced.stream()
-        .filter(old -> old.until() > Retention.horizon(newest, old.value().folder()))
-        .forEach(old -> keep(old.value()));
+    replaced.forEach(this::keepIfRetained);
     Retention.pins(newest).forEach(this::keep);
-    keepLoadRecords(formerHorizon);
+    keepLoadRecords(replacedLoads);
     Retention.held(newest).forEach(version -> keep(version.table()));
 
     String mark = FileNames.storeMark(newest);
@@ -152,12 +158,28 @@ final class Collector {
   }
 
   /** A job needs none: it chooses its files at once, and commits to the newest record. */
-  private void keepLoadRecords(long formerHorizon) {
+  private void keepLoadRecords(List<Replaced<LoadRecord>> replaced) {
     LoadRecord.segmentsIn(newest).forEach(segment -> needed.add(segment.key()));
-    catalog.replacedSince(formerHorizon, newest, LoadRecord.PREFIX, LoadRecord.class).stream()
+    replaced.stream()
         .filter(old -> old.until() > Retention.horizon(newest))
         .flatMap(old -> old.value().segments().stream())
         .forEach(segment -> needed.add(segment.key()));
+  }
+
+  /**
+   * Only files that are named for a version under the horizon are deleted. So a version that
+   * brought in no such file need not be read. See journal/collecting-a-fed-table.md.
+   */
+  private void keepIfRetained(Replaced<TableEntry> old) {
+    TableEntry table = old.value();
+    long horizon = Retention.horizon(newest, table.folder());
+    if (old.until() <= horizon) {
+      return;
+    }
+    kept.add(table.folder());
+    if (old.since() <= horizon || table.oldestNewFile() < horizon) {
+      keep(table);
+    }
   }
 
   private void keep(Pin pin) {

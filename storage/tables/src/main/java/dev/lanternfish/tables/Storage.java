@@ -9,6 +9,7 @@ import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.WatchedStore;
 import dev.lanternfish.tables.files.ParquetScanner;
@@ -252,7 +253,7 @@ public final class Storage implements Scanner, AutoCloseable {
   @CanIgnoreReturnValue
   boolean delete(List<String> keys) {
     boolean confirmed = eraseCopies.test(keys);
-    keys.forEach(store::delete);
+    Requests.forEach(keys, store::delete);
     return confirmed;
   }
 

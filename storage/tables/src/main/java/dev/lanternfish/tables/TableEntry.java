@@ -17,20 +17,44 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mergedFrom if automatic merges made this version, the metadata file of the last one before
  *     them
+ * @param newSince each of its files that the version before lacks is named for this catalog version
+ *     or a later one, or was in the table at such a version. Null if that is not known
  */
 public record TableEntry(
     TableName name,
     String metadataLocation,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String mergedFrom) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String mergedFrom,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long newSince) {
   static final String PREFIX = "table/";
 
   public TableEntry(TableName name, String metadataLocation) {
-    this(name, metadataLocation, null);
+    this(name, metadataLocation, null, null);
+  }
+
+  TableEntry renamed(TableName other) {
+    return new TableEntry(other, metadataLocation, mergedFrom, newSince);
   }
 
   /** This version, which only merged files of an earlier one. */
   TableEntry asMergeOf(TableEntry earlier) {
-    return new TableEntry(name, metadataLocation, earlier.lastChanged());
+    return new TableEntry(name, metadataLocation, earlier.lastChanged(), newSince);
+  }
+
+  /**
+   * This version as it is committed. If the one before is in the same log entry, the log never
+   * shows that one, so its new files count as this one's.
+   */
+  TableEntry following(@Nullable TableEntry before, CatalogSnapshot catalog, long oldestFile) {
+    long oldest =
+        before == null || find(catalog.committed(), before.name).equals(Optional.of(before))
+            ? oldestFile
+            : Math.min(oldestFile, before.oldestNewFile());
+    return new TableEntry(name, metadataLocation, mergedFrom, oldest);
+  }
+
+  /** See {@link #newSince}. If that is not known, the files may be of any age. */
+  long oldestNewFile() {
+    return requireNonNullElse(newSince, CatalogSnapshot.ABSENT);
   }
 
   /** Whether nothing but automatic merges lies between the two versions. */

@@ -233,7 +233,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   public void rename(TableName name, TableName newName) {
-    var renamed = new TableEntry(newName, entry(name).metadataLocation());
+    TableEntry renamed = entry(name).renamed(newName);
     requireFree(view, newName);
     record(name, changeOf(name).then(renamed, Reliance.ROWS, Set.of()));
   }
@@ -452,7 +452,10 @@ public final class Transaction implements AutoCloseable {
                     mergeOnto(newest.committed(), maxCost);
                     List<TableChange> proposed = merged(newest, maxCost);
                     proposed.forEach(change -> WriteClaim.check(newest, change, claimant));
-                    Change all = writes(proposed, newest).and(replay(newest, true));
+                    Change all =
+                        writes(proposed, newest)
+                            .and(noteNewFiles(proposed, newest))
+                            .and(replay(newest, true));
                     return all.and(last.apply(newest, newest.with(all)));
                   });
         } catch (TableMerge.TooCostly _) {
@@ -478,6 +481,19 @@ public final class Transaction implements AutoCloseable {
     tables.forget(this);
     ownFolders.forEach(storage::deleteSoon);
     ownFolders.clear();
+  }
+
+  /**
+   * Writes the changed tables' entries again, with {@link TableEntry#newSince} for the collector.
+   */
+  private Change noteNewFiles(List<TableChange> proposed, CatalogSnapshot newest) {
+    Change all = Change.NONE;
+    for (TableChange change : proposed) {
+      if (change.after() instanceof TableEntry after && !after.equals(change.before())) {
+        all = all.and(after.following(change.before(), newest, editor.oldestFile()).put());
+      }
+    }
+    return all;
   }
 
   /** Throws if the collector may have deleted a file that the changes name. */

@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
 import io.micrometer.core.instrument.Metrics;
@@ -17,9 +18,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +39,7 @@ public final class Catalog {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   static final int CHECKPOINT_INTERVAL = 100;
   private static final int MAX_BATCH = 64;
+  private static final int ENTRIES_IN_MEMORY = 32;
 
   private final ObjectStore store;
   private final CatalogLog log;
@@ -203,13 +207,25 @@ public final class Catalog {
   public <T> List<Replaced<T>> replacedSince(
       long version, CatalogSnapshot upTo, String prefix, Class<T> type) {
     List<Replaced<T>> replaced = new ArrayList<>();
-    UUID id = upTo.lastEntry();
-    for (long number = upTo.version(); number > version; number--) {
-      Entry entry = log.require(number, id);
-      replaced.addAll(new Commit(log, reader, number, entry).replaced(prefix, type));
-      id = entry.previous();
-    }
+    forEachCommitSince(version, upTo, commit -> replaced.addAll(commit.replaced(prefix, type)));
     return replaced;
+  }
+
+  /** Visits the commits after a version, up to a snapshot, newest first. */
+  public void forEachCommitSince(long version, CatalogSnapshot upTo, Consumer<Commit> action) {
+    UUID id = upTo.lastEntry();
+    for (long number = upTo.version(); number > version; ) {
+      List<Long> numbers =
+          LongStream.iterate(number, n -> n > version, n -> n - 1)
+              .limit(ENTRIES_IN_MEMORY)
+              .boxed()
+              .toList();
+      for (Entry entry : Requests.map(numbers, log::require)) {
+        log.requireId(number, entry, id);
+        action.accept(new Commit(log, reader, number--, entry));
+        id = entry.previous();
+      }
+    }
   }
 
   /** Deletes the entries that are needed neither to start a node nor to go back to a version. */

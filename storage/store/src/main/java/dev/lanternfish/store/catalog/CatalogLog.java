@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;
@@ -80,10 +81,14 @@ final class CatalogLog {
   /** The entry that its successor names, unless both have format 1. */
   Entry require(long number, @Nullable UUID id) {
     Entry entry = require(number);
+    requireId(number, entry, id);
+    return entry;
+  }
+
+  void requireId(long number, Entry entry, @Nullable UUID id) {
     if (id != null && !entry.id().equals(id)) {
       throw foreign(number);
     }
-    return entry;
   }
 
   CatalogSnapshot apply(Entry entry, CatalogSnapshot before) {
@@ -171,15 +176,18 @@ final class CatalogLog {
 
   /** Leaves a blank for the first entry of each format. */
   void deleteUpTo(long floor, long firstOfFormat) {
-    for (long number : numbers(ENTRIES)) {
-      if (number > floor) {
-        return;
-      } else if (number != 1 && number != firstOfFormat) {
-        store.delete(entryKey(number));
-      } else if (store.stat(entryKey(number)).filter(it -> it.size() == BLANK.length).isEmpty()) {
-        store.put(entryKey(number), BLANK);
-      }
-    }
+    Requests.forEach(
+        numbers(ENTRIES).stream().filter(number -> number <= floor).toList(),
+        number -> {
+          if (number != 1 && number != firstOfFormat) {
+            store.delete(entryKey(number));
+          } else if (store
+              .stat(entryKey(number))
+              .filter(it -> it.size() == BLANK.length)
+              .isEmpty()) {
+            store.put(entryKey(number), BLANK);
+          }
+        });
   }
 
   private Optional<CatalogSnapshot> soundCheckpoint(long version) {

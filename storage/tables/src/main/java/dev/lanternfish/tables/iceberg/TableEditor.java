@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -67,11 +68,18 @@ public final class TableEditor {
   private final MetadataFiles files;
   private final PositionDeletes deletes;
   private final FileNames names;
+  private final LongAccumulator oldestFile;
 
   public TableEditor(MetadataFiles files, PositionDeletes deletes, FileNames names) {
     this.deletes = deletes;
     this.files = files;
     this.names = names;
+    oldestFile = new LongAccumulator(Math::min, names.catalogVersion());
+  }
+
+  /** The least catalog version in the name of a file that it has written, or added to a table. */
+  public long oldestFile() {
+    return oldestFile.get();
   }
 
   public String create(String location, List<TableColumn> columns, Map<String, String> options) {
@@ -176,6 +184,12 @@ public final class TableEditor {
       TableMetadata table,
       List<? extends ContentFile<?>> removed,
       List<? extends ContentFile<?>> added) {
+    for (ContentFile<?> file : added) {
+      oldestFile.accumulate(
+          FileNames.parse(FileNames.key(file.location()))
+              .map(FileNames.Parts::catalogVersion)
+              .orElse(0L));
+    }
     return snapshot(
         table,
         staged -> {

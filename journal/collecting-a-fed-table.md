@@ -1,0 +1,14 @@
+# Collecting a table that is fed all day
+
+**Problem.** A sweep read every version of the last day, one request after another: its log entry, its metadata, its manifest list and its new manifests.
+On S3 that took 0.13 s a commit, so 14,000 commits a day outlasted the 30 minutes between sweeps.
+
+| Option | Judgement |
+|---|---|
+| Each commit lists the files that it frees, and the sweep deletes from that queue | The first plan. But a freed file can come back: a lost race returns to older manifests, and a write can take a merge back. Files of failed writes are in no commit, so the listing and the old sweep would stay beside it |
+| **Each commit records the age of the oldest file that it brings in** | One number in the table's entry. The sweep stays the only thing that deletes |
+
+Only the second was built. A file is deleted only if its name has a version under the horizon. So the sweep reads the version at the horizon, the newest, and those few whose writers began before the horizon.
+An entry without the number, as from an earlier release or a restore, is read as before. Log entries are read once, 32 at a time, and files are deleted 32 at a time.
+
+**What still grows.** A sweep reads each log entry of the day, at about a millisecond each, and lists every file.

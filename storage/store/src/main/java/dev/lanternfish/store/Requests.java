@@ -1,0 +1,31 @@
+package dev.lanternfish.store;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+
+/** Makes independent requests to a store side by side, so that their round trips overlap. */
+public final class Requests {
+  public static final int AT_ONCE = 32;
+
+  private Requests() {}
+
+  /** The results, in order. A failure is thrown only once no request is under way. */
+  public static <T, R> List<R> map(Collection<T> items, Function<? super T, R> request) {
+    return items.size() <= 1
+        ? items.stream().map(request).toList()
+        : items.stream().gather(Gatherers.<T, R>mapConcurrent(AT_ONCE, request)).toList();
+  }
+
+  public static <T> void forEach(Collection<T> items, Consumer<? super T> request) {
+    var _ =
+        map(
+            items,
+            item -> {
+              request.accept(item);
+              return true;
+            });
+  }
+}
