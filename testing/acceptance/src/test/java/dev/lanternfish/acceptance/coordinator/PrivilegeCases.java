@@ -82,6 +82,9 @@ final class PrivilegeCases {
       CREATE ROLE other;
       CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = 'URL');
       CREATE GATEWAY spare WITH (url = 'URL', requests_per_second = 1);
+      CREATE GATEWAY second WITH (url = 'URL', requests_per_second = 1);
+      CREATE MODEL pooled WITH (gateway = 'main');
+      ALTER MODEL pooled ADD GATEWAY second;
       COPY s.t TO 'DIR/t.csv' WITH (FORMAT csv);
       SUBMIT JOB done AS CREATE TABLE done AS SELECT 1;
       SUBMIT JOB failed AS INSERT INTO s.t SELECT 1 / (id - 1) FROM s.t;
@@ -168,6 +171,8 @@ final class PrivilegeCases {
           of("CREATE MODEL m WITH (gateway = 'main')", ADMINISTERS),
           of("ALTER MODEL small SET (input_price = 0)", ADMINISTERS),
           of("ALTER MODEL small SET DEFAULT", ADMINISTERS),
+          of("ALTER MODEL pooled ADD GATEWAY spare", ADMINISTERS),
+          of("ALTER MODEL pooled DROP GATEWAY second", ADMINISTERS),
           of("DROP MODEL vectors", ADMINISTERS),
           of("CLEAR MODEL CACHE", ADMINISTERS),
           of("CREATE USER boss SUPERUSER", ADMINISTERS),
