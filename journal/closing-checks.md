@@ -35,4 +35,4 @@ A store that was restored at another path cannot back up to the old place. The l
 
 ## Cost
 
-[The benchmarks](../docs/internals/benchmarks.md#against-earlier-commits) have the reference job against b6bea6cd. No other workload was timed again.
+[The benchmarks](earlier-benchmarks.md#the-reference-job) have the reference job against b6bea6cd. No other workload was timed again.
