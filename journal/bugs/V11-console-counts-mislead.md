@@ -10,4 +10,4 @@ The query box stopped at its 500th row, before the command's tag or the end of t
 that row's model calls. A write always gives its tag, and the page says how many results it left out.
 
 The tester also saw a rolled-back `INSERT` listed as `finished`. That is unchanged: it is the state of the statement and not of its transaction, as
-docs/audit.md says, and the query box says what was rolled back.
+[the manual](../../docs/operate/audit.md) says, and the query box says what was rolled back.
