@@ -62,6 +62,11 @@ public final class Stats extends Traffic {
   /** By tag: how many inputs were answered a second time, how many a third time, and so on. */
   public Map<String, List<Long>> repeats = new TreeMap<>();
 
+  /** Live, and in batches. */
+  public long calls() {
+    return arrivals + batches.billedLines;
+  }
+
   public Traffic tag(String name) {
     return tags.getOrDefault(name, new Traffic());
   }

@@ -16,8 +16,10 @@ import dev.lanternfish.fakemodel.FakeModelClient;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,6 +30,7 @@ import picocli.CommandLine.Option;
         "Run the overnight job on a local cluster, and check every answer. The defaults fit this machine's cores.")
 final class DemoCommand implements Callable<Integer> {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final String DEADLINE = " DEADLINE '8 hours'";
   private static final int MONTHS = 3;
   private static final double AGREEMENT = 0.98;
 
@@ -59,24 +62,45 @@ final class DemoCommand implements Callable<Integer> {
         OvernightJob.defineModel(
             sql, model.client().url(), "requests_per_second = %d, http = '2'".formatted(quota), 1);
         OvernightJob.load(sql, OvernightJob.writeFiles(tickets, scratch.dir().resolve("tickets")));
-        JobReport exact = run("digest", tickets, 1, sql, model.client());
+        JobReport exact = run("digest", "", tickets, 1, sql, model.client());
         sql.run("CLEAR MODEL CACHE");
         model.client().reset();
         System.out.println("\nThe same job from scratch, where a learned proxy may choose labels:");
-        JobReport proxied = run("quick_digest", tickets, AGREEMENT, sql, model.client());
-        System.out.printf("%n%-15s %12s %12s%n", "", "exact", "with a proxy");
-        System.out.printf(
-            "%-15s %,12d %,12d%n", "calls", exact.gateway().arrivals, proxied.gateway().arrivals);
-        System.out.printf("%-15s %12.1f %12.1f%n", "seconds", exact.seconds(), proxied.seconds());
-        System.out.printf(
-            "%-15s %12.2f %12.2f%n", "cost", exact.gateway().bill, proxied.gateway().bill);
+        JobReport proxied = run("quick_digest", "", tickets, AGREEMENT, sql, model.client());
+        sql.run("CLEAR MODEL CACHE");
+        sql.run("ALTER GATEWAY main SET (batch = 'on', batch_poll = '200ms')");
+        model.client().reset();
+        model.client().configure(Map.of("batch_median", "500ms"));
+        System.out.println(
+            "\nThe exact job again, with a deadline. Real batches would take hours:");
+        JobReport batched = run("cheap_digest", DEADLINE, tickets, 1, sql, model.client());
+        compare(List.of(exact, proxied, batched));
       }
     }
     return 0;
   }
 
+  private static void compare(List<JobReport> runs) {
+    System.out.printf("%n%-8s %16s %16s %16s%n", "", "exact", "with a proxy", "with a deadline");
+    printRow("calls", "%,16d", runs, run -> run.gateway().calls());
+    printRow("seconds", "%16.1f", runs, JobReport::seconds);
+    printRow("cost", "%16.2f", runs, run -> run.gateway().bill);
+  }
+
+  private static void printRow(
+      String name, String format, List<JobReport> runs, Function<JobReport, Number> figure) {
+    System.out.printf("%-8s", name);
+    runs.forEach(run -> System.out.printf(" " + format, figure.apply(run)));
+    System.out.println();
+  }
+
   private JobReport run(
-      String table, Tickets tickets, double agreement, Sql sql, FakeModelClient gateway)
+      String table,
+      String clauses,
+      Tickets tickets,
+      double agreement,
+      Sql sql,
+      FakeModelClient gateway)
       throws SQLException, InterruptedException {
     OvernightJob job =
         new OvernightJob(
@@ -84,7 +108,7 @@ final class DemoCommand implements Callable<Integer> {
             "tickets",
             OvernightJob.Extent.LAST_MONTH,
             new Variant(false, agreement, Variant.HARD, 0));
-    String submit = "SUBMIT JOB " + table + " AS\n" + job.statement(table);
+    String submit = "SUBMIT JOB " + table + clauses + " AS\n" + job.statement(table);
     System.out.println("\n" + submit + ";\n");
     ProgressBar bar = new ProgressBar(job.tickets().rows() - job.tickets().firstOfLastMonth());
     long start = System.nanoTime();
@@ -101,7 +125,7 @@ final class DemoCommand implements Callable<Integer> {
     sql.run("WAIT FOR JOB " + table);
     Duration elapsed = Duration.ofNanos(System.nanoTime() - start);
     var stats = gateway.stats();
-    bar.finish(stats.arrivals);
+    bar.finish(stats.calls());
     JobReport report = new JobReport(DigestCheck.of(job, sql, table), stats, quota, elapsed);
     System.out.print(report.format(stats.bill));
     return report;

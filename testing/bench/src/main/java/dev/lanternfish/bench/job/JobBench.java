@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
 @Command(name = "job", description = "Run the overnight job on a cold answer store.")
 public final class JobBench implements Callable<Integer> {
   @Mixin RigOptions options;
+  @Mixin DeadlineRun deadline;
 
   @Option(names = "--submit", description = "Run it with SUBMIT JOB.")
   boolean submit;
@@ -64,6 +65,16 @@ public final class JobBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
+    if (deadline.seconds > 0) {
+      checkArgument(
+          !pool && !again && !warm && realLimit == 0,
+          "--deadline excludes --pool, --again, --warm and --real-limit");
+      options.coordinators = Math.max(badNight ? 2 : 1, options.coordinators);
+      try (Rig rig = new Rig(options)) {
+        deadline.run(rig, badNight);
+      }
+      return 0;
+    }
     if (pool) {
       runOnPool();
       return 0;

@@ -130,13 +130,17 @@ final class Rig implements AutoCloseable {
 
   /** Submits the job, and waits for its commit through the loss of any coordinator. */
   Duration runJob(String table) throws SQLException, InterruptedException {
+    return runJob(table, "");
+  }
+
+  Duration runJob(String table, String clauses) throws SQLException, InterruptedException {
     long start = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
       try (Sql sql = connect()) {
         // A power cut leaves the connection open. A live one carries notices of the progress.
         sql.connection().setNetworkTimeout(Runnable::run, 60_000);
         // Its name is its receipt, so it runs once however often it is submitted.
-        sql.run("SUBMIT JOB " + table + " AS " + job.statement(table));
+        sql.run("SUBMIT JOB " + table + clauses + " AS " + job.statement(table));
         sql.run("WAIT FOR JOB " + table);
         return Duration.ofNanos(System.nanoTime() - start);
       } catch (SQLException e) {
