@@ -322,6 +322,8 @@ public final class Coordinator implements Backend, AutoCloseable {
       Edit forget = Coordinator::forgetDroppedRelations;
       services.catalog().commit(forget::changeOf);
       services.usage().expire();
+      Edit forgetBatches = JobBatches::forgetOld;
+      services.catalog().commit(forgetBatches::changeOf);
       jobs.deleteUnusedFiles();
       new ViewFiles(services).collect(Instant.now(), JobOwners::viewsBeingMade);
       StagedGenerations.retire(services.catalog(), _ -> false);

@@ -19,6 +19,7 @@ public record Deferral(long flexUntilMillis, boolean fixedOrder, @Nullable Surve
    * @param filePrefix of those files' keys in the store
    * @param routes by the ids of those call sites. Other sites make their calls
    * @param pilotCalls how many calls each owner first makes live, to learn the model's dialect
+   * @param mostFiles how many an owner writes for a call site. It leaves out what does not fit
    * @param batchBudget the most that one batch may come to
    */
   public record Survey(
@@ -26,5 +27,6 @@ public record Deferral(long flexUntilMillis, boolean fixedOrder, @Nullable Surve
       String filePrefix,
       Map<Integer, Route> routes,
       int pilotCalls,
+      int mostFiles,
       ModelSettings.Budget batchBudget) {}
 }

@@ -59,6 +59,9 @@ final class BatchWriter {
       endFile();
     }
     if (out == null) {
+      if (files.size() == survey.mostFiles()) {
+        return;
+      }
       String id = UUID.randomUUID().toString();
       files.add(
           new BatchFile(id, survey.filePrefix() + id, site, operation, 0, 0, 0, 0, Amount.ZERO));

@@ -112,14 +112,17 @@ final class BatchReview {
         .forEach(batch -> queued.merge(batch.gateway(), batch.file().queueTokens(), Long::sum));
     Map<String, Amount> reserved = reservations();
     List<BatchEntry> billed = billed();
+    Map<String, Amount> budgets = new HashMap<>();
     Set<String> admitted = new HashSet<>();
     for (BatchEntry batch : ready()) {
       BatchOrder order = batch.order(catalog);
       Gateway.Batching terms = gateway(catalog, batch).batching();
       long tokens = batch.file().queueTokens();
       Amount price = order.reservation(batch.file());
-      CallStats bill = billOf(batch.queryId(), billed);
-      Amount left = buyers.budgetLeft(catalog, order).minus(Amount.of(bill));
+      Amount left =
+          budgets.computeIfAbsent(
+              batch.queryId(),
+              job -> buyers.budgetLeft(catalog, order).minus(Amount.of(billOf(job, billed))));
       if (!terms.queueHolds(tokens)) {
         set(batch.refused("it was larger than batch_queue_tokens"));
       } else if (!price.fits(left)) {

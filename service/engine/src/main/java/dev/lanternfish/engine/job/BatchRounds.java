@@ -42,6 +42,9 @@ final class BatchRounds {
 
   private static final int SURVEY_TRIES = 3;
 
+  /** Each is a record in the catalog. */
+  private static final int MOST_BATCHES = 5000;
+
   /** A budget is reserved at the worst case, so it takes several batches to use it up. */
   private static final int BATCHES_PER_BUDGET = 8;
 
@@ -163,6 +166,7 @@ final class BatchRounds {
               JobFiles.folder(job) + "batch-",
               round.routes(),
               pilotCalls(round),
+              Math.ceilDiv(MOST_BATCHES, writers(round)),
               batchBudget());
       Set<Peer> workers = new HashSet<>(workers());
       List<CompletableFuture<Optional<BatchFile[]>>> parts;
@@ -182,6 +186,13 @@ final class BatchRounds {
       List<BatchFile[]> files =
           parts.stream().flatMap(part -> scope.tracked().await(part).stream()).toList();
       if (files.size() == workers.size() || tries == SURVEY_TRIES) {
+        if (files.size() < workers.size()) {
+          remark("bought calls live that a worker failed to list for its batches");
+        }
+        if (files.stream().anyMatch(own -> own.length >= survey.mostFiles())) {
+          remark(
+              "may have bought calls live, since a round has at most " + MOST_BATCHES + " batches");
+        }
         return files.stream().flatMap(Arrays::stream).toList();
       }
     }
@@ -193,8 +204,12 @@ final class BatchRounds {
             .filter(each -> round.routes().containsKey(each.site().id()))
             .mapToDouble(SiteEstimate::calls)
             .sum();
-    double each = PILOT_SHARE * calls / Math.max(1, workers().size() * round.routes().size());
+    double each = PILOT_SHARE * calls / writers(round);
     return calls < LEAST_CALLS_FOR_A_PILOT ? 0 : Math.clamp((long) each, 1, MOST_PILOT_CALLS);
+  }
+
+  private int writers(Round round) {
+    return Math.max(1, workers().size()) * round.routes().size();
   }
 
   private ModelSettings.Budget batchBudget() {

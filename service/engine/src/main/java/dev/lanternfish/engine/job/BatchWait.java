@@ -3,6 +3,9 @@ package dev.lanternfish.engine.job;
 import static dev.lanternfish.engine.batch.DeadlinePlan.LIVE_TIME_MARGIN;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.engine.activity.TrackedStatement;
@@ -61,6 +64,8 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
         lastWanted = Instant.now();
         if (!isSafe(needed, left)) {
           lower(batches, Demand.WITHDRAWN);
+        } else if (!clogging(all).isEmpty()) {
+          lower(batches.andThen(this::clogging), Demand.WITHDRAWN);
         }
       } else if (-secondsUntil(lastWanted) > cancelSeconds()) {
         lower(batches, Demand.ABANDONED);
@@ -69,6 +74,35 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
       }
       tracked.pause(POLL);
     }
+  }
+
+  /**
+   * The stalled batches, once they are most of the job's part of the queue and others wait for
+   * room. Their rows cost the full price, but so would those of all that never got a turn.
+   */
+  private List<BatchEntry> clogging(List<BatchEntry> all) {
+    ListMultimap<BatchEntry.Phase, BatchEntry> wanted =
+        Multimaps.index(
+            all.stream().filter(batch -> batch.demand() == Demand.WANTED).toList(),
+            BatchEntry::phase);
+    Duration longest =
+        wanted.get(BatchEntry.Phase.ENDED).stream()
+            .map(batch -> Duration.between(batch.attempt().began(), batch.attempt().since()))
+            .reduce(Duration.ZERO, Comparators::max);
+    if (longest.isZero() || !wanted.containsKey(BatchEntry.Phase.WAITING)) {
+      return List.of();
+    }
+    Instant oldest =
+        Instant.now()
+            .minus(
+                Comparators.max(
+                    longest.multipliedBy(2), requireNonNull(job.deadline()).length().dividedBy(8)));
+    List<BatchEntry> open = wanted.get(BatchEntry.Phase.OPEN);
+    List<BatchEntry> stalled =
+        open.stream().filter(batch -> batch.attempt().since().isBefore(oldest)).toList();
+    return 2 * stalled.size() > open.size() + wanted.get(BatchEntry.Phase.SENDING).size()
+        ? stalled
+        : List.of();
   }
 
   private void lower(Function<CatalogView, List<BatchEntry>> batches, Demand demand) {

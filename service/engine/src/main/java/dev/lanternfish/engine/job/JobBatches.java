@@ -18,6 +18,18 @@ import java.util.Optional;
 
 /** Jobs as the buyers of batches. Their batches spend as if they were one more run. */
 public final class JobBatches implements BatchBuyers {
+  private static final Duration RECORDS_KEPT = Duration.ofDays(3);
+
+  /** A large job has hundreds of batches, which would fill the catalog if they stayed with it. */
+  public static void forgetOld(CatalogView catalog) {
+    Instant oldest = Instant.now().minus(RECORDS_KEPT);
+    for (JobEntry job : catalog.list(JobEntry.KEYSPACE)) {
+      if (job.ended() instanceof Instant ended && ended.isBefore(oldest)) {
+        BatchOrder.forget(catalog, job.queryId());
+      }
+    }
+  }
+
   @Override
   public BatchBuyers.Standing standing(CatalogView catalog, BatchOrder order) {
     return job(catalog, order)

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.job;
 
 import com.google.common.collect.Maps;
+import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.metrics.Gauges;
@@ -16,11 +17,15 @@ import java.util.Objects;
 public final class JobMeters {
   /** A job's figures, and since when they have stood. */
   private record Mark(Progress progress, long sinceNanos) {
-    /** The probes of a job that waits are calls too, but no advance. */
+    /**
+     * The probes of a job that waits are calls too, but no advance. A wait for batches is no stall.
+     */
     Mark then(Progress latest, long now) {
       boolean advanced =
           latest.fraction() > progress.fraction()
               || latest.rowsDone() > progress.rowsDone()
+              || JobClock.Cause.of(latest.waitingFor(), Bottleneck.NO_CALLS)
+                  == JobClock.Cause.BATCHES
               || (latest.waitingFor() == null && !latest.calls().equals(progress.calls()));
       return new Mark(latest, advanced ? now : sinceNanos);
     }

@@ -148,10 +148,13 @@ public record Executions(StatementScope scope) {
                 _ -> Collections.emptyIterator(),
                 scope.caller()::isFresh);
     scope.tracked().attach(whole, execution, Purpose.SURVEY);
-    while (execution.nextPage() != null) {
-      // Its rows have no columns.
+    try {
+      while (execution.nextPage() != null) {
+        // Its rows have no columns.
+      }
+    } finally {
+      scope.tracked().detach();
     }
-    scope.tracked().detach();
   }
 
   private ModelSettings.Cache cache() {

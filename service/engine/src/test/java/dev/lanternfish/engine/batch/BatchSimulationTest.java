@@ -27,6 +27,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.engine.job.JobRestore;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.batch.BatchException;
 import dev.lanternfish.gateway.provider.Outcome;
@@ -72,12 +73,26 @@ class BatchSimulationTest {
     assertThat(answers).isGreaterThan(seeds * INPUTS);
   }
 
+  @Test
+  void aRestoredCopyTakesNoStepWithTheOriginalsBatches() {
+    var world = new World(0);
+    world.order("first", world.defineModel());
+    world.advance(0);
+    assertThat(world.steps).isNotEmpty();
+    List.copyOf(world.steps).forEach(world::take);
+    world.catalog.commit(JobRestore::pauseAll);
+    world.drivers[0] = world.newDriver();
+    world.advance(0);
+    assertThat(world.steps).isEmpty();
+    assertThat(BatchEntry.all(world.view())).isEmpty();
+  }
+
   private record Step(
       BatchTask task, BatchDriver driver, CompletableFuture<BatchTask.Report> reply) {}
 
   /** A job's side of the catalog. */
   record Job(BatchBuyers.Standing standing, long budget, long billed) {
-    static final Keyspace<Job> KEYSPACE = Keyspace.of("job", Job.class);
+    static final Keyspace<Job> KEYSPACE = Keyspace.of("simulated-job", Job.class);
   }
 
   private final class World implements BatchBuyers, BatchDriver.Workers {
@@ -245,7 +260,7 @@ class BatchSimulationTest {
       var shortfalls = new Shortfalls(store, Runnable::run);
       var survey =
           new Deferral.Survey(
-              job, "jobs/", Map.of(0, model.route()), 0, ModelSettings.Budget.UNLIMITED);
+              job, "jobs/", Map.of(0, model.route()), 0, INPUTS, ModelSettings.Budget.UNLIMITED);
       for (int i = 0; i < INPUTS; i++) {
         byte[] text = (job + " text " + i).getBytes(UTF_8);
         var key = new CallKey(random.nextLong(), random.nextLong(), random.nextLong(), 0);

@@ -272,6 +272,21 @@ class SchedulesTest {
   }
 
   @Test
+  void aDeadlineCountsFromTheTickAndAgainFromResume() {
+    String patient = SUBMIT.replace(" AS ", " DEADLINE '8 hours' AS ");
+    assertFails(first, patient, "42710");
+    first.run("DROP JOB nightly");
+    first.run(patient);
+    first.tick(firstTick.plusSeconds(600));
+    assertThat(first.job("nightly").deadline().at()).isEqualTo(firstTick.plus(Duration.ofHours(8)));
+    first.run("CANCEL JOB nightly");
+    Instant before = Instant.now();
+    first.run("RESUME JOB nightly");
+    assertThat(first.job("nightly").deadline().at().minus(Duration.ofHours(8)))
+        .isBetween(before, Instant.now());
+  }
+
+  @Test
   void onlyTheSameSubmitIsARetry() {
     second.run(SUBMIT);
     assertFails(second, SUBMIT.replace("0 2", "0 3"), "42710");

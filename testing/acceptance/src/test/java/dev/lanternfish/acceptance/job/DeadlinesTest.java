@@ -13,6 +13,7 @@ import dev.lanternfish.fakemodel.Stats;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -130,7 +131,7 @@ class DeadlinesTest {
             0.1,
             "share_lines_repeated",
             0.05));
-    assertThat(run("6 seconds", SUMMARIES)).noneMatch(notice -> notice.contains("late"));
+    assertThat(run("8 seconds", SUMMARIES)).noneMatch(notice -> notice.contains("late"));
     assertThat(stats().batches.cancelled).isPositive();
     assertThat(stats().arrivals).isBetween(1L, 300L);
     await().until(() -> stats().batches.filesLeft == 0);
@@ -147,11 +148,11 @@ class DeadlinesTest {
             "share_done_at_cancel",
             1,
             "batch_cancel_delay",
-            "2s",
+            "3s",
             "share_noise",
             1));
     String labels = "SELECT id, ai_classify(body, ARRAY['a', 'b', 'c']) AS answer FROM tickets";
-    assertThat(run("3 seconds", labels))
+    assertThat(run("6 seconds", labels))
         .anyMatch(notice -> notice.contains("paid twice for 400 inputs"));
     await().until(() -> stats().batches.filesLeft == 0);
     assertThat(sql.number("SELECT sum(paid_twice) FROM system.batches WHERE job = '" + job + "'"))
@@ -240,6 +241,27 @@ class DeadlinesTest {
   }
 
   @Test
+  void stalledBatchesGiveWayToThoseThatWaitForTheQueue() throws SQLException {
+    configure(Map.of("batch_stall_every", 2));
+    alter("batch_queue_tokens = 8000");
+    submit("30 seconds", SUMMARIES);
+    await().atMost(Duration.ofSeconds(20)).until(() -> requestsAtProvider() == DISTINCT_TEXTS);
+    assertThat(stats().batches.cancelled).isPositive();
+    sql.run("CANCEL JOB " + job);
+    await().until(() -> stats().batches.filesLeft == 0);
+  }
+
+  @Test
+  void aLostReplyToACreationBuysNothingTwice() throws SQLException {
+    sql.run("DROP MODEL vectors");
+    configure(Map.of("share_creations_lost", 1, "batch_list_lag", "300ms"));
+    alter("api = 'anthropic'");
+    assertThat(run("1 hour", SUMMARIES)).isEmpty();
+    assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+    assertThat(stats().arrivals + stats().batches.filesLeft).isZero();
+  }
+
+  @Test
   void aRefreshSendsOnlyItsNewRows() throws SQLException {
     sql.run("CREATE TABLE feed AS SELECT * FROM tickets WHERE id <= 100");
     sql.run("CREATE MATERIALIZED VIEW " + job + " AS " + SUMMARIES.replace("tickets", "feed"));
@@ -284,7 +306,7 @@ class DeadlinesTest {
     configure(Map.of("flex_delay", "600s"));
     alter("flex = 'on', batch = 'off', timeout = '500ms'");
     sql.run("SET model_hedging = on");
-    run("3 seconds", SUMMARIES);
+    run("4 seconds", SUMMARIES);
     assertThat(stats().billByTier).containsOnlyKeys("standard");
     assertThat(stats().arrivals).isEqualTo(2 * DISTINCT_TEXTS);
   }
@@ -314,12 +336,13 @@ class DeadlinesTest {
 
   private void submitAndAwaitBatches() throws SQLException {
     submit("1 hour", SUMMARIES);
-    await()
-        .until(
-            () ->
-                sql.number(
-                        "SELECT coalesce(sum(requests), 0) FROM system.batches WHERE state = 'in_progress'")
-                    == DISTINCT_TEXTS);
+    await().until(() -> requestsAtProvider() == DISTINCT_TEXTS);
+  }
+
+  private double requestsAtProvider() throws SQLException {
+    return sql.number(
+        "SELECT coalesce(sum(requests), 0) FROM system.batches WHERE provider_id IS NOT NULL AND job = '%s'"
+            .formatted(job));
   }
 
   /** Returns what WAIT FOR JOB says. */

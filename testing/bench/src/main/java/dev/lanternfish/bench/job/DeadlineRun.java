@@ -13,7 +13,9 @@ import dev.lanternfish.fakemodel.BatchStats;
 import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -28,7 +30,7 @@ final class DeadlineRun {
   @Option(
       names = "--deadline",
       description =
-          "Run it in batches, with a deadline of so many seconds. With --bad-night one batch in 20 stalls, one creation in 10 gets no reply, and the coordinator that drives them dies.")
+          "Run it in batches, with a deadline of so many seconds. With --bad-night one batch in 20 stalls, one creation in 10 gets no reply, and the leader and the job's coordinator die.")
   long seconds;
 
   @Option(names = "--batch-requests", description = "The most requests in a batch.")
@@ -71,6 +73,8 @@ final class DeadlineRun {
       } finally {
         crash.cancel(true);
       }
+      printNotices(rig);
+      checkState(rig.gateway.stats().batches.created > 0, "the job sent no batch");
       checkState(
           crash.state() == Future.State.SUCCESS, "the coordinator was not killed and restarted");
     }
@@ -117,7 +121,19 @@ final class DeadlineRun {
     }
   }
 
-  /** Strikes while the first batches are being created. */
+  private static void printNotices(Rig rig) throws SQLException {
+    try (Sql sql = rig.connect();
+        var wait = sql.connection().createStatement()) {
+      wait.execute("WAIT FOR JOB digest");
+      for (SQLWarning notice = wait.getWarnings();
+          notice != null;
+          notice = notice.getNextWarning()) {
+        System.out.println(notice.getMessage());
+      }
+    }
+  }
+
+  /** Kills the job's coordinator too, while the first batches are being created. */
   private static String killLeader(Rig rig) throws IOException, InterruptedException, SQLException {
     String leader;
     try (Sql sql = rig.connect()) {
@@ -128,9 +144,10 @@ final class DeadlineRun {
     while (rig.gateway.stats().batches.created == 0) {
       Thread.sleep(50);
     }
-    for (LocalNode node : rig.cluster().nodes(Role.COORDINATOR)) {
-      if (node.name().equals(leader)) {
-        System.out.println("Killing " + leader);
+    List<LocalNode> coordinators = rig.cluster().nodes(Role.COORDINATOR);
+    for (LocalNode node : coordinators) {
+      if (node.name().equals(leader) || node.equals(coordinators.getFirst())) {
+        System.out.println("Killing " + node.name());
         node.kill();
       }
     }
