@@ -18,5 +18,5 @@ A redaction or translation may have no more in all. Counting alone was rejected 
 
 Tables that hold leaked answers are found by `WHERE answer ~ '</(seed:)?think>|\[/THINK\]|◁/think▷|<channel\|>|<\|channel\|>|assistantfinal'`.
 
-**Limits.** A thought with no marker, or an unknown one, cannot be seen. That includes gpt-oss's bare `analysis` with no `assistantfinal` after it. `ai_complete` loses the start of an answer that names a closing marker, unasked and not in quotes.
+**Limits.** A thought with no marker, or an unknown one, cannot be seen. That includes gpt-oss's bare `analysis` with no `assistantfinal` after it. For answers that name a marker unasked, see [Z960](Z960-answer-that-names-a-marker.md).
 Stored answers with `</thinking>`, `</thought>`, `</reasoning>` or `[/THINK]` are served as they are, since prompts ask for those.

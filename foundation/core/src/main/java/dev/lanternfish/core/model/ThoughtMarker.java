@@ -1,6 +1,8 @@
 package dev.lanternfish.core.model;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +29,6 @@ enum ThoughtMarker {
   enum Place {
     OWN_LINE,
     AFTER_SENTENCE,
-    IN_QUOTES,
     OTHER
   }
 
@@ -36,14 +37,32 @@ enum ThoughtMarker {
    *
    * @param end where the text goes on, after any white space
    * @param opened whether an opening marker stands between it and the closing one before
+   * @param named whether the text talks about it: in code, in quotes, or as a word in a sentence
    */
-  record Closing(int end, Place place, boolean opened) {}
+  record Closing(int end, Place place, boolean opened, boolean named) {}
+
+  /**
+   * Markdown's code, or text in quotes or in bold. Read from the start, so that a closing quote is
+   * not taken for an opening one.
+   */
+  private static final Pattern SPAN =
+      Pattern.compile(
+          """
+          (?xms) (?<code> ^[\\ \\t]*+``` .*? ^[\\ \\t]*+``` | `[^`\\s][^`\\n]*+` )
+          | "[^"\\n]*+"(?!\\w)
+          | (?!(?<=\\w)'\\w) '[^'\\n]*+'(?!\\w)
+          | \\*\\*[^*\\n]*+\\*\\*
+          """);
+
+  private static final Pattern SENTENCE_IS_OPEN = Pattern.compile("(?<=[\\p{L},:] |\\()");
+  private static final Pattern SENTENCE_GOES_ON = Pattern.compile(" \\p{Ll}|[.,;:)]");
 
   static final List<ThoughtMarker> ALL = List.of(values());
 
   final String opening;
   private final String closing;
   private final Pattern leading;
+  private final Pattern openingWithAttributes;
   private final Pattern closingPattern;
 
   ThoughtMarker(String opening, String closing) {
@@ -57,6 +76,11 @@ enum ThoughtMarker {
     this.opening = opening;
     this.closing = closing;
     String close = Pattern.quote(closing) + closingRest;
+    openingWithAttributes =
+        Pattern.compile(
+            opening.endsWith(">")
+                ? Pattern.quote(opening.substring(0, opening.length() - 1)) + "[\\s>]"
+                : Pattern.quote(opening));
     closingPattern = Pattern.compile("(" + close + ")\\s*+");
     leading =
         Pattern.compile(
@@ -85,11 +109,36 @@ enum ThoughtMarker {
   List<Closing> closings(String text, int start) {
     List<Closing> all = new ArrayList<>();
     Matcher found = closingPattern.matcher(text);
+    BitSet quoted = quoted(text, start);
     for (int from = start; found.find(from); from = found.end()) {
-      boolean opened = text.indexOf(opening, from, found.start()) >= 0;
-      all.add(new Closing(found.end(), place(text, found.start(), found.end(1)), opened));
+      boolean opened = openingWithAttributes.matcher(text).region(from, found.start()).find();
+      boolean named =
+          quoted.get(found.start())
+              || (matchesAt(SENTENCE_IS_OPEN, text, found.start())
+                  && matchesAt(SENTENCE_GOES_ON, text, found.end(1)));
+      all.add(new Closing(found.end(), place(text, found.start(), found.end(1)), opened, named));
     }
     return all;
+  }
+
+  /** Outside code, only a single word counts: two stray quotes may lie around a thought's end. */
+  private static BitSet quoted(String text, int start) {
+    BitSet quoted = new BitSet();
+    Matcher span = SPAN.matcher(text).region(start, text.length());
+    while (span.find()) {
+      if (span.start("code") >= 0 || CharMatcher.whitespace().matchesNoneOf(span.group())) {
+        quoted.set(span.start(), span.end());
+      }
+    }
+    return quoted;
+  }
+
+  private static boolean matchesAt(Pattern pattern, String text, int position) {
+    return pattern
+        .matcher(text)
+        .region(position, text.length())
+        .useTransparentBounds(true)
+        .lookingAt();
   }
 
   private static Place place(String text, int start, int end) {
@@ -97,8 +146,6 @@ enum ThoughtMarker {
     char after = end == text.length() ? '\n' : text.charAt(end);
     if (before == '\n' && (after == '\n' || after == '\r')) {
       return Place.OWN_LINE;
-    } else if (before == after && "`'\"".indexOf(before) >= 0) {
-      return Place.IN_QUOTES;
     }
     boolean sentence = ".!?。\n".indexOf(before) >= 0 && !text.startsWith("..", start - 2);
     return sentence ? Place.AFTER_SENTENCE : Place.OTHER;

@@ -138,7 +138,7 @@ public final class Thoughts {
     List<Closing> unopened = closings.stream().filter(each -> !each.opened()).toList();
     if (!(uses.get(marker) instanceof Use use)) {
       List<Closing> bare =
-          unopened.stream().filter(each -> each.place() != Place.IN_QUOTES).toList();
+          unopened.stream().filter(each -> !each.named()).toList();
       return keepLast(0, rewrite ? closings : bare, start);
     }
     if (use.inPrompt() && marker != ThoughtMarker.THINK) {
