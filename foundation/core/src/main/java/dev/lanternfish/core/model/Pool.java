@@ -34,21 +34,22 @@ public record Pool(String id, long revision, String baseName, List<Route> routes
   }
 
   /**
-   * The routes for a statement that began with this pool, given the newest one. It keeps its own
-   * names and prices at the gateways that stay. It takes up added gateways only while they serve
-   * the model that it began with.
+   * The routes for a statement that began with this pool, given the newest one. Once a gateway has
+   * joined or left, it takes them all as they are now: one that it knows may have been dropped and
+   * added again. If they now serve another model, it keeps those of its own that are left.
    */
   public List<Route> routesUnder(Pool newest) {
     if (newest.revision <= revision) {
       return routes;
     }
+    if (newest.baseName.equals(baseName)) {
+      return newest.routes;
+    }
     List<Route> current = new ArrayList<>();
     for (Route route : newest.routes) {
-      Optional<Route> own = routeThrough(route.gatewayName());
-      if (own.isPresent() || newest.baseName.equals(baseName)) {
-        Route kept = own.orElse(route);
-        current.add(new Route(kept.gateway(), kept.remoteName(), kept.prices(), route.fallback()));
-      }
+      routeThrough(route.gatewayName())
+          .map(own -> new Route(own.gateway(), own.remoteName(), own.prices(), route.fallback()))
+          .ifPresent(current::add);
     }
     return current.isEmpty() ? routes : current;
   }

@@ -137,8 +137,7 @@ public final class Thoughts {
     List<Closing> closings = marker.closings(text, start);
     List<Closing> unopened = closings.stream().filter(each -> !each.opened()).toList();
     if (!(uses.get(marker) instanceof Use use)) {
-      List<Closing> bare =
-          unopened.stream().filter(each -> !each.named()).toList();
+      List<Closing> bare = unopened.stream().filter(each -> !each.named()).toList();
       return keepLast(0, rewrite ? closings : bare, start);
     }
     if (use.inPrompt() && marker != ThoughtMarker.THINK) {

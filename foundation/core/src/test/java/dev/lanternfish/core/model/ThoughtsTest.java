@@ -48,5 +48,4 @@ class ThoughtsTest {
   void quotesAndSpacesAroundAThoughtsEndDoNotKeepIt(String thought, String text) {
     assertThat(Thoughts.ALL.without(thought + text)).isEqualTo(text);
   }
-
 }

@@ -47,15 +47,20 @@ final class FailedRows {
         && Chunking.canBeHalved(new String(call.text(), UTF_8));
   }
 
-  /**
-   * A row that failed for an earlier statement too says nothing against this one's question. It is
-   * known by a mark, which only a run that buys answers leaves: a hopeless one would excuse itself.
-   */
   void fail(Call call, Result.Failure failure) {
     if (call.state == Call.State.FAILED || call.state == Call.State.DONE) {
       return;
     }
     calls.move(call, Call.State.FAILED);
+    count(call, failure);
+  }
+
+  /**
+   * Takes a call that is already in the failed state. A row that failed for an earlier statement
+   * too says nothing against this one's question. It is known by a mark, which only a run that buys
+   * answers leaves: a hopeless one would excuse itself.
+   */
+  void count(Call call, Result.Failure failure) {
     if (willBeHalved(call, failure)) {
       add(call, failure);
       return;

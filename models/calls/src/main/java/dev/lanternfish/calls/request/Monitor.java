@@ -28,7 +28,7 @@ final class Monitor {
   private final String gateway;
   private final Sender sender;
   private final Evidence evidence;
-  private final Standing standing;
+  private final Runnable onReply;
   private final BooleanSupplier rowsWait;
   private OptionalLong throttledSince = OptionalLong.empty();
   private String throttleDetail = "";
@@ -39,9 +39,9 @@ final class Monitor {
       Gateway gateway,
       Sender sender,
       Evidence evidence,
-      Standing standing,
+      Runnable onReply,
       BooleanSupplier rowsWait) {
-    this.standing = standing;
+    this.onReply = onReply;
     this.rowsWait = rowsWait;
     this.gateway = gateway.name();
     this.sender = sender;
@@ -56,7 +56,7 @@ final class Monitor {
       turnedAway = null;
     }
     if (turnedAway == null || !turnedAway.isOutage()) {
-      standing.replied();
+      onReply.run();
     } else {
       breaker.delayProbe(now + THROTTLED_IS_TROUBLE);
     }

@@ -18,6 +18,16 @@ final class Replies {
   /** How often a row is sent while every request as long as it is failing. */
   private static final Duration PAUSE_OF_A_CLEARED_ROW = Duration.ofSeconds(1);
 
+  /** Decides what depends on the pool's other gateways. */
+  interface Listener {
+    /** This worker seems unable to use the gateway at all. */
+    void standDown();
+
+    void billedFailure(Call call, Result.Failure failure, CallGroup group);
+
+    void probed(CallGroup probe, boolean gotValue);
+  }
+
   private final SiteTally tally;
   private final RemoteModel remote;
   private final RemoteModel.Habits habits;
@@ -27,7 +37,7 @@ final class Replies {
   private final Standing standing;
   private final Monitor monitor;
   private final FailureAttribution attribution;
-  private final Runnable standDown;
+  private final Listener route;
 
   Replies(
       SiteTally tally,
@@ -39,7 +49,7 @@ final class Replies {
       Standing standing,
       Monitor monitor,
       FailureAttribution attribution,
-      Runnable standDown) {
+      Listener route) {
     this.tally = tally;
     this.remote = remote;
     this.habits = habits;
@@ -49,7 +59,7 @@ final class Replies {
     this.standing = standing;
     this.monitor = monitor;
     this.attribution = attribution;
-    this.standDown = standDown;
+    this.route = route;
   }
 
   /** Only values are taken from another statement's request, and none that needs a check. */
@@ -169,7 +179,7 @@ final class Replies {
   private void refused(
       CallGroup group, String cause, String detail, FailureCause.Kind kind, long now) {
     if (monitor.refused(group, cause, detail, now)) {
-      standDown.run();
+      route.standDown();
     }
     if (group.calls.size() > 1) {
       RemoteModel.Split split = remote.new Split(group.calls.size());
@@ -215,7 +225,7 @@ final class Replies {
       attribution.lengthTaken(lengthTaken(group, outcome));
     }
     if (group.isProbe()) {
-      standing.probed(
+      route.probed(
           group,
           outcome instanceof Outcome.Answered answered
               && answered.results().getFirst() instanceof Result.Value);
@@ -262,7 +272,7 @@ final class Replies {
           }
           call.answered(value, answered.servedBy(group.prompt().model()));
         }
-        case Result.Failure failure -> failedRows.fail(call, failure);
+        case Result.Failure failure -> route.billedFailure(call, failure, group);
       }
     }
   }

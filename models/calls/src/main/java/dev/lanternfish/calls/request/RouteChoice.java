@@ -7,6 +7,7 @@ import dev.lanternfish.calls.request.RouteQueue.Role;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.model.Route;
 import java.util.ArrayList;
@@ -46,14 +47,18 @@ final class RouteChoice implements RouteQueue.Siblings {
   }
 
   @Nullable RouteQueue through(String gateway) {
-    return routes.stream().filter(route -> route.gateway().equals(gateway)).findAny().orElse(null);
+    return routes.stream()
+        .filter(route -> route.gateway().equals(gateway))
+        .min(Comparator.comparing(route -> route.role == Role.DROPPED))
+        .orElse(null);
   }
 
-  /** Takes up the pool as it is now. */
+  /** Takes up the pool as it is now. A gateway whose options have changed gets a new queue. */
   void follow(List<Route> pool, Function<Route, RouteQueue> open, long now) {
     routes.forEach(route -> route.role = Role.DROPPED);
     for (Route wanted : pool) {
-      RouteQueue route = through(wanted.gatewayName());
+      RouteQueue route =
+          routes.stream().filter(each -> takes(each.model, wanted)).findAny().orElse(null);
       if (route == null) {
         route = open.apply(wanted);
         routes.add(route);
@@ -61,6 +66,12 @@ final class RouteChoice implements RouteQueue.Siblings {
       route.role = wanted.fallback() ? Role.FALLBACK : Role.MAIN;
     }
     review(now);
+  }
+
+  private static boolean takes(Model model, Route route) {
+    return model.gateway().endpoint().equals(route.gateway().endpoint())
+        && model.remoteName().equals(route.remoteName())
+        && model.prices().equals(route.prices());
   }
 
   /** Passes over the routes that do not work, unless none does. */
@@ -72,14 +83,21 @@ final class RouteChoice implements RouteQueue.Siblings {
       }
     }
     List<RouteQueue> eligible = eligible(now);
-    boolean anyWorks = eligible.stream().anyMatch(route -> route.works(now));
+    List<RouteQueue> usable = withoutThoseThatFailEveryRow(eligible);
+    boolean anyWorks = usable.stream().anyMatch(route -> route.works(now));
     for (RouteQueue route : routes) {
-      route.inUse = eligible.contains(route) && (!anyWorks || route.works(now));
+      route.inUse = usable.contains(route) && (!anyWorks || route.works(now));
       route.price = tally.costAt(route.model.prices());
       if (!route.inUse && eligible.contains(route)) {
         passOver(route, now);
       }
     }
+  }
+
+  /** Rows had better wait out an outage than go there. If all do, the statement has to fail. */
+  private static List<RouteQueue> withoutThoseThatFailEveryRow(List<RouteQueue> eligible) {
+    List<RouteQueue> others = eligible.stream().filter(route -> !route.failsEveryRow()).toList();
+    return others.isEmpty() ? eligible : others;
   }
 
   private void passOver(RouteQueue route, long now) {
@@ -144,6 +162,28 @@ final class RouteChoice implements RouteQueue.Siblings {
   }
 
   @Override
+  public boolean anotherMayAnswer(RouteQueue route, long now) {
+    return routes.stream()
+        .filter(other -> other != route && !other.billedFailures.failsProbes())
+        .anyMatch(other -> other.inUse && other.works(now));
+  }
+
+  @Override
+  public boolean anyHasAnsweredProbe() {
+    return routes.stream().anyMatch(route -> route.billedFailures.hasAnsweredProbe());
+  }
+
+  @Override
+  public boolean anyAwaitsSecondOpinion() {
+    for (RouteQueue route : routes) {
+      if (route.billedFailures.failsProbes() && !route.billedFailures.isEmpty()) {
+        return !anyHasAnsweredProbe();
+      }
+    }
+    return false;
+  }
+
+  @Override
   public boolean passOn(Call call, RouteQueue from) {
     if (!call.tooLongFor.contains(from)) {
       call.tooLongFor = Sets.union(call.tooLongFor, Set.of(from)).immutableCopy();
@@ -172,7 +212,7 @@ final class RouteChoice implements RouteQueue.Siblings {
 
   /** Why rows wait. Where every route has trouble, the lightest counts, since that may pass. */
   Health.@Nullable Trouble trouble(long now) {
-    List<RouteQueue> eligible = eligible(now);
+    List<RouteQueue> eligible = withoutThoseThatFailEveryRow(eligible(now));
     List<Health.Trouble> troubles =
         eligible.stream().flatMap(route -> Stream.ofNullable(route.trouble(now))).toList();
     return (troubles.size() == eligible.size()

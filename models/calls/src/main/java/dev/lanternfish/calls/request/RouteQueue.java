@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * One call site's requests through one gateway of its model's pool. A call that it has sent stays
  * with it for retries, so a row's failures are compared only with that gateway's other replies.
  */
-final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
+final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, Call.Way {
   /** How long a request that is not full waits for more inputs. */
   private static final long GROUP_LINGER = MILLISECONDS.toNanos(20);
 
@@ -65,6 +65,14 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
 
     boolean anotherWorks(RouteQueue route, long now);
 
+    /** Whether another works, and is not known to fail probes in the replies that it bills. */
+    boolean anotherMayAnswer(RouteQueue route, long now);
+
+    boolean anyHasAnsweredProbe();
+
+    /** Whether rows wait to learn if any route can answer the probe that theirs has failed. */
+    boolean anyAwaitsSecondOpinion();
+
     /** Gives a call that is too long for a route to one that has yet to try it, if there is any. */
     boolean passOn(Call call, RouteQueue from);
 
@@ -75,6 +83,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
   final Model model;
   final Calls calls = new Calls();
   final Probes probes;
+  final BilledFailures billedFailures;
 
   // RouteChoice sets these three.
   Role role = Role.MAIN;
@@ -98,6 +107,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
   private long lastSentAt = Long.MIN_VALUE / 2;
   private long firstSentAt;
   private int openProbes;
+  private long lastProbeAt = Long.MIN_VALUE / 2;
   private boolean flexIsOver;
 
   /**
@@ -117,13 +127,14 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
     this.remote = remote;
     habits = remote.habits(site.callSite().function());
     tokens = new TokenUse(model, habits);
-    monitor = new Monitor(model.gateway(), sender, evidence, site.standing(), this::rowsWait);
+    monitor = new Monitor(model.gateway(), sender, evidence, this::modelReplied, this::rowsWait);
     attribution =
         new FailureAttribution(
             site.loop(), calls, evidence, monitor, site.failedRows(), site.host()::fail, onChange);
     packs = new CheckedPacks(site.callSite(), remote, site.account(), site.loop().random());
     packer = new Packer(model, remote, tokens, packs, site.account(), sender, this);
     probes = new Probes(model, remote, packer, site.loop().random());
+    billedFailures = new BilledFailures(site.failedRows());
     replies =
         new Replies(
             site.tally(),
@@ -135,7 +146,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
             site.standing(),
             monitor,
             attribution,
-            this::standDown);
+            this);
     site.tally().usuallyTakes(habits.usualNanos());
     sender.add(this);
   }
@@ -167,7 +178,13 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
   boolean works(long now) {
     return trouble(now) == null
         && !isShutOut(now)
+        && !failsEveryRow()
         && !remote.silence.hasLasted(habits.usualNanos(), now);
+  }
+
+  /** Whether it replies, but has no value even for a probe that can be answered. */
+  boolean failsEveryRow() {
+    return billedFailures.failsProbes() && siblings.anyHasAnsweredProbe();
   }
 
   boolean isFull(long now) {
@@ -183,7 +200,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
   }
 
   boolean isIdle() {
-    return open.isEmpty() && !calls.anyWaiting();
+    return open.isEmpty() && !calls.anyWaiting() && billedFailures.isEmpty();
   }
 
   /** The open requests that are worth hanging up on, since others wait for their slots. */
@@ -202,6 +219,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
   @Override
   public void forget(Call call) {
     attribution.forget(call);
+    billedFailures.forget(call);
   }
 
   /** A call has joined a queue. */
@@ -239,9 +257,51 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
   }
 
   /** Shards stay while another gateway works, since moving them would cost that one's quota too. */
-  private void standDown() {
+  @Override
+  public void standDown() {
     if (!siblings.anotherWorks(this, site.loop().nanos())) {
       sender.standDown(this);
+    }
+  }
+
+  @Override
+  public void billedFailure(Call call, Result.Failure failure, CallGroup group) {
+    long now = site.loop().nanos();
+    if (billedFailures.hasValueSince(group)
+        || !(isPassedOverForFailingEveryRow() || siblings.anotherMayAnswer(this, now))) {
+      site.failedRows().fail(call, failure);
+    } else if (call.state == Call.State.SENT) {
+      adopt(call);
+      site.stragglers().due.remove(call);
+      site.calls().move(call, Call.State.FAILED);
+      billedFailures.hold(call, failure, group, now);
+    }
+  }
+
+  private boolean isPassedOverForFailingEveryRow() {
+    return !inUse && failsEveryRow();
+  }
+
+  private void settleBilledFailures(long now) {
+    billedFailures.failDecided(now);
+    if (isPassedOverForFailingEveryRow()) {
+      billedFailures.retryIn(site.calls());
+    } else if (!inUse || !siblings.anotherMayAnswer(this, now)) {
+      billedFailures.failAll();
+    }
+  }
+
+  /** The replies of a route that rows avoid must not hide an outage of the others. */
+  private void modelReplied() {
+    if (!isPassedOverForFailingEveryRow()) {
+      site.standing().replied();
+    }
+  }
+
+  @Override
+  public void probed(CallGroup probe, boolean gotValue) {
+    if (!isPassedOverForFailingEveryRow()) {
+      site.standing().probed(probe, gotValue);
     }
   }
 
@@ -288,8 +348,24 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
         && siblings.anyRowsWait();
   }
 
-  /** A probe goes when no row can show that the model works, and none that is open soon will. */
   boolean isProbeDue(long now) {
+    return isProbeDueForErrors(now) || isProbeDueForBilledFailures(now);
+  }
+
+  private boolean isProbeDueForBilledFailures(long now) {
+    return inUse
+        && (billedFailures.needsProbe(habits.usualNanos(), now)
+            || (!billedFailures.failsProbes() && siblings.anyAwaitsSecondOpinion()))
+        && now - lastProbeAt > proofPatience()
+        && monitor.breaker.mayProbe(now);
+  }
+
+  private long proofPatience() {
+    return Math.max(PROOF_PATIENCE, 2 * habits.usualNanos()) << Math.min(openProbes, 5);
+  }
+
+  /** A probe goes when no row can show that the model works, and none that is open soon will. */
+  private boolean isProbeDueForErrors(long now) {
     Evidence.Suspect suspect = attribution.awaitingProof();
     boolean proof =
         attribution.needsControl(now) && (nextQueue(now).isEmpty() || monitor.isTooHeavy());
@@ -306,9 +382,8 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
       return now >= since;
     }
     CallGroup last = open.getLast();
-    long patience = Math.max(PROOF_PATIENCE, 2 * habits.usualNanos()) << Math.min(openProbes, 5);
     boolean mayProve = last.sentAt >= since && (last.isProbe() || proof);
-    return !mayProve || now - last.sentAt > patience;
+    return !mayProve || now - last.sentAt > proofPatience();
   }
 
   private @Nullable CallGroup nextUnbought(long now, long heaviest) {
@@ -464,6 +539,9 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
       flexIsOver = true;
       open.stream().filter(CallGroup::isFlex).toList().forEach(CallGroup::abort);
     }
+    if (!billedFailures.isEmpty()) {
+      settleBilledFailures(now);
+    }
     attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
     if (!inUse) {
       for (Call call :
@@ -530,6 +608,9 @@ final class RouteQueue implements Source, CallGroup.Listener, Call.Way {
     } else {
       adoptIdle(group);
       probes.ended(group, outcome);
+      if (outcome instanceof Outcome.Answered results) {
+        billedFailures.observe(group, results);
+      }
       replies.ended(group, outcome, now);
     }
   }

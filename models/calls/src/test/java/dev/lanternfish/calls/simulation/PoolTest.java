@@ -3,6 +3,7 @@ package dev.lanternfish.calls.simulation;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.lanternfish.core.model.Quota;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A model behind two gateways: "main" with 1,000 requests a second, and "spare" with 300. */
@@ -112,6 +114,73 @@ class PoolTest extends Simulated {
     (mainReturns ? gateway : spare).failShare = 0;
 
     assertThat(job.finish().assertRight().seconds).isLessThan(30);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5, 1, 0", "0.5, 10000, 0", "1, 10000, 0", "1, 10000, 3"})
+  void aGatewayThatBillsForRefusingEverythingFailsNoRow(double price, int rows, int from) {
+    spare.refusesAll = from == 0;
+    Run job = pooled(world.job(rows("row", rows))).with(run -> run.sparePrice = price).start();
+    world.time.run(from);
+    spare.refusesAll = true;
+
+    job.finish().assertRight();
+
+    assertThat(job.stats().gatewaysDown()).containsExactly("spare");
+    assertThat(spare.arrivals).hasSizeLessThan(300 * (from + 6));
+  }
+
+  @Test
+  void aGatewayThatBilledForRefusalsIsNoStandInUntilItAnswersAgain() {
+    spare.refusesAll = true;
+    Run job = pooled(world.job(rows("row", 12_000))).start();
+    world.time.run(8);
+    fail(gateway, 500);
+    world.time.run(30);
+    assertThat(job.ledger.waitingFor().orElseThrow()).contains("main");
+
+    spare.refusesAll = false;
+    job.finish().assertRight();
+  }
+
+  @Test
+  void aQueryFailsInAnOutageThoughAnotherGatewayBillsForRefusals() {
+    spare.refusesAll = true;
+    Run query = pooled(world.query(rows("row", 12_000))).start();
+    world.time.run(8);
+    fail(gateway, 500);
+
+    assertThat(query.finish().error).hasMessageContaining("\"main\" has been unavailable");
+    query.assertRightSoFar();
+  }
+
+  @Test
+  void aQuestionThatEveryGatewayRefusesIsPaidForOnceARow() {
+    gateway.refusesAll = true;
+    spare.refusesAll = true;
+    List<String> texts = rows("row", 500);
+
+    assertThat(pooled(world.job(texts)).finish().error).hasMessageContaining("in a row failed");
+    assertThat(texts).allMatch(text -> gateway.requestsFor(text) + spare.requestsFor(text) <= 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.1, 5})
+  void aGatewayThatIsAddedAgainHasItsNewOptions(double secondsAway) {
+    Run job = pooled(world.job(rows("row", 12_000))).start();
+    world.time.run(2);
+    job.setGateways("main");
+    world.time.run(secondsAway);
+    long before = tokens(spare);
+
+    job.sparePrice = 3;
+    job.setGateways("main", "spare");
+    job.finish().assertRight();
+
+    long after = tokens(spare) - before;
+    assertThat(after).isPositive();
+    assertThat(world.daily.cost())
+        .isCloseTo((tokens(gateway) + before + 3 * after) / 1e6, withinPercentage(0.1));
   }
 
   @Test

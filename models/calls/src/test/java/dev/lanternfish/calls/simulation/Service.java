@@ -102,6 +102,9 @@ final class Service {
   /** Whether it refuses every other text at its first request, and answers any later one. */
   boolean refusesAtFirst;
 
+  /** Whether it refuses every request, in a reply that it bills. */
+  boolean refusesAll;
+
   boolean neverRepeats;
 
   /** The share that fail with a 500 when their answer is due, however long that took. */
@@ -217,6 +220,7 @@ final class Service {
                 .anyMatch(
                     text ->
                         text.startsWith("REFUSED")
+                            || refusesAll
                             || (refusesAtFirst
                                 && !arrival.isProbe()
                                 && text.hashCode() % 2 == 0
