@@ -30,6 +30,7 @@ public interface Execution extends AutoCloseable {
   /** The figures so far. They can still be read after {@link #close}. */
   ExecutionStats stats();
 
+  /** Must not block. */
   default Demand demand() {
     return Demand.NONE;
   }

@@ -103,6 +103,9 @@ final class StagedStatement implements Execution {
   private long storeFailedNanos;
   private boolean refused;
 
+  /** Whether no node has had room for a piece. */
+  private volatile boolean queued;
+
   StagedStatement(ScheduledStatement statement, Submitter submitter, @Nullable PieceLog log) {
     this.statement = statement;
     this.submitter = submitter;
@@ -237,6 +240,7 @@ final class StagedStatement implements Execution {
       }
       done &= isSettled(fragment.id());
     }
+    queued = refused && openPieces().allMatch(piece -> piece.report().isEmpty());
     if (done || statement.workers.active() > 0 || openPieces().findAny().isPresent()) {
       lastServedNanos = System.nanoTime();
     } else if (!statement.waitsForWorkers(lastServedNanos)) {
@@ -461,12 +465,8 @@ final class StagedStatement implements Execution {
   }
 
   @Override
-  public synchronized Demand demand() {
-    return statement.measure(lacksMemory(), 0);
-  }
-
-  private boolean lacksMemory() {
-    return refused && openPieces().allMatch(piece -> piece.report().isEmpty());
+  public Demand demand() {
+    return statement.measure(queued, 0);
   }
 
   @Override
@@ -501,7 +501,7 @@ final class StagedStatement implements Execution {
         progress += stage.progress(callWeight);
       }
     }
-    boolean queued = lacksMemory();
+
     return new ExecutionStats(
         queued,
         statement.waitingFor(storeTrouble(), queued),

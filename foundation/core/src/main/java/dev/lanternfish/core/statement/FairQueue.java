@@ -31,6 +31,9 @@ public final class FairQueue<T> {
    */
   private static final double NEW_PART = 1.0 / 16;
 
+  /** Within a user's share, their new statements together weigh so much more than the others. */
+  private static final double NEW_WEIGHT = 4;
+
   /** The weights come close to strict priorities, but stop no tier altogether. */
   private enum Tier {
     NEW(1000),
@@ -54,13 +57,21 @@ public final class FairQueue<T> {
       id = context.id();
       workload = context.workload();
     }
+
+    boolean isNew() {
+      return !workload.job() && headStartsUsed < NEW_PART;
+    }
   }
 
   /**
    * @param amongJobs a job's place in the sharing of the fifth
    */
   private record Place<T>(
-      Statement statement, Tier tier, FairTree<T> leaf, @Nullable FairTree<T> amongJobs) {}
+      Statement statement,
+      Tier tier,
+      boolean isNew,
+      FairTree<T> leaf,
+      @Nullable FairTree<T> amongJobs) {}
 
   private final LongSupplier nanos;
   private final FairTree<T> all = new FairTree<>();
@@ -158,7 +169,7 @@ public final class FairQueue<T> {
   /** Returns whether it was in another. */
   private boolean moveToItsTier(T item) {
     Place<T> place = requireNonNull(places.get(item));
-    if (tierOf(place.statement) == place.tier) {
+    if (tierOf(place.statement) == place.tier && place.statement.isNew() == place.isNew) {
       return false;
     }
     boolean waiting = place.leaf.isWaiting();
@@ -179,11 +190,17 @@ public final class FairQueue<T> {
         workload.job()
             ? leaf(jobs.child(workload.group(), workload.weight()), statement, item)
             : null;
-    places.put(item, new Place<>(statement, tier, leaf(users, statement, item), amongJobs));
+    places.put(
+        item,
+        new Place<>(statement, tier, statement.isNew(), leaf(users, statement, item), amongJobs));
   }
 
   private FairTree<T> leaf(FairTree<T> users, Statement statement, T item) {
-    return users.child(statement.workload.user(), 1).child(statement.id, 1).leaf(item);
+    return users
+        .child(statement.workload.user(), 1)
+        .child(statement.isNew(), statement.isNew() ? NEW_WEIGHT : 1)
+        .child(statement.id, 1)
+        .leaf(item);
   }
 
   private Tier tierOf(Statement statement) {
@@ -191,7 +208,7 @@ public final class FairQueue<T> {
       return Tier.BY_WEIGHT;
     }
     double left = headStartOf(statement).left(nanos.getAsLong());
-    if (statement.headStartsUsed < NEW_PART) {
+    if (statement.isNew()) {
       return left > 0 ? Tier.NEW : Tier.BY_WEIGHT;
     }
     return left > NEW_PART ? Tier.HEAD_START : Tier.BY_WEIGHT;

@@ -87,6 +87,16 @@ class FairQueueTest {
     assertThat(serve(1000).get("ana")).isCloseTo(500, within(10));
   }
 
+  @Test
+  void aNewStatementGetsMostOfItsUsersShareWhenTheHeadStartIsSpent() {
+    for (int scan = 0; scan < 50; scan++) {
+      offerLarge("scan " + scan, query("ana"));
+    }
+    offer("new", query("ana"));
+
+    assertThat(serve(50).get("new")).isEqualTo(40);
+  }
+
   private Map<String, Integer> serve(int turns) {
     Map<String, Integer> served = new TreeMap<>();
     for (int turn = 0; turn < turns; turn++) {

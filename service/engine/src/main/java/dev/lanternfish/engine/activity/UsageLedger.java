@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Adds up the statements' bills by day: for each user and model, and for each role. It adds them up
@@ -107,11 +106,9 @@ public final class UsageLedger {
     catalog.commit(expire::changeOf);
   }
 
-  /** What each resource group has spent this month, on the whole cluster and up to now. */
-  public ToDoubleFunction<ResourceGroup> spentThisMonth() {
-    coordinators.askAll(SAVE, true);
-    var newest = new CatalogView(catalog.snapshot());
-    return group -> RoleSpending.read(newest, RoleSpending.Key.of(group, today())).total();
+  /** What the group has spent this month, as far as the coordinators have saved it. */
+  public static double spentThisMonth(CatalogView catalog, ResourceGroup group) {
+    return RoleSpending.read(catalog, RoleSpending.Key.of(group, today())).total();
   }
 
   /** {@code payers} are the user, all their roles, and the statement's resource group. */

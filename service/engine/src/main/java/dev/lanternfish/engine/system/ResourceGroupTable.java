@@ -4,20 +4,17 @@ import com.google.common.base.Suppliers;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.engine.activity.GroupUse;
+import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.query.StatementScope;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 
 /** system.resource_groups. A user sees their own group, and an administrator all of them. */
 final class ResourceGroupTable {
 
-  /** The figures cost a question to every coordinator, so they are fetched only if wanted. */
-  private record Row(
-      ResourceGroup group,
-      Supplier<Map<String, GroupUse>> uses,
-      Supplier<ToDoubleFunction<ResourceGroup>> spent) {
+  /** The uses cost a question to every coordinator, so they are fetched only if wanted. */
+  private record Row(ResourceGroup group, Supplier<Map<String, GroupUse>> uses, double spent) {
     GroupUse use() {
       return uses.get().getOrDefault(group.name(), GroupUse.none(group.name()));
     }
@@ -31,7 +28,7 @@ final class ResourceGroupTable {
         .integer("weight", row -> row.group().weight())
         .integer("max_running", row -> row.group().maxRunning())
         .number("monthly_model_cost", row -> row.group().monthlyModelCost())
-        .number("cost_this_month", row -> row.spent().get().applyAsDouble(row.group()))
+        .number("cost_this_month", Row::spent)
         .integer("running", row -> row.use().running())
         .integer("running_large", row -> row.use().large())
         .integer("queued", row -> row.use().queued())
@@ -46,7 +43,9 @@ final class ResourceGroupTable {
             ? ResourceGroup.all(scope.catalog())
             : List.of(ResourceGroup.of(scope.catalog(), viewer.name()));
     var uses = Suppliers.memoize(scope.services().admission()::use);
-    var spent = Suppliers.memoize(scope.services().usage()::spentThisMonth);
-    return groups.stream().map(group -> new Row(group, uses, spent)).toList();
+
+    return groups.stream()
+        .map(group -> new Row(group, uses, UsageLedger.spentThisMonth(scope.catalog(), group)))
+        .toList();
   }
 }
