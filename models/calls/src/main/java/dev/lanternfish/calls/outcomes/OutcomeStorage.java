@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,10 @@ public final class OutcomeStorage {
   /** For the files of statements that have no folder of their own, by namespace. */
   private static final String TEMPORARY = "outcomes/";
 
-  private static final Pattern KEY = Pattern.compile(".*/outcomes-[0-9a-f]{16}-\\d+");
+  /** Holds the folders of all jobs. */
+  private static final String JOBS = "jobs/";
+
+  private static final Pattern KEY = Pattern.compile(".*/outcomes-([0-9a-f]{16}-){2}\\d+");
   private static final Duration ABANDONED_AFTER = Duration.ofDays(7);
   private static final long PATIENCE = SECONDS.toNanos(3);
   private static final long RELAY_FOR = SECONDS.toNanos(30);
@@ -73,18 +77,23 @@ public final class OutcomeStorage {
    */
   static String prefix(@Nullable String folder, long namespace, long home) {
     return requireNonNullElse(folder, temporaryFolder(namespace))
-        + "outcomes-"
+        + nameStart(namespace)
         + CacheNamespace.hex(home)
         + "-";
+  }
+
+  private static String nameStart(long namespace) {
+    return "outcomes-" + CacheNamespace.hex(namespace) + "-";
   }
 
   private static String temporaryFolder(long namespace) {
     return TEMPORARY + CacheNamespace.hex(namespace) + "/";
   }
 
-  /** Deletes what crashed statements have left of a namespace whose answers are erased. Blocks. */
+  /** Deletes what stopped jobs and crashed statements have left of an erased namespace. Blocks. */
   public static void erase(ObjectStore store, CacheNamespace namespace) {
-    delete(store, temporaryFolder(namespace.id()), Instant.MAX);
+    delete(store, temporaryFolder(namespace.id()), _ -> true);
+    delete(store, JOBS, file -> file.key().contains("/" + nameStart(namespace.id())));
   }
 
   /** A job's files stay, and go with its folder. */
@@ -102,16 +111,17 @@ public final class OutcomeStorage {
     blocking.execute(
         () -> {
           try {
-            delete(store, prefix, before);
+            delete(store, prefix, file -> file.modified().isBefore(before));
           } catch (SqlException e) {
             LOG.debug("left files of outcomes for later", e);
           }
         });
   }
 
-  private static void delete(ObjectStore store, String prefix, Instant before) {
+  private static void delete(
+      ObjectStore store, String prefix, Predicate<ObjectStore.Listed> which) {
     store.list(prefix).stream()
-        .filter(file -> KEY.matcher(file.key()).matches() && file.modified().isBefore(before))
+        .filter(file -> KEY.matcher(file.key()).matches() && which.test(file))
         .forEach(file -> store.delete(file.key()));
   }
 

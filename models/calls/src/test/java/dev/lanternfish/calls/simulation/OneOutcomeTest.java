@@ -4,9 +4,13 @@ import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.outcomes.OutcomeStorage;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings.Cache;
 import dev.lanternfish.core.model.Quota;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -162,6 +166,21 @@ class OneOutcomeTest extends Simulated {
     query.cancel();
     world.time.run(2);
     assertThat(world.objects.list("outcomes/")).isEmpty();
+  }
+
+  @Test
+  void erasingAModelsAnswersErasesThoseThatAStoppedJobKept() {
+    Run job = answered(world.job(TEXTS).keptOpen());
+    Run other = world.job(TEXTS).with(run -> run.view = new Model.Cache(7, Duration.ofDays(1)));
+    world.time.await(job.save());
+    world.time.await(answered(other.keptOpen()).save());
+    job.cancel();
+
+    OutcomeStorage.erase(world.objects, CacheNamespace.of(job.site(0).model()));
+
+    assertThat(world.objects.list("jobs/"))
+        .isNotEmpty()
+        .allMatch(file -> file.key().startsWith("jobs/" + other.id + "/"));
   }
 
   private Run answered(Run run) {
