@@ -8,11 +8,15 @@ Alternating runs on an otherwise idle 32-core AMD EPYC, with the fake model:
 
 | Commit | Seconds, each run | Steady use | Useful use, start to commit | Calls a row | Bill | Cluster CPU, s |
 |---|---|---|---|---|---|---|
-| **a537cd24** | 74.1, 73.9, 74.1 | 98.8% to 98.9% | 94.6% to 94.8% | 0.704 to 0.705 | $26.4 | 225, 218, 233 |
-| b6bea6cd, the last release | 73.7, 73.7, 74.1 | 98.9% | 94.7% to 95.1% | 0.704 to 0.705 | $26.4 | 180, 167, 178 |
+| **d0c2afa6** | 74.5, 74.2, 73.9 | 98.8% to 98.9% | 94.2% to 94.8% | 0.704 to 0.705 | $26.4 | 248, 240, 229 |
+| ab2ea7d3, in turn with it | 74.6, 74.3, 74.1 | 98.7% to 98.9% | 94.0% to 94.6% | 0.704 to 0.705 | $26.4 | 240, 202, 216 |
+| a537cd24 | 74.1, 73.9, 74.1 | 98.8% to 98.9% | 94.6% to 94.8% | 0.704 to 0.705 | $26.4 | 225, 218, 233 |
+| b6bea6cd, in turn with it | 73.7, 73.7, 74.1 | 98.9% | 94.7% to 95.1% | 0.704 to 0.705 | $26.4 | 180, 167, 178 |
 | 9b2b69e | 73.8, 73.5, 74.1 | 99.4% to 99.5% | 94.7% to 95.2% | 0.705 | $26.4 | 348, 333, 392 |
 
-That is 73 million rows an hour, and 5.6% over the physical limit. The time is within 0.4 s of b6bea6cd's. The median CPU is a quarter higher, probably because each answer is copied to a second worker. 9b2b69e took turns with c345181, which took 73.5 to 74.1 s.
+d0c2afa6, which has the table of outcomes, pools and fair shares, takes ab2ea7d3's time with 11% more CPU by the medians. The first pair ran on a contended host.
+
+a537cd24 gives 73 million rows an hour, 5.6% over the physical limit. Its time is within 0.4 s of b6bea6cd's. The median CPU is a quarter higher, probably because each answer is copied to a second worker. 9b2b69e took turns with c345181, which took 73.5 to 74.1 s.
 With the gateway 80 ms away (`--rows 700000 --behavior round_trip=80ms`), steady use was 91.6% in both of two runs.
 
 Beside 300 analysts who each ask `LIMIT 100` every 20 s (`analysts --idle 6 --rows 400000`), their p99 was 1.87, 1.89 and 1.76 s at 6cb9487, and

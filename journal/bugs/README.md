@@ -31,11 +31,14 @@ regressions, or holes in a fix. Every group had some, so a fix that nobody has t
 | Z311, Z313, Z331, Z344, Z345 | Z450 to Z454 | |
 | F14, Z202, M13, K9, Q3 | Z480 to Z483; F14's fix was undone | |
 | Z433, Z434, Z192, Z363, and the speed of G11's | Z490 to Z492; Z363's fix was undone | Z492 |
-| Z360 to Z362, Z312, Z382, Z315's resume, Z408, K28, Z430 to Z432 | Z470 to Z474 | Z470, Z473 |
-| Z452 to Z454, Z510, Z480 to Z483, Z490, Z491, K10's groups, Z191, Z332's warning, C12 on HTTP/2, C17's parts a and d | Z560, Z561 | Both |
-| Z382, Z472, Z470, Z341, Z471, Z474, by three testers | Z570, Z571, Z581 to Z584, Z611, Z613; Z470's fix was undone | All but Z582 and Z583 |
-| Z534, Z537, Z575, Z530 to Z532, Z586 | Z601, Z620, Z625; Z537's fix was undone | Z601, Z625 |
-| Z547, and the two undoings | Z630 | Z630 |
+| Z360 to Z362, Z312, Z382, Z315's resume, Z408, K28, Z430 to Z432 | Z470 to Z474 | Z473 |
+| Z452 to Z454, Z510, Z480 to Z483, Z490, Z491, K10's groups, Z191, Z332's warning, C12 on HTTP/2, C17's parts a and d | Z560, Z561 | |
+| Z382, Z472, Z470, Z341, Z471, Z474, by three testers | Z570, Z571, Z581 to Z584, Z611, Z613; Z470's fix was undone | |
+| Z534, Z537, Z575, Z530 to Z532, Z586 | Z601, Z620, Z625; Z537's fix was undone | |
+| Z547, and the two undoings | Z630 | |
+| PR3 to PR7, PR10, K6, Z407, Z536, Z560, Z820, Z822, `only_new` and REST catalogs | Z920 to Z926 | |
+| Handed-on and raced jobs, collected lists, volatile functions, views' proxies and the audit | Z940 to Z948 | Z947, Z948 |
+| The table of outcomes, pools, Z90, PR1, Z740, Z741, OAuth and the bill | Z960 to Z963 | |
 
 VACUUM's fixes held through 684 writes beside 167 VACUUMs on two coordinators. The row limit's fix matched a plain SQL function in 8,031 random queries.
 Three testers of the whole system at 63404d2f met the earlier fixes on S3: in seven runs of the promise check with 87 faults, in upgrades and restores, in logins and in the console. They found Z130 to Z145 and Z160 to Z168.
@@ -45,7 +48,7 @@ The promise check ran eleven times there. At 5e44a2d9 it ran on six profiles, wi
 
 The last three, at 5f408dd7 to d20fa891, on model functions and clients, the operator's tools and the record of every promise, found Z520 to Z523, Z530 to Z537 and Z545 to Z550. [The closing checks](../closing-checks.md) followed.
 
-**Not tried by a tester:** Z183. Only their own scripts were rerun for Z523, Z582, Z84, Z136, Z140, Z160, Z163, Z164, Z167, Z237, Z243, Z250, Z262, Z263,
+**Not tried by a tester:** Z183, PR8, PR9, PR11, Z584, Z821, and the mends of Z920 to Z963, which their finders wrote. Only their own scripts were rerun for Z523, Z582, Z84, Z136, Z140, Z160, Z163, Z164, Z167, Z237, Z243, Z250, Z262, Z263,
 Z270 to Z274, Z283, Z285, Z293, Z301 to Z303, Z310, Z314, Z316, Z325 to Z327, Z329, Z330, Z440 to Z444, Z450 and Z451.
 Of the earlier fixes, no tester names A1, A5, A6, C20, E1, E3, G1, G13, H17, J4, J8, J9, K14, K15, O1, P6, R4, R12, S6, U1, Z7, Z8, Z45, Z92, or most of the mends from Z80 to Z125.
 
@@ -153,5 +156,5 @@ A fourth read the changes from 5e44a2d9 to d20fa891, but for `RenewedAnswersTest
 
 ## What the fixes cost
 
-[The reference job](../../docs/internals/benchmarks.md#against-earlier-commits) takes the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
+[The reference job](../earlier-benchmarks.md#the-reference-job) takes the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
 Costs that it does not meet are in each entry, and in the [changelog](../../CHANGELOG.md) where users must act.
