@@ -30,6 +30,7 @@ One run each, with three workers on eight cores of a machine that was overloaded
 | `./lanternfish bench job --workers 3` with | Result |
 |---|---|
 | `--rows 500000 --deadline 180 --bad-night --batch-requests 2500 --batch-queue-tokens 40000000` | 134 s. 142 batches, 7 stalled, 35 replies lost, the leader killed. None created twice, no file left. 52.9% of the same calls live |
+| `--rows 2500000 --repeats 0 --quota 6000 --deadline 300 --bad-night --batch-queue-tokens 400000000` | 217 s, where live calls need 417. 53 batches, 2 stalled, both coordinators killed. 52.1% |
 | `--deadline 400 --agreement 0.98 --compare-live` | 80 s. 487,482 calls in batches and 43,244 live. $7.23, or 27.4% of the exact live job's $26.34 |
 
 ## Facts about providers

@@ -64,6 +64,14 @@ public record DeadlinePlan(
     return Optional.empty();
   }
 
+  /** Whether none of its gateways has batches or the flex tier turned on. */
+  public boolean hasNoDiscount() {
+    return estimates.stream()
+        .flatMap(each -> each.site().model().pool().mainRoutes().stream())
+        .map(route -> route.gateway().batching())
+        .noneMatch(terms -> terms.batch() || terms.flex());
+  }
+
   public double liveSeconds() {
     return CallReport.secondsAtQuota(estimates);
   }

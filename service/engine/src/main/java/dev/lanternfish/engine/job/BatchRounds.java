@@ -83,6 +83,9 @@ final class BatchRounds {
   Deferral buy() {
     plan.obstacle()
         .ifPresent(reason -> remark("did not send its calls in batches, since " + reason));
+    if (plan.hasNoDiscount()) {
+      remark("bought its calls live, since none of their gateways has batch or flex on");
+    }
     for (int i = 0; i < plan.rounds().size(); i++) {
       buy(i);
     }

@@ -286,6 +286,12 @@ class DeadlinesTest {
   }
 
   @Test
+  void aDeadlineThatCanSaveNothingIsPointedOut() throws SQLException {
+    alter("batch = 'off'");
+    assertThat(run("1 hour", SUMMARIES)).singleElement().asString().contains("batch or flex on");
+  }
+
+  @Test
   void aGatewayWithoutBatchesIsNamed() throws SQLException {
     configure(Map.of("no_batches", true));
     assertThat(run("1 hour", SUMMARIES)).singleElement().asString().contains(gateway, "HTTP 404");
