@@ -1,5 +1,7 @@
 # Three coordinators and four workers. docs/operate/deploying.md has the steps, and the three secrets that this needs.
 # A real API server accepts it, under the restricted Pod Security level. No pod of it has ever been scheduled.
+# Each release has Deployments of its own, since a node is not ready beside another release and a rolling update
+# would stall. Rolling updates serve all other changes. See docs/operate/upgrading.md.
 apiVersion: v1
 kind: Service
 metadata:
@@ -13,16 +15,17 @@ spec:
 apiVersion: apps/v1
 kind: Deployment
 metadata:
-  name: lanternfish-coordinator
+  name: lanternfish-coordinator-0-1-0
+  labels: {app: lanternfish, role: coordinator, release: 0-1-0}
 spec:
   replicas: 3
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:
-    matchLabels: {app: lanternfish, role: coordinator}
+    matchLabels: {app: lanternfish, role: coordinator, release: 0-1-0}
   template:
     metadata:
-      labels: {app: lanternfish, role: coordinator}
+      labels: {app: lanternfish, role: coordinator, release: 0-1-0}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
       terminationGracePeriodSeconds: 45
@@ -34,7 +37,7 @@ spec:
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
-            matchLabels: {app: lanternfish, role: coordinator}
+            matchLabels: {app: lanternfish, role: coordinator, release: 0-1-0}
       containers:
         - name: node
           image: lanternfish:0.1.0
@@ -65,6 +68,8 @@ spec:
           startupProbe: {httpGet: {path: /health, port: http}, periodSeconds: 2, failureThreshold: 60}
           livenessProbe: {httpGet: {path: /health, port: http}, timeoutSeconds: 5, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /ready, port: http}, periodSeconds: 2, timeoutSeconds: 2}
+          # The Service stops sending new sessions here before SIGTERM makes the node refuse them.
+          lifecycle: {preStop: {exec: {command: [sleep, "2"]}}}
           resources:
             requests: {cpu: 2, memory: 4608Mi, ephemeral-storage: 10Gi}
             limits: {memory: 4608Mi}
@@ -83,16 +88,17 @@ spec:
 apiVersion: apps/v1
 kind: Deployment
 metadata:
-  name: lanternfish-worker
+  name: lanternfish-worker-0-1-0
+  labels: {app: lanternfish, role: worker, release: 0-1-0}
 spec:
   replicas: 4
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:
-    matchLabels: {app: lanternfish, role: worker}
+    matchLabels: {app: lanternfish, role: worker, release: 0-1-0}
   template:
     metadata:
-      labels: {app: lanternfish, role: worker}
+      labels: {app: lanternfish, role: worker, release: 0-1-0}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
       terminationGracePeriodSeconds: 45
@@ -104,7 +110,7 @@ spec:
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
-            matchLabels: {app: lanternfish, role: worker}
+            matchLabels: {app: lanternfish, role: worker, release: 0-1-0}
       containers:
         - name: node
           image: lanternfish:0.1.0

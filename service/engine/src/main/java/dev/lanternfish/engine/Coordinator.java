@@ -39,6 +39,7 @@ import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.engine.system.BuiltInCatalog;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.pgwire.Authenticator;
 import dev.lanternfish.pgwire.Backend;
@@ -63,6 +64,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -81,6 +83,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(30);
 
+  private static final Duration HAND_OVER_INTERVAL = Duration.ofMillis(50);
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(3);
 
   private final Services services;
@@ -251,11 +254,37 @@ public final class Coordinator implements Backend, AutoCloseable {
         .handle(method, target, table -> principal.mayRead(catalog, table));
   }
 
-  /** Ends its statements, saves their records, and leaves its jobs to another coordinator. */
+  /**
+   * Refuses new sessions, and hands its jobs and its lead to a coordinator that stays, if there is
+   * one. Completes once that is done, and its statements and transactions have ended.
+   */
+  public CompletableFuture<Void> drain() {
+    var _ = services.cluster().drain();
+    sessions.drain(shuttingDown());
+    var drained = new CompletableFuture<Void>();
+    // Repeated, since a session that is still open may submit a job.
+    tasks.add(new Periodic("hand-over", HAND_OVER_INTERVAL, () -> handOver(drained)));
+    return drained;
+  }
+
+  private void handOver(CompletableFuture<Void> drained) {
+    boolean idle = sessions.isEmpty();
+    Optional<Peer> successor = services.coordinators().successor();
+    successor.ifPresent(jobs::handOver);
+    if (idle && (successor.isEmpty() || !services.coordinators().isLeader())) {
+      drained.complete(null);
+    }
+  }
+
+  private static SqlException shuttingDown() {
+    return new SqlException(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
+  }
+
+  /** Ends its statements, saves their records, and leaves its jobs to be taken over. */
   @Override
   public void close() {
     tasks.forEach(Periodic::close);
-    var stopping = new SqlException(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
+    SqlException stopping = shuttingDown();
     sessions.terminateAll(stopping);
     jobs.close();
     services.tracker().endAll(STOP_PATIENCE, stopping);

@@ -44,6 +44,11 @@ public interface Client {
   /** Tells the client why, and drops the connection. Any thread may call this. Does not block. */
   void disconnect(SqlException reason);
 
+  /** As {@link #disconnect}, but the client gets all its answers first, however slowly it reads. */
+  default void disconnectWhenAnswered(SqlException reason) {
+    disconnect(reason);
+  }
+
   /** Where the client connects from. */
   String address();
 

@@ -130,6 +130,11 @@ final class WireClient implements Client {
   }
 
   @Override
+  public void disconnectWhenAnswered(SqlException reason) {
+    in.refuse(reason);
+  }
+
+  @Override
   public String address() {
     return socket.getInetAddress().getHostAddress();
   }

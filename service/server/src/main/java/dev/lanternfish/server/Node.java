@@ -53,9 +53,6 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-  /** Within the 30 s that process managers commonly allow. What is left then is replayed. */
-  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(25);
-
   private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
 
   private final Closer services = Closer.create();
@@ -64,6 +61,7 @@ public final class Node implements AutoCloseable {
   private final ControlPlane cluster;
   private final TaskHost tasks;
   private final CallService calls;
+  private final Supplier<CompletableFuture<Void>> drain;
 
   /**
    * Returns once the node has joined its cluster and serves. A failure leaves threads behind, so
@@ -160,10 +158,12 @@ public final class Node implements AutoCloseable {
     storage.eraseCopiesWith(keys -> CacheErasure.erase(rpc, cluster.membership(), keys));
 
     if (sql == null) {
+      drain = this::drainWorker;
       join();
     } else {
       Coordinator coordinator =
           own(new Coordinator(rpc, cluster, catalog, storage, new Scheduler(tasks), calls));
+      drain = coordinator::drain;
       join();
       coordinator.start(config.secrets().adminPassword());
       rotation.keepAdminPasswordIn(catalog);
@@ -189,27 +189,27 @@ public final class Node implements AutoCloseable {
     return cluster.stranded();
   }
 
-  /** A worker first finishes the work that it has. A coordinator leaves its jobs to the others. */
+  /** Drains first, for as long as {@link DrainLimit} allows. */
   @Override
   public void close() {
     endpoints.notReadySince("it is stopping");
-    if (self().role() == Member.Role.WORKER) {
-      LOG.info("Draining");
-      CompletableFuture.allOf(cluster.drain(), tasks.drain())
-          .thenCompose(
-              _ ->
-                  calls
-                      .handedOver()
-                      .completeOnTimeout(null, HAND_OVER_LIMIT.toSeconds(), TimeUnit.SECONDS))
-          .completeOnTimeout(null, DRAIN_LIMIT.toSeconds(), TimeUnit.SECONDS)
-          .join();
-    }
+    LOG.info("Draining");
+    DrainLimit.await(drain.get(), cluster.membership());
     try {
       services.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     LOG.info("Stopped");
+  }
+
+  private CompletableFuture<Void> drainWorker() {
+    return CompletableFuture.allOf(cluster.drain(), tasks.drain())
+        .thenCompose(
+            _ ->
+                calls
+                    .handedOver()
+                    .completeOnTimeout(null, HAND_OVER_LIMIT.toSeconds(), TimeUnit.SECONDS));
   }
 
   private void join() {

@@ -42,6 +42,9 @@ public final class Leader {
   /** A ledger whose write failed and may have landed, so that nothing else may take its number. */
   private @Nullable ControlLedger undecided;
 
+  /** This node is about to stop, so it invites the coordinators that stay to take over. */
+  private boolean draining;
+
   private boolean writing;
   private long writeStarted = NEVER;
   private long lastFailure = NEVER;
@@ -103,11 +106,19 @@ public final class Leader {
   }
 
   public void onHeartbeat(Peer from, Heartbeat beat) {
+    draining |= from.equals(self) && beat.member().state() == Member.State.DRAINING;
     if (term != null) {
       long now = environment.now();
       boolean stalled = (writing || undecided != null) && now - writeStarted >= STALLED_WRITE;
-      term.answer(beat, stalled, now).ifPresent(answer -> environment.send(from, answer));
+      boolean invited = stalled || (draining && maySucceed(beat.member(), term.ledger()));
+      term.answer(beat, invited, now).ifPresent(answer -> environment.send(from, answer));
     }
+  }
+
+  private static boolean maySucceed(Member member, ControlLedger ledger) {
+    return member.role() == Member.Role.COORDINATOR
+        && member.state() == Member.State.ACTIVE
+        && ledger.view().members().contains(member);
   }
 
   public void onConnectionLost(Peer peer) {

@@ -73,8 +73,8 @@ public sealed interface Message {
    * @param view null if the node's view is current
    * @param catalogInForce the newest catalog version whose quotas bind
    * @param stamp a reading of the leader's clock, for the next heartbeat to echo
-   * @param stalled the leader cannot write to the store, and a coordinator that can should take
-   *     over
+   * @param stalled the leader cannot write to the store or is about to stop, so a coordinator
+   *     should take over
    */
   record Renewal(
       long askedAt,

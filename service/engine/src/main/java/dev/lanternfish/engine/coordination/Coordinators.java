@@ -100,6 +100,20 @@ public final class Coordinators {
     return peers;
   }
 
+  /** Another coordinator that is not stopping. Empty while no leader confirms the members. */
+  public Optional<Peer> successor() {
+    if (membership.leader().isEmpty()) {
+      return Optional.empty();
+    }
+    return membership.members().stream()
+        .filter(
+            member ->
+                member.role() == Member.Role.COORDINATOR && member.state() == Member.State.ACTIVE)
+        .map(Member::peer)
+        .filter(peer -> !peer.equals(self()))
+        .findFirst();
+  }
+
   public <Q, R> void answer(Method<Q, R> method, Function<Q, R> handler) {
     handlers.put(method, request -> handler.apply(method.request().cast(request)));
     rpc.handleBlocking(method, (_, request) -> handler.apply(request));

@@ -73,7 +73,7 @@ public final class Jobs {
   private volatile long appliedVersion = -1;
   private long listedVersion = -1;
   private List<JobEntry> running = List.of();
-  private boolean closed;
+  private volatile boolean closed;
 
   public Jobs(Services services) {
     this.services = services;
@@ -148,7 +148,7 @@ public final class Jobs {
     }
     // While the store is down nobody claims a job, and that is no holder's fault. To a
     // coordinator that is cut off, every holder seems dead.
-    if (!readsCatalog() || coordinators.isCutOff()) {
+    if (closed || !readsCatalog() || coordinators.isCutOff()) {
       return;
     }
     takeovers
@@ -192,6 +192,23 @@ public final class Jobs {
     var reason = new SqlException(SqlState.ADMIN_SHUTDOWN, "the coordinator is stopping");
     runs.values().forEach(run -> run.stop(reason));
     runs.values().forEach(run -> run.awaitEnd(STOP_WAIT));
+  }
+
+  /**
+   * Runs no more jobs here, and gives those that it holds to another coordinator. The runs stop
+   * first, so that the next ones start from their final spending.
+   */
+  public void handOver(Peer successor) {
+    close();
+    List<JobEntry> held = runningJobs().stream().filter(this::isOurs).toList();
+    if (held.isEmpty()) {
+      return;
+    }
+    cancels.record();
+    Edit give = catalog -> held.forEach(job -> move(catalog, job, successor));
+    services.catalog().commit(give::changeOf);
+    LOG.info("Handed {} jobs over to {}", held.size(), successor);
+    announce(held.getFirst().runningOn(successor));
   }
 
   /** The jobs that the user may see, with their holders' latest figures. */
@@ -264,13 +281,16 @@ public final class Jobs {
   private void takeOver(JobEntry seen) {
     LOG.info("Taking over job {} ({}) from {}", seen.name(), seen.queryId(), seen.holder());
     Peer self = services.coordinators().self();
-    Edit take =
-        catalog ->
-            seen.held(catalog)
-                .map(now -> now.updatedBy(seen).runningOn(self))
-                .ifPresent(taken -> catalog.put(JobEntry.KEYSPACE, taken.name(), taken));
+    Edit take = catalog -> move(catalog, seen, self);
     services.catalog().commit(take::changeOf);
     reconcile();
+  }
+
+  /** Starts the job's next epoch on that holder, unless the one that was seen has ended. */
+  private static void move(CatalogView catalog, JobEntry seen, Peer holder) {
+    seen.held(catalog)
+        .map(now -> now.updatedBy(seen).runningOn(holder))
+        .ifPresent(moved -> catalog.put(JobEntry.KEYSPACE, moved.name(), moved));
   }
 
   private void askForClaims(Peer holder) {

@@ -271,6 +271,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     client.disconnect(reason);
   }
 
+  /** Drops the client once its request and its transaction have ended. Any thread may call this. */
+  void endWhenIdle(SqlException reason) {
+    idleness.whenIdle(() -> client.disconnectWhenAnswered(reason));
+  }
+
   @Override
   public void close() {
     try {

@@ -14,9 +14,11 @@ final class Idleness {
   record State(String name, Instant since) {}
 
   private static final String ACTIVE = "active";
+  private static final String IDLE = "idle";
 
   private final Consumer<SqlException> terminate;
-  private State state = new State("idle", Instant.now());
+  private State state = new State(IDLE, Instant.now());
+  private Runnable whenIdle = () -> {};
   private CompletableFuture<Boolean> timer = new CompletableFuture<>();
 
   Idleness(Consumer<SqlException> terminate) {
@@ -34,7 +36,16 @@ final class Idleness {
   }
 
   synchronized void outsideTransaction() {
-    enter("idle");
+    enter(IDLE);
+    whenIdle.run();
+  }
+
+  /** Runs a brief action whenever no request or transaction is open, which may be now. */
+  synchronized void whenIdle(Runnable action) {
+    whenIdle = action;
+    if (state.name().equals(IDLE)) {
+      action.run();
+    }
   }
 
   /** An open transaction holds a snapshot, and its cursors hold memory and disk on the workers. */

@@ -152,10 +152,22 @@ public final class Sessions {
 
   /** Opens no more from now on. */
   public void terminateAll(SqlException reason) {
-    synchronized (this) {
-      stopping = true;
-    }
+    refuseNew();
     open.values().forEach(session -> session.terminate(reason));
+  }
+
+  /** Opens no more, and ends each session once its request and its transaction have ended. */
+  public void drain(SqlException reason) {
+    refuseNew();
+    open.values().forEach(session -> session.endWhenIdle(reason));
+  }
+
+  public boolean isEmpty() {
+    return open.isEmpty();
+  }
+
+  private synchronized void refuseNew() {
+    stopping = true;
   }
 
   /** A load balancer may send the request to any coordinator, so it is passed on. */
