@@ -34,7 +34,7 @@ final class StallRecord {
   private static final double RELAPSE_AT_LAG = 0.5 * SECOND;
 
   /** A worker may seem well only because it is idle, so each probation is longer than the last. */
-  private static final long FIRST_PROBATION = 15 * SECOND;
+  private static final long FIRST_PROBATION = 60 * SECOND;
 
   private static final int PROBATION_GROWTH = 4;
   private static final long LONGEST_PROBATION = 960 * SECOND;

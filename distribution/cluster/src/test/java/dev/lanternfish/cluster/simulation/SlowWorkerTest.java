@@ -45,7 +45,7 @@ class SlowWorkerTest extends Scenario {
     assertThat(rate(20)).isGreaterThan(0.98 * QUOTA);
     assertThat(owners()).hasSameSizeAs(before).doesNotContain(victim);
 
-    world.time.runFor(35 * SECOND);
+    world.time.runFor(80 * SECOND);
     assertThat(slow()).isEmpty();
     assertThat(owners()).containsExactlyInAnyOrderElementsOf(before);
   }
@@ -98,14 +98,14 @@ class SlowWorkerTest extends Scenario {
     startWarm(100, 4);
     Machine victim = owners().getFirst();
     int secondsAsOwner = 0;
-    for (int second = 0; second < 1200; second++) {
+    for (int second = 0; second < 1400; second++) {
       if (owners().contains(victim)) {
         afflict(victim, Ailment.SLOW_DISK, 1);
         secondsAsOwner++;
       }
       world.time.runFor(SECOND);
     }
-    // Four turns of about 4 s, with 15, 60 and 240 s between them.
+    // Four turns of about 4 s, with 60, 240 and 960 s between them.
     assertThat(secondsAsOwner).isBetween(12, 24);
   }
 
@@ -138,7 +138,7 @@ class SlowWorkerTest extends Scenario {
       world.time.runFor(100 * MILLISECOND);
       assertThat(slow()).containsOnlyKeys(victim.name);
     }
-    world.time.runFor(20 * SECOND);
+    world.time.runFor(65 * SECOND);
     assertThat(slow()).isEmpty();
   }
 

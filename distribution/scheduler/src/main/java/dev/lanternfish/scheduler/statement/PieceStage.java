@@ -25,6 +25,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deals one fragment's units to pieces, and decides where the next piece starts. Its statement's
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * stragglers has left its lane.
  */
 final class PieceStage {
+  private static final Logger LOG = LoggerFactory.getLogger(PieceStage.class);
+
   /** Without calls, rows go fast, and a piece's size is bounded by time so that files are large. */
   private static final Duration PLAIN_PIECE_AGE = Duration.ofSeconds(20);
 
@@ -153,6 +157,10 @@ final class PieceStage {
       if (!statement.workers.isSlow(piece.placement.node)) {
         piece.healthyAtNanos = now;
       } else if (piece.line != Coverage.Line.LOST && piece.isWorthMoving(now)) {
+        LOG.info(
+            "query {}: moving a piece from {}, which is slow",
+            statement.context.id(),
+            piece.placement.node);
         piece.placement.stop();
         open.remove(piece);
         coverage.giveBack(piece.units, Coverage.Line.LOST);
