@@ -22,7 +22,7 @@ So each release has Deployments of its own. An API server accepted the upgrade's
 
 ## Measurements
 
-Seconds of quota lost in the 10 s after SIGTERM to the job's holder, which in all but one run (of ab2ea7d3) was also the leader. Two coordinators and two workers shared four cores of an overloaded machine,
+Seconds of quota lost in the 10 s after SIGTERM to the job's holder, which in all but two runs (of ab2ea7d3) was also the leader. Two coordinators and two workers shared four cores of an overloaded machine,
 with a job at 1,000 requests/s. Both builds ran at the same time. No second had more than 996 requests.
 
 | Store | ab2ea7d3 | With the drain |
