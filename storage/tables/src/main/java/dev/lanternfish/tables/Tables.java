@@ -37,6 +37,7 @@ public final class Tables {
 
   private final Storage storage;
   private final Catalog catalog;
+private final AppendGroups appends;
 
   /** For each open transaction or {@link Hold}, the oldest version that it needs. */
   private final Map<Object, Long> openVersions = new ConcurrentHashMap<>();
@@ -67,6 +68,7 @@ public final class Tables {
   public Tables(Storage storage, Catalog catalog) {
     this.storage = storage;
     this.catalog = catalog;
+appends = new AppendGroups(catalog, storage.metadata());
   }
 
   /**
@@ -260,7 +262,9 @@ public final class Tables {
     return catalog;
   }
 
-  Storage storage() {
+  AppendGroups appends() { return appends; }
+
+Storage storage() {
     return storage;
   }
 

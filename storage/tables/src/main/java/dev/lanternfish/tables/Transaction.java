@@ -48,7 +48,10 @@ public final class Transaction implements AutoCloseable {
   /** After so many catch-ups that came too late, the commit merges at any cost. */
   private static final int CATCH_UPS = 5;
 
-  /** A point to which the transaction can be rolled back. */
+  /** A group writes its files' manifest again at each lost race. */
+ private static final int MOST_FILES_TO_GROUP = 32;
+
+/** A point to which the transaction can be rolled back. */
   public static final class Savepoint {
     private final int steps;
     private final List<TableChange> changes;
@@ -64,6 +67,9 @@ public final class Transaction implements AutoCloseable {
    */
   private record Step(Function<CatalogSnapshot, Change> action, boolean isCondition) {}
 
+  /** Files that are in no version of their table yet, in the hope that they can join an {@link AppendGroups group}. */
+  private record Deferred(TableName table, List<WrittenFile> files) {}
+
   private final Tables tables;
   private final Storage storage;
   private final FileNames names;
@@ -75,6 +81,7 @@ public final class Transaction implements AutoCloseable {
   private CatalogSnapshot base;
   private CatalogSnapshot view;
   private @Nullable String claimant;
+private @Nullable Deferred deferred;
 
   /** The folders of the tables that it has made, until those may have been committed. */
   private Set<String> ownFolders = new HashSet<>();
@@ -243,7 +250,34 @@ public final class Transaction implements AutoCloseable {
     if (!files.isEmpty()) {
       WrappedPartitions.refuseNewRows(
           storage.metadata(), existing(name).metadata(), Set.of(), files);
-      edit(name, Reliance.SHAPE, Set.of(), table -> editor.append(table, files));
+      stageDeferred();
+      TableChange change = changeOf(name);
+      relyOnColumns(name);
+      deferred = new Deferred(name, files);
+      if (names.forJob() || files.size() > MOST_FILES_TO_GROUP || change.reliance() == Reliance.ROWS || change.absence().isChecked() || hasEditedTables()) {
+        stageDeferred();
+      }
+    }
+  }
+
+  /** Whether it has appended rows that {@link #catalog} does not show yet. */
+  public boolean hasDeferredRows() {
+    return deferred != null;
+  }
+
+  private boolean hasEditedTables() {
+    return changes.stream().anyMatch(change -> !Objects.equals(change.before(), change.after()));
+  }
+
+  private void stageDeferred() {
+    if (deferred instanceof Deferred append) {
+      deferred = null;
+      try {
+        edit(append.table, Reliance.SHAPE, Set.of(), table -> editor.append(table, append.files));
+      } catch (RuntimeException | Error e) {
+        deferred = append;
+        throw e;
+      }
     }
   }
 
@@ -383,12 +417,14 @@ public final class Transaction implements AutoCloseable {
   }
 
   public Savepoint savepoint() {
+stageDeferred();
     return new Savepoint(steps.size(), changes);
   }
 
   public void rollbackTo(Savepoint savepoint) {
     steps.subList(savepoint.steps, steps.size()).clear();
     changes = savepoint.changes;
+deferred = null;
     moveTo(base, false);
   }
 
@@ -419,7 +455,31 @@ public final class Transaction implements AutoCloseable {
    * @throws SqlException 08007 if the outcome is unknown
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> last) {
-    return commitWith((_, changed) -> last.apply(changed));
+    if (deferred instanceof Deferred append && !hasEditedTables()) {
+      return commitInGroup(append, last);
+    }
+    stageDeferred();
+    return commitWith((_, changed) -> last.apply(changed)); }
+
+  private CatalogSnapshot commitInGroup(Deferred append, Function<CatalogSnapshot, Change> last) {
+    Function<CatalogSnapshot, Change> rest =
+        newest -> {
+          requireKept(newest);
+          // Throws unless the table is the same, and still takes these rows.
+          var _ = merged(newest, Long.MAX_VALUE);
+          String folder = TableEntry.find(newest, append.table).orElseThrow().folder();
+          Retention.requireKept(names.catalogVersion(), Retention.horizon(newest, folder));
+          WriteClaim.check(newest, append.table, false, claimant);
+          Change all = replay(newest, true);
+          return all.and(last.apply(newest.with(all)));
+        };
+    try {
+      return tables.appends().commit(append.table, new AppendGroups.Append(append.files, editor, rest));
+    } finally {
+      deferred = null;
+      steps.clear();
+      changes = List.of();
+    }
   }
 
   /** Commits a transaction that has only moved a table's rows, and tells other writers so. */
@@ -621,6 +681,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private Optional<TableEntry> find(TableName name) {
+if (deferred != null && deferred.table.equals(name)) { stageDeferred(); }
     Optional<TableEntry> entry = TableEntry.find(view, name);
     entry.filter(found -> foldersUsed.add(found.folder())).ifPresent(this::holdUnlessPinned);
     return entry;

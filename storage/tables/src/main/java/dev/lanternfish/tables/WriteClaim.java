@@ -41,12 +41,17 @@ public record WriteClaim(String job, Instant until, boolean againstInserts) {
   static void check(CatalogSnapshot catalog, TableChange change, @Nullable String job) {
     if (change.before() instanceof TableEntry table
         && !table.equals(change.after())
-        && ofAnother(catalog, table.name(), job).orElse(null) instanceof WriteClaim claim
-        && (claim.againstInserts || !change.removed().isEmpty())) {
-      throw new ConflictException(
+        ) {
+      check(catalog, table.name(), !change.removed().isEmpty(), job);
+    }
+  }
+
+  static void check(CatalogSnapshot catalog, TableName table, boolean removesRows, @Nullable String job) {
+    if (ofAnother(catalog, table, job).orElse(null) instanceof WriteClaim claim && (claim.againstInserts || removesRows)) {
+throw new ConflictException(
           "could not serialize access: job \"%s\" is about to commit its change of table \"%s\""
-              .formatted(claim.job, table.name()),
-          new ConflictException.Race(table.name(), false));
+              .formatted(claim.job, table),
+          new ConflictException.Race(table, false));
     }
   }
 
