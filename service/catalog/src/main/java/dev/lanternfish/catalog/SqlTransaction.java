@@ -233,7 +233,9 @@ public final class SqlTransaction implements AutoCloseable {
 
   /** Unlike {@link #hasChanges}, it is false after statements that found nothing to do. */
   public boolean differsFromSnapshot() {
-    return held != null || staged.hasDeferredRows() || !staged.catalog().equals(staged.catalog().committed());
+    return held != null
+        || staged.hasDeferredRows()
+        || !staged.catalog().equals(staged.catalog().committed());
   }
 
   public boolean hasChanges() {

@@ -1,26 +1,28 @@
 package dev.lanternfish.tables;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.List;
-import java.util.function.Function;
-import dev.lanternfish.store.catalog.Catalog;
-import dev.lanternfish.store.catalog.Change;
-import java.util.ArrayList;
-import dev.lanternfish.core.SqlException;
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lanternfish.tables.iceberg.TableEditor;
-import java.time.Duration;
-import dev.lanternfish.tables.iceberg.MetadataFiles;
-import dev.lanternfish.store.catalog.CatalogSnapshot;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import dev.lanternfish.tables.spi.WrittenFile;
-import dev.lanternfish.core.SqlState;
-import java.util.concurrent.CompletionException;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.TableEditor;
+import dev.lanternfish.tables.spi.WrittenFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Commits the appends to a table that wait together as one snapshot, in one entry of the catalog.
  * Thread-safe. See journal/feeding-a-table.md.
@@ -132,7 +134,11 @@ final class AppendGroups {
           fail(e);
         }
       } catch (Error e) {
-        fail(new SqlException(SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the commit may or may not have happened: " + e, e));
+        fail(
+            new SqlException(
+                SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                "the commit may or may not have happened: " + e,
+                e));
       }
     }
 
@@ -140,7 +146,10 @@ final class AppendGroups {
       members.forEach(member -> member.outcome.completeExceptionally(failure));
     }
 
-    /** Writes the snapshot that will most likely be needed, before other tables' commits wait for it. */
+    /**
+     * Writes the snapshot that will most likely be needed, before other tables' commits wait for
+     * it.
+     */
     private void prepare() {
       try {
         var _ = propose(catalog.cached());
@@ -171,8 +180,12 @@ final class AppendGroups {
       String location =
           snapshots.computeIfAbsent(
               new Attempt(base, accepted),
-              _ -> editor.append(metadata.table(base.metadataLocation()), accepted.stream().flatMap(member -> member.files.stream()).toList()));
-      return all.and(new TableEntry(table, location).following(base, newest, editor.oldestFile()).put());
+              _ ->
+                  editor.append(
+                      metadata.table(base.metadataLocation()),
+                      accepted.stream().flatMap(member -> member.files.stream()).toList()));
+      return all.and(
+          new TableEntry(table, location).following(base, newest, editor.oldestFile()).put());
     }
   }
 }

@@ -30,7 +30,8 @@ public final class AutomaticMerge {
     try (Transaction transaction = tables.begin()) {
       check.accept(transaction.catalog());
       Table table = transaction.table(name).orElseThrow(() -> ConflictException.on(name));
-      List<List<FileScanTask>> groups = MergePolicy.choose(table.metadata(), table.tasks(), quiet);
+      List<List<FileScanTask>> groups =
+          MergePolicy.choose(table.metadata(), tables.storage().metadata().index(), quiet);
       if (groups.isEmpty()) {
         return false;
       }

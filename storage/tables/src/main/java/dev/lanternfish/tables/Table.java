@@ -14,7 +14,6 @@ import dev.lanternfish.tables.iceberg.PartitioningOption;
 import dev.lanternfish.tables.iceberg.RowIdentity;
 import dev.lanternfish.tables.iceberg.SmallFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
-import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.iceberg.TableSink;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -110,7 +109,7 @@ public final class Table {
 
   /** The data files, named as the hidden file column names them. */
   public List<String> files() {
-    return tasks().stream().map(task -> task.file().location()).toList();
+    return tasks().map(task -> task.file().location()).toList();
   }
 
   /**
@@ -118,7 +117,7 @@ public final class Table {
    * those that hold deleted rows.
    */
   public List<String> untidyFiles() {
-    List<FileScanTask> tasks = tasks();
+    List<FileScanTask> tasks = tasks().toList();
     return Stream.concat(
             SmallFiles.mergeable(metadata.spec(), tasks.stream().map(FileScanTask::file).toList())
                 .stream(),
@@ -130,7 +129,9 @@ public final class Table {
 
   /** See {@link Marking#choose}. */
   public Set<String> filesToMark(Map<String, Long> changedRows) {
-    return Marking.choose(tasks(), changedRows);
+    return Marking.choose(
+        tasks().filter(task -> changedRows.containsKey(task.file().location())).toList(),
+        changedRows);
   }
 
   /** Those of a write's files that are too many for their partitions. */
@@ -180,8 +181,8 @@ public final class Table {
     return TableSchema.of(metadata);
   }
 
-  List<FileScanTask> tasks() {
-    return TableScanner.plan(files, metadata, Expressions.alwaysTrue());
+  private Stream<FileScanTask> tasks() {
+    return files.index().matching(metadata, Expressions.alwaysTrue());
   }
 
   private long total(String property) {

@@ -37,7 +37,7 @@ public final class Tables {
 
   private final Storage storage;
   private final Catalog catalog;
-private final AppendGroups appends;
+  private final AppendGroups appends;
 
   /** For each open transaction or {@link Hold}, the oldest version that it needs. */
   private final Map<Object, Long> openVersions = new ConcurrentHashMap<>();
@@ -68,7 +68,7 @@ private final AppendGroups appends;
   public Tables(Storage storage, Catalog catalog) {
     this.storage = storage;
     this.catalog = catalog;
-appends = new AppendGroups(catalog, storage.metadata());
+    appends = new AppendGroups(catalog, storage.metadata());
   }
 
   /**
@@ -262,9 +262,11 @@ appends = new AppendGroups(catalog, storage.metadata());
     return catalog;
   }
 
-  AppendGroups appends() { return appends; }
+  AppendGroups appends() {
+    return appends;
+  }
 
-Storage storage() {
+  Storage storage() {
     return storage;
   }
 

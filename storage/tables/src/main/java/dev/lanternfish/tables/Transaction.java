@@ -49,9 +49,9 @@ public final class Transaction implements AutoCloseable {
   private static final int CATCH_UPS = 5;
 
   /** A group writes its files' manifest again at each lost race. */
- private static final int MOST_FILES_TO_GROUP = 32;
+  private static final int MOST_FILES_TO_GROUP = 32;
 
-/** A point to which the transaction can be rolled back. */
+  /** A point to which the transaction can be rolled back. */
   public static final class Savepoint {
     private final int steps;
     private final List<TableChange> changes;
@@ -67,7 +67,10 @@ public final class Transaction implements AutoCloseable {
    */
   private record Step(Function<CatalogSnapshot, Change> action, boolean isCondition) {}
 
-  /** Files that are in no version of their table yet, in the hope that they can join an {@link AppendGroups group}. */
+  /**
+   * Files that are in no version of their table yet, in the hope that they can join an {@link
+   * AppendGroups group}.
+   */
   private record Deferred(TableName table, List<WrittenFile> files) {}
 
   private final Tables tables;
@@ -81,7 +84,7 @@ public final class Transaction implements AutoCloseable {
   private CatalogSnapshot base;
   private CatalogSnapshot view;
   private @Nullable String claimant;
-private @Nullable Deferred deferred;
+  private @Nullable Deferred deferred;
 
   /** The folders of the tables that it has made, until those may have been committed. */
   private Set<String> ownFolders = new HashSet<>();
@@ -254,7 +257,11 @@ private @Nullable Deferred deferred;
       TableChange change = changeOf(name);
       relyOnColumns(name);
       deferred = new Deferred(name, files);
-      if (names.forJob() || files.size() > MOST_FILES_TO_GROUP || change.reliance() == Reliance.ROWS || change.absence().isChecked() || hasEditedTables()) {
+      if (names.forJob()
+          || files.size() > MOST_FILES_TO_GROUP
+          || change.reliance() == Reliance.ROWS
+          || change.absence().isChecked()
+          || hasEditedTables()) {
         stageDeferred();
       }
     }
@@ -417,14 +424,14 @@ private @Nullable Deferred deferred;
   }
 
   public Savepoint savepoint() {
-stageDeferred();
+    stageDeferred();
     return new Savepoint(steps.size(), changes);
   }
 
   public void rollbackTo(Savepoint savepoint) {
     steps.subList(savepoint.steps, steps.size()).clear();
     changes = savepoint.changes;
-deferred = null;
+    deferred = null;
     moveTo(base, false);
   }
 
@@ -459,7 +466,8 @@ deferred = null;
       return commitInGroup(append, last);
     }
     stageDeferred();
-    return commitWith((_, changed) -> last.apply(changed)); }
+    return commitWith((_, changed) -> last.apply(changed));
+  }
 
   private CatalogSnapshot commitInGroup(Deferred append, Function<CatalogSnapshot, Change> last) {
     Function<CatalogSnapshot, Change> rest =
@@ -474,7 +482,9 @@ deferred = null;
           return all.and(last.apply(newest.with(all)));
         };
     try {
-      return tables.appends().commit(append.table, new AppendGroups.Append(append.files, editor, rest));
+      return tables
+          .appends()
+          .commit(append.table, new AppendGroups.Append(append.files, editor, rest));
     } finally {
       deferred = null;
       steps.clear();
@@ -681,7 +691,9 @@ deferred = null;
   }
 
   private Optional<TableEntry> find(TableName name) {
-if (deferred != null && deferred.table.equals(name)) { stageDeferred(); }
+    if (deferred != null && deferred.table.equals(name)) {
+      stageDeferred();
+    }
     Optional<TableEntry> entry = TableEntry.find(view, name);
     entry.filter(found -> foldersUsed.add(found.folder())).ifPresent(this::holdUnlessPinned);
     return entry;

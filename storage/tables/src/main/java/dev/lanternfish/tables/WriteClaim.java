@@ -39,16 +39,16 @@ public record WriteClaim(String job, Instant until, boolean againstInserts) {
    * @param job the one that makes it, if any
    */
   static void check(CatalogSnapshot catalog, TableChange change, @Nullable String job) {
-    if (change.before() instanceof TableEntry table
-        && !table.equals(change.after())
-        ) {
+    if (change.before() instanceof TableEntry table && !table.equals(change.after())) {
       check(catalog, table.name(), !change.removed().isEmpty(), job);
     }
   }
 
-  static void check(CatalogSnapshot catalog, TableName table, boolean removesRows, @Nullable String job) {
-    if (ofAnother(catalog, table, job).orElse(null) instanceof WriteClaim claim && (claim.againstInserts || removesRows)) {
-throw new ConflictException(
+  static void check(
+      CatalogSnapshot catalog, TableName table, boolean removesRows, @Nullable String job) {
+    if (ofAnother(catalog, table, job).orElse(null) instanceof WriteClaim claim
+        && (claim.againstInserts || removesRows)) {
+      throw new ConflictException(
           "could not serialize access: job \"%s\" is about to commit its change of table \"%s\""
               .formatted(claim.job, table),
           new ConflictException.Race(table, false));

@@ -1,22 +1,22 @@
 package dev.lanternfish.tables;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import dev.lanternfish.store.catalog.Change;
-import java.util.ArrayList;
-import dev.lanternfish.core.type.SqlType;
-import java.util.Queue;
-import dev.lanternfish.store.InMemoryStore;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import dev.lanternfish.store.catalog.CatalogSnapshot;
-import org.junit.jupiter.api.Timeout;
-import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class AppendGroupsTest {
@@ -40,14 +40,16 @@ class AppendGroupsTest {
   private CompletableFuture<CatalogSnapshot> enqueue(long id, String key) {
     Transaction transaction = one.tables.begin();
     one.insert(transaction, List.of(row(id)));
-    transaction.update(catalog -> {
+    transaction.update(
+        catalog -> {
           if (catalog.contains(key)) {
             throw new ConflictException(key);
           }
           return Change.NONE.put(key, id);
         });
     var outcome = new CompletableFuture<CatalogSnapshot>();
-    Thread thread = Thread.ofPlatform().start(() -> outcome.completeAsync(transaction::commit, Runnable::run));
+    Thread thread =
+        Thread.ofPlatform().start(() -> outcome.completeAsync(transaction::commit, Runnable::run));
     await().until(() -> thread.getState() == Thread.State.WAITING);
     return outcome;
   }
@@ -56,8 +58,14 @@ class AppendGroupsTest {
   void aGroupThatLosesARaceCommitsJustTheMembersThatAreStillAllowedInOneEntry() {
     one.create("", column("id", SqlType.BIGINT));
     List<CompletableFuture<CatalogSnapshot>> outcomes = new ArrayList<>();
-    beforeEntries.add(() -> outcomes.addAll(List.of(enqueue(1, "taken"), enqueue(2, "a"), enqueue(3, "a"), enqueue(4, "b"))));
-    beforeEntries.add(() -> other.commit(rival -> {
+    beforeEntries.add(
+        () ->
+            outcomes.addAll(
+                List.of(enqueue(1, "taken"), enqueue(2, "a"), enqueue(3, "a"), enqueue(4, "b"))));
+    beforeEntries.add(
+        () ->
+            other.commit(
+                rival -> {
                   other.insert(rival, List.of(row(9L)));
                   rival.update(_ -> Change.NONE.put("taken", 9));
                 }));
@@ -68,14 +76,16 @@ class AppendGroupsTest {
     for (int refused : List.of(0, 2)) {
       assertThatThrownBy(outcomes.get(refused)::join).hasCauseInstanceOf(ConflictException.class);
     }
-    assertThat(new Warehouse(store).read()).containsExactlyInAnyOrder(row(0L), row(9L), row(2L), row(4L));
+    assertThat(new Warehouse(store).read())
+        .containsExactlyInAnyOrder(row(0L), row(9L), row(2L), row(4L));
   }
 
   @Test
   void anAppendIsUndoneOnlyByARollbackToBeforeIt() {
     one.create("", column("id", SqlType.BIGINT));
 
-    one.commit(transaction -> {
+    one.commit(
+        transaction -> {
           Transaction.Savepoint start = transaction.savepoint();
           one.insert(transaction, List.of(row(1L)));
           transaction.rollbackTo(start);

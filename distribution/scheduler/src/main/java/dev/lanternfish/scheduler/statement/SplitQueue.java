@@ -34,6 +34,12 @@ final class SplitQueue {
 
   /** With one home, the splits keep their order for every reader. */
   SplitQueue(List<Split> splits, List<Peer> homes) {
+    size = splits.size();
+    if (homes.size() == 1) {
+      byHome.put(homes.getFirst().name(), new ArrayDeque<>(splits));
+      return;
+    }
+
     long[] names = homes.stream().mapToLong(home -> hash(home.name())).toArray();
     Map<String, String> homeOfFile = new HashMap<>();
     for (Split split : splits) {
@@ -42,7 +48,6 @@ final class SplitQueue {
               split.file().uri(), uri -> homes.get(highest(names, hash(uri))).name());
       byHome.computeIfAbsent(home, _ -> new ArrayDeque<>()).add(split);
     }
-    size = splits.size();
   }
 
   /**

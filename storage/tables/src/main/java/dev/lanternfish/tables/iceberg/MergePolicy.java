@@ -50,10 +50,11 @@ public final class MergePolicy {
    * @param quiet whether the table's writers have paused, so that a little more tidying will last
    */
   public static List<List<FileScanTask>> choose(
-      TableMetadata table, List<FileScanTask> tasks, boolean quiet) {
+      TableMetadata table, ManifestIndex index, boolean quiet) {
     if (table.schema().columns().size() > MOST_COLUMNS) {
       return List.of();
     }
+    List<FileScanTask> tasks = index.smallOrMarked(table, SMALL_BYTES);
     ListMultimap<Tier, FileScanTask> tiers =
         MultimapBuilder.treeKeys(
                 Comparator.comparingInt(Tier::level).thenComparing(Tier::partition))
@@ -65,7 +66,7 @@ public final class MergePolicy {
         .forEach(
             task ->
                 tiers.put(
-                    new Tier(task.spec().partitionToPath(task.partition()), level(task, quiet)),
+                    new Tier(table.spec().partitionToPath(task.partition()), level(task, quiet)),
                     task));
 
     var policy = new MergePolicy();

@@ -38,8 +38,14 @@ public final class MetadataFiles implements FileIO {
   private final transient Cache<String, TableMetadata> tables =
       Caffeine.newBuilder().maximumSize(CACHED_TABLES).build();
 
+  private final transient ManifestIndex index = new ManifestIndex(this);
+
   public MetadataFiles(Locations locations) {
     this.locations = locations;
+  }
+
+  public ManifestIndex index() {
+    return index;
   }
 
   public TableMetadata table(String uri) {

@@ -140,7 +140,9 @@ public final class TableEditor {
       Map<String, int[]> deleted,
       List<WrittenFile> added) {
     List<FileScanTask> found =
-        TableScanner.plan(files, table, Expressions.alwaysTrue()).stream()
+        files
+            .index()
+            .matching(table, Expressions.alwaysTrue())
             .filter(
                 task ->
                     removed.contains(task.file().location())
@@ -284,7 +286,7 @@ public final class TableEditor {
 
   /** Only the new snapshot is kept: older ones live on in the catalog's older versions. */
   private String snapshot(TableMetadata table, Function<BaseTable, SnapshotUpdate<?>> change) {
-    Staging staging = new Staging(withoutHistory(table));
+    Staging staging = new Staging(withoutHistory(table, manifestSizes(table)));
     SnapshotUpdate<?> update = change.apply(new BaseTable(staging, table.uuid(), _ -> {}));
     update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
     update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
@@ -297,7 +299,25 @@ public final class TableEditor {
    * stepped would fail the write. The catalog orders versions, so those logs are not kept.
    */
   private static TableMetadata withoutHistory(TableMetadata table) {
+    return withoutHistory(table, Map.of());
+  }
+
+  /**
+   * Keeps a manifest to about a thousand files. With Iceberg's 8 MB, merging new manifests or
+   * removing a file writes the whole list of files again.
+   */
+  private static Map<String, String> manifestSizes(TableMetadata table) {
+    int bytes = Math.max(128 << 10, table.schema().columns().size() * (6 << 10));
+    return Map.of(
+        TableProperties.MANIFEST_TARGET_SIZE_BYTES,
+        Integer.toString(bytes),
+        TableProperties.MANIFEST_MIN_MERGE_COUNT,
+        "8");
+  }
+
+  private static TableMetadata withoutHistory(TableMetadata table, Map<String, String> properties) {
     ObjectNode json = toJson(table);
+    properties.forEach(json.withObjectProperty("properties")::put);
     json.remove(List.of("metadata-log", "snapshot-log"));
     JsonNode current = json.path("current-snapshot-id");
     json.withArrayProperty("snapshots")

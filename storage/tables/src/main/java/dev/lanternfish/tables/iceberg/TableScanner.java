@@ -2,6 +2,8 @@ package dev.lanternfish.tables.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -26,6 +28,7 @@ import dev.lanternfish.tables.text.Loss;
 import io.trino.parquet.metadata.BlockMetadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,8 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -61,6 +66,18 @@ public final class TableScanner implements Scanner {
   private static final Set<Type.TypeID> UNREADABLE =
       Set.of(Type.TypeID.VARIANT, Type.TypeID.GEOMETRY, Type.TypeID.GEOGRAPHY);
 
+  private static final int MANY_FILES = 500;
+  private static final int SPLIT_BYTES = 300;
+
+  /** So few are usually read by the node that lists their splits. */
+  private static final int FEW_ROWS = 10_000;
+
+  private final Cache<Scan, List<Split>> wholeTables =
+      Caffeine.newBuilder()
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 12 / SPLIT_BYTES)
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .<Scan, List<Split>>weigher((_, splits) -> splits.size())
+          .build();
   private final MetadataFiles metadata;
   private final Function<ScanSource.Table, TableMetadata> tables;
   private final SnapshotFiles snapshots;
@@ -101,17 +118,52 @@ public final class TableScanner implements Scanner {
   private List<FileScanTask> plan(Scan scan) {
     TableMetadata table = table(scan);
     Predicate<String> named = Pruning.files(scan);
-    return snapshots
-        .matching(
-            table,
-            Pruning.of(scan, TableSchema.of(table), table.specs(), !TableSchema.isOurs(table)))
-        .stream()
+    return (isStored(scan)
+            ? metadata.index().matching(table, pruning(scan))
+            : snapshots.matching(table, pruning(scan)).stream())
         .filter(task -> named.test(task.file().location()))
         .toList();
   }
 
+  private Expression pruning(Scan scan) {
+    TableMetadata table = table(scan);
+    return Pruning.of(scan, TableSchema.of(table), table.specs(), !TableSchema.isOurs(table));
+  }
+
+  /** Whether the table is in our catalog, so that no other engine can have changed it. */
+  private static boolean isStored(Scan scan) {
+    return ((ScanSource.Table) scan.source()).schemaHash() == null;
+  }
+
+  private boolean readsAllOfManyFiles(Scan scan) {
+    return isStored(scan)
+        && table(scan).currentSnapshot() instanceof Snapshot snapshot
+        && Long.parseLong(
+                snapshot.summary().getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0"))
+            > MANY_FILES
+        && pruning(scan).op() == Expression.Operation.TRUE
+        && !Pruning.namesFiles(scan);
+  }
+
   @Override
   public List<Split> splits(Scan scan) {
+    if (!readsAllOfManyFiles(scan)) {
+      List<Split> splits = listSplits(scan);
+      if (splits.stream().mapToLong(Split::rows).sum() <= FEW_ROWS) {
+        parquet.prefetchSmall(Lists.transform(splits, Split::file));
+      }
+      return splits;
+    }
+    Scan unfiltered = new Scan(scan.source(), scan.columns(), null);
+    List<Split> splits = wholeTables.getIfPresent(unfiltered);
+    if (splits == null) {
+      splits = List.copyOf(listSplits(unfiltered));
+      wholeTables.put(unfiltered, splits);
+    }
+    return splits;
+  }
+
+  private List<Split> listSplits(Scan scan) {
     List<Split> splits = new ArrayList<>();
     List<FileScanTask> tasks = plan(scan);
     PartitionSpec spec = table(scan).spec();
@@ -193,6 +245,7 @@ public final class TableScanner implements Scanner {
   }
 
   private PageSource chain(Scan scan, List<Split> files) {
+    parquet.prefetchSmall(Lists.transform(files, Split::file));
     return new ChainedPageSource(
         Iterators.transform(files.iterator(), file -> openFile(scan, file)));
   }
@@ -262,17 +315,29 @@ public final class TableScanner implements Scanner {
 
   @Override
   public TableStatistics statistics(Scan scan) {
+    TableMetadata table = table(scan);
+    Function<ScanSource.File, List<FileColumn>> locate =
+        file -> locate(table, TableSchema.of(table), file);
+    if (readsAllOfManyFiles(scan)) {
+      List<ManifestSummary> summaries = metadata.index().summaries(table);
+      return estimator.estimate(
+          scan,
+          Lists.transform(summaries, ManifestSummary::whole),
+          Lists.transform(
+              summaries,
+              each -> new FileEstimator.Candidate(each.largest(), each.whole().recordCount())),
+          locate);
+    }
+
     List<DataFile> files = plan(scan).stream().map(FileScanTask::file).toList();
     if (files.isEmpty()) {
       return new TableStatistics(0, Map.of());
     }
-    TableMetadata table = table(scan);
     List<FileEstimator.Candidate> candidates =
         files.stream()
             .map(file -> new FileEstimator.Candidate(file(file), file.recordCount()))
             .toList();
-    return estimator.estimate(
-        scan, files, candidates, file -> locate(table, TableSchema.of(table), file));
+    return estimator.estimate(scan, files, candidates, locate);
   }
 
   private TableMetadata table(Scan scan) {

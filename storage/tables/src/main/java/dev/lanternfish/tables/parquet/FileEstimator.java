@@ -2,6 +2,7 @@ package dev.lanternfish.tables.parquet;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Values;
@@ -9,6 +10,7 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.TableStatistics.ColumnStatistics;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.tables.spi.PageSource;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.spi.block.Block;
@@ -38,6 +40,9 @@ public final class FileEstimator {
   private static final int SAMPLE_ROWS = 1_000;
   private static final int SAMPLED_FILES = 12;
   private static final int CACHED_SAMPLES = 10_000;
+
+  /** Each may hold a few megabytes while it is sampled. */
+  private static final int COLUMNS_AT_ONCE = 8;
 
   /** A sample has shown all of a column's values if it holds each this many times on average. */
   private static final int REPEATS_WHEN_COMPLETE = 4;
@@ -80,6 +85,15 @@ public final class FileEstimator {
     ScanSource.File largest =
         Collections.max(candidates, Comparator.comparingLong(Candidate::rows)).file();
     List<FileColumn> columns = locate.apply(largest);
+    List<FileColumn> unsampled =
+        scan.columns().stream()
+            .filter(position -> position >= 0)
+            .map(columns::get)
+            .filter(column -> !samples.asMap().containsKey(new Sampled(largest, column.field())))
+            .toList();
+    Lists.partition(unsampled, COLUMNS_AT_ONCE)
+        .forEach(some -> Requests.forEach(some, column -> cached(largest, column)));
+
     Map<Integer, ColumnStatistics> statistics = new HashMap<>();
     for (int index = 0; index < scan.columns().size(); index++) {
       int position = scan.columns().get(index);

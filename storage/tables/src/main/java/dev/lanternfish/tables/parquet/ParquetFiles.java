@@ -7,6 +7,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
@@ -14,11 +15,13 @@ import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.Loss;
+import io.airlift.slice.Slice;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.metadata.ParquetMetadata;
 import io.trino.parquet.reader.MetadataReader;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -31,6 +34,7 @@ public final class ParquetFiles {
   /** A chunk's metadata takes about a kilobyte of heap. */
   private static final int CACHED_COLUMN_CHUNKS = 24_000;
 
+  private static final int SMALL_FILES_BYTES = 8 << 20;
   private static final int VERIFIED_AT_ONCE = 4 << 20;
 
   private final Locations locations;
@@ -42,6 +46,14 @@ public final class ParquetFiles {
               (_, footer) ->
                   (footer.rowGroups().size() + 1) * footer.schema().getFieldCount()
                       + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024)
+          .build();
+
+  /** The whole of each remote table file that came with its footer, until its rows are read. */
+  private final Cache<ScanSource.File, Slice> smallFiles =
+      Caffeine.newBuilder()
+          .maximumWeight(SMALL_FILES_BYTES)
+          .expireAfterWrite(Duration.ofMinutes(1))
+          .<ScanSource.File, Slice>weigher((_, bytes) -> bytes.length())
           .build();
 
   public ParquetFiles(Locations locations, RangeCache cache) {
@@ -58,6 +70,27 @@ public final class ParquetFiles {
     return footer;
   }
 
+  /**
+   * Fetches those that take one request each, side by side. A failure is left for their readers.
+   */
+  public void prefetchSmall(List<ScanSource.File> files) {
+    try {
+      Requests.forEach(
+          files.stream()
+              .filter(file -> isSmall(file) && !footers.asMap().containsKey(file))
+              .toList(),
+          this::footer);
+    } catch (SqlException _) {
+      // The scan may never need that file.
+    }
+  }
+
+  private boolean isSmall(ScanSource.File file) {
+    return file.bytes() <= TailReader.TAIL_BYTES
+        && locations.isTableFile(file.uri())
+        && locations.resolve(file).isRemote();
+  }
+
   /** Reads every byte of a file. Without checksums, it shows only that the footer is sound. */
   public void verify(ScanSource.File file, Consumer<byte[]> content) {
     try (StoreDataSource source = open(file, readFooter(file, RangeCache.NONE))) {
@@ -70,6 +103,10 @@ public final class ParquetFiles {
 
   StoreDataSource open(ScanSource.File file, Footer footer) {
     Location location = locations.resolve(file);
+    if (smallFiles.getIfPresent(file) instanceof Slice whole) {
+      return new StoreDataSource(
+          new InMemory(whole), location, file, footer.checksums(), cacheFor(file));
+    }
     return new StoreDataSource(location.open(), location, file, footer.checksums(), cacheFor(file));
   }
 
@@ -95,6 +132,9 @@ public final class ParquetFiles {
               checksums,
               file.uri());
       tail.keep();
+      if (isSmall(file)) {
+        smallFiles.put(file, tail.bytes());
+      }
       return footer;
     } catch (IOException | RuntimeException e) {
       throw failure(file, e);
@@ -148,5 +188,15 @@ public final class ParquetFiles {
             SqlState.DATA_CORRUPTED,
             "\"" + file.uri() + "\" is not a readable Parquet file: " + failure.getMessage(),
             failure);
+  }
+
+  private record InMemory(Slice bytes) implements ObjectStore.Reader {
+    @Override
+    public void readFully(long position, byte[] buffer, int offset, int length) {
+      bytes.getBytes((int) position, buffer, offset, length);
+    }
+
+    @Override
+    public void close() {}
   }
 }

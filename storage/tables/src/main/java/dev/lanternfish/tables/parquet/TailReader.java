@@ -6,7 +6,7 @@ import io.airlift.slice.Slice;
 
 /** Reads a file's end once, so that its checksums and its footer cost one request together. */
 final class TailReader implements ObjectStore.Reader {
-  private static final int TAIL_BYTES = StoreDataSource.FOOTER_READ_BYTES + Checksums.BLOCK_BYTES;
+  static final int TAIL_BYTES = StoreDataSource.FOOTER_READ_BYTES + Checksums.BLOCK_BYTES;
 
   private final ObjectStore.Reader file;
   private final RangeCache cache;
@@ -25,6 +25,10 @@ final class TailReader implements ObjectStore.Reader {
     Slice found = cache.get(key, start, length);
     cached = found != null;
     tail = found != null ? found : Checksums.readUnverified(file, start, length);
+  }
+
+  Slice bytes() {
+    return tail;
   }
 
   /** To be called once the footer has proved sound. */
