@@ -11,4 +11,6 @@ On S3 that took 0.13 s a commit, so 14,000 commits a day outlasted the 30 minute
 Only the second was built. A file is deleted only if its name has a version under the horizon. So the sweep reads the version at the horizon, the newest, and those few whose writers began before the horizon.
 An entry without the number, as from an earlier release or a restore, is read as before. Log entries are read once, 32 at a time, and files are deleted 32 at a time.
 
-**What still grows.** A sweep reads each log entry of the day, at about a millisecond each, and lists every file.
+By itself, after 150 commits on MinIO 30 ms away, this took the first collection from 9.5 s to 3.4 s, and the second from 4.2 s to 1.9 s (`bench feed`, one run each).
+
+**What still grows.** A sweep reads each log entry of the day, and lists every file.
