@@ -131,8 +131,9 @@ public final class TableScanner implements Scanner {
   }
 
   /** Whether the table is in our catalog, so that no other engine can have changed it. */
-  private static boolean isStored(Scan scan) {
-    return ((ScanSource.Table) scan.source()).schemaHash() == null;
+  private boolean isStored(Scan scan) {
+    return ((ScanSource.Table) scan.source()).schemaHash() == null
+        && TableSchema.isOurs(table(scan));
   }
 
   private boolean readsAllOfManyFiles(Scan scan) {
