@@ -26,6 +26,8 @@ public final class ViewReuse {
     List<Rel> nodes = nodes(query.rel());
     boolean asksTheSame =
         nodes.stream().noneMatch(Rel.Limit.class::isInstance)
+            && (query.outputs().stream().noneMatch(Terms::hasCalls)
+                || nodes.stream().allMatch(ViewReuse::ignoresOrder))
             && nodes.stream()
                 .filter(node -> Rels.terms(node).stream().anyMatch(Terms::hasCalls))
                 .allMatch(ViewReuse::asksTheSame);

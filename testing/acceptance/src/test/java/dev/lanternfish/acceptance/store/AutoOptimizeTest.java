@@ -28,7 +28,7 @@ class AutoOptimizeTest {
   void filesAreMergedWhereThatCostsNoWriterJobOrViewAnything() throws Exception {
     try (Sql sql = cluster.connect();
         Sql writer = cluster.connect()) {
-      List<String> spared = List.of("manual", "limited", "changed");
+      List<String> spared = List.of("manual", "limited", "grouped", "changed");
       for (String table : Iterables.concat(List.of("fed"), spared)) {
         sql.run("CREATE TABLE %s (id int, body text)".formatted(table));
         for (int id = 1; id <= 4; id++) {
@@ -40,6 +40,8 @@ class AutoOptimizeTest {
       sql.run(
           "CREATE MATERIALIZED VIEW jokes AS SELECT id, ai_complete(body, model => 'sampler') FROM fed");
       sql.run("CREATE MATERIALIZED VIEW any_two AS SELECT ai_summarize(body) FROM limited LIMIT 2");
+      sql.run(
+          "CREATE MATERIALIZED VIEW gist AS SELECT ai_summarize(string_agg(body, ',')) FROM grouped");
       cluster.gateway().configure(Map.of("stalled", true));
       sql.run("SUBMIT JOB digest AS CREATE TABLE digest AS SELECT ai_summarize(body) FROM fed");
       sql.run("SUBMIT JOB edit AS UPDATE changed SET body = ai_summarize(body) WHERE id = 1");
