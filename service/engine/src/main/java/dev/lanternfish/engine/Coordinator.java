@@ -135,7 +135,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     batches =
         new BatchDriver(
             catalog,
-            new JobBatches(),
+            new JobBatches(limits),
             new BatchWorkers(rpc, cluster.membership()),
             limits::add,
             InstantSource.system());

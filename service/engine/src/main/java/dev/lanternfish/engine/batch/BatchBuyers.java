@@ -8,6 +8,8 @@ import dev.lanternfish.core.model.CallStats;
 public interface BatchBuyers {
   enum Standing {
     RUNNING,
+    /** It runs under a daily limit, against which only live calls can reserve. */
+    LIMITED,
     STOPPED,
     DROPPED
   }

@@ -102,11 +102,13 @@ final class BatchRounds {
     if (order(key).isEmpty()) {
       Instant due = in(secondsFor(index));
       // Otherwise the survey would list inputs that earlier batches are about to answer.
+      // Those include the batches of a dropped job of this name, and of a schedule's last run.
       var _ =
           wait.await(
               catalog ->
-                  BatchEntry.ofJob(catalog, job.queryId()).stream()
+                  BatchEntry.all(catalog).stream()
                       .filter(BatchEntry::isAwaited)
+                      .filter(batch -> batch.order(catalog).job().equals(job.name()))
                       .toList(),
               due,
               false);

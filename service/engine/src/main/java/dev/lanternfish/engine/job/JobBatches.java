@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.statement.Workload;
+import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.batch.BatchBuyers;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
@@ -20,6 +22,12 @@ import java.util.Optional;
 public final class JobBatches implements BatchBuyers {
   private static final Duration RECORDS_KEPT = Duration.ofDays(3);
 
+  private final DailyLimits limits;
+
+  public JobBatches(DailyLimits limits) {
+    this.limits = limits;
+  }
+
   /** A large job has hundreds of batches, which would fill the catalog if they stayed with it. */
   public static void forgetOld(CatalogView catalog) {
     Instant oldest = Instant.now().minus(RECORDS_KEPT);
@@ -32,9 +40,17 @@ public final class JobBatches implements BatchBuyers {
 
   @Override
   public BatchBuyers.Standing standing(CatalogView catalog, BatchOrder order) {
-    return job(catalog, order)
-        .map(job -> job.isRunning() ? BatchBuyers.Standing.RUNNING : BatchBuyers.Standing.STOPPED)
-        .orElse(BatchBuyers.Standing.DROPPED);
+    if (!(job(catalog, order).orElse(null) instanceof JobEntry job)) {
+      return BatchBuyers.Standing.DROPPED;
+    }
+    if (!job.isRunning()) {
+      return BatchBuyers.Standing.STOPPED;
+    }
+    // The job may have been handed on since the order.
+    Workload ordered = order.statement().workload();
+    return limits.binds(new Workload(ordered.group(), ordered.weight(), job.user(), ordered.job()))
+        ? BatchBuyers.Standing.LIMITED
+        : BatchBuyers.Standing.RUNNING;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.lanternfish.acceptance.job;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
@@ -178,6 +179,36 @@ class DeadlinesTest {
         .until(() -> sql.rows("SELECT 1 FROM system.batches WHERE job = '" + job + "'").isEmpty());
     assertThat(sql.rows(SUMMARIES)).hasSize(600);
     assertThat(stats().arrivals + stats().batches.filesLeft).isZero();
+  }
+
+  @Test
+  void aJobThatIsDroppedAndSubmittedAgainBuysNothingTwice() throws SQLException {
+    configure(
+        Map.of("batch_stall_every", 1, "share_done_at_cancel", 0.5, "batch_cancel_delay", "2s"));
+    submitAndAwaitBatches();
+    configure(Map.of("batch_stall_every", 0));
+    sql.run("CANCEL JOB " + job);
+    sql.run("DROP JOB " + job);
+
+    assertThat(run("1 hour", SUMMARIES)).isEmpty();
+
+    await().until(() -> stats().batches.filesLeft == 0);
+    assertThat(stats().batches.billedLines + stats().arrivals).isEqualTo(DISTINCT_TEXTS);
+  }
+
+  @Test
+  void aNewDailyLimitStopsAJobsBatches() throws SQLException {
+    configure(Map.of("batch_stall_every", 1, "share_done_at_cancel", 0));
+    submitAndAwaitBatches();
+    sql.run("ALTER USER admin SET daily_model_cost = 0.000001");
+    try {
+      await().until(() -> stats().batches.open == 0);
+      assertThatThrownBy(() -> sql.run("WAIT FOR JOB " + job))
+          .hasMessageContaining("daily_model_cost");
+      assertThat(stats().bill).isZero();
+    } finally {
+      sql.run("ALTER USER admin RESET daily_model_cost");
+    }
   }
 
   @Test
