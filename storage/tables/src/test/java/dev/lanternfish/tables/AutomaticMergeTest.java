@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.InMemoryStore;
 import java.time.Duration;
@@ -145,6 +146,34 @@ class AutomaticMergeTest {
       assertThatThrownBy(transaction::commit).isInstanceOf(ConflictException.class);
     }
     assertThat(user.read()).hasSize(15);
+  }
+
+  @Test
+  void nullAndTheTextNullAreMergedAsTwoPartitions() {
+    var regions = new Warehouse(new InMemoryStore());
+    regions.create("region", column("id", SqlType.BIGINT), column("region", SqlType.TEXT));
+    for (long id = 0; id < 2; id++) {
+      regions.insert(List.of(row(id, null), row(id, "null")));
+    }
+
+    assertThat(AutomaticMerge.run(regions.tables, T, true, _ -> true)).isTrue();
+
+    assertThat(regions.table().files()).hasSize(2);
+    assertThat(regions.table().untidyFiles()).isEmpty();
+    assertThat(regions.read()).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownBug("Z664")
+  void writersOfTwoFilesBothCommitThoughAMergeCameBetweenThem() {
+    user.commit(
+        first -> {
+          delete(first, 0, false);
+          assertThat(merge()).isTrue();
+          user.commit(second -> delete(second, 11, false));
+        });
+
+    assertThat(user.read()).hasSize(10);
   }
 
   private record Open(

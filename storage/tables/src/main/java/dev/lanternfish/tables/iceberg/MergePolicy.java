@@ -66,7 +66,7 @@ public final class MergePolicy {
         .forEach(
             task ->
                 tiers.put(
-                    new Tier(table.spec().partitionToPath(task.partition()), level(task, quiet)),
+                    new Tier(SmallFiles.partitionOf(table.spec(), task.file()), level(task, quiet)),
                     task));
 
     var policy = new MergePolicy();

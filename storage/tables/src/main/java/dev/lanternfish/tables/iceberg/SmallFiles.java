@@ -5,8 +5,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
 
 /** Which of a table's files are worth merging. */
 public final class SmallFiles {
@@ -57,13 +59,23 @@ public final class SmallFiles {
     return file.fileSizeInBytes() < SMALL_BYTES;
   }
 
+  /** A key for a file's partition. Its path alone is the same for NULL and the text "null". */
+  static String partitionOf(PartitionSpec spec, DataFile file) {
+    StructLike values = file.partition();
+    List<Boolean> nulls =
+        IntStream.range(0, values.size())
+            .mapToObj(i -> values.get(i, Object.class) == null)
+            .toList();
+    return spec.partitionToPath(values) + " " + nulls;
+  }
+
   private static Collection<List<DataFile>> byPartition(
       PartitionSpec spec, List<DataFile> files, long underBytes) {
     return files.stream()
         .filter(file -> file.fileSizeInBytes() < underBytes)
         .collect(
             Collectors.groupingBy(
-                file -> spec.partitionToPath(file.partition()), TreeMap::new, Collectors.toList()))
+                file -> partitionOf(spec, file), TreeMap::new, Collectors.toList()))
         .values();
   }
 }
