@@ -50,3 +50,5 @@ One run of `./lanternfish bench job --pool --quota 3000 --rows 130000 --workers 
 | warm processes | 98.4% to 99.8% | 91.2% of 33.8 s |
 
 The first run spends 6 s compiling. Of the second's 3 s lost, about 2.5 s are its start and its last answers, which do not grow with the job.
+
+At full size the [benchmark](../docs/internals/benchmarks.md#a-pool-of-gateways) met its target of 93% at the first try, with 94.0% to 95.1%. Its cluster used about 7 of the 32 cores, so no second machine was needed.
