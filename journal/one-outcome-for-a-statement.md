@@ -42,6 +42,9 @@ A running statement keeps a second copy of its distinct answers in the store.
 | Again, on wiped workers | 30.2, 36.0, 33.4 | 39.3, 37.6, 39.4 |
 
 The cold run costs 7% more, against a spread of 4% among the runs without the table. It took 33.7 to 35.4 s either way. The other two cost about 15% more, against spreads of 17 to 30%.
-These JVMs were new, so the figures include compiling. The cost at full scale was not measured.
+These JVMs were new, so the figures include compiling. At full scale it was measured only [together with other changes](earlier-benchmarks.md#the-reference-job).
 
 With `--quota 3000 --bad-night`, which killed two workers and a coordinator, the job took 64.7 s with the table and 59.8 s without, in one run of each. Both had every row right, and paid for 1.3% again.
+
+On an idle 32-core AMD EPYC, `./lanternfish bench job --submit --join --bad-night --coordinators 2 --rows 1000000` took 56.4, 55.7 and 55.4 s at d85c6616, in turn with 54.9, 53.1 and 53.6 s at ab2ea7d3. Every row was right, and both paid for 0.9% again.
+So the three kills cost about 2 s more than they did. Redoing all open pieces is the likely cause, but that commit has other changes too.
