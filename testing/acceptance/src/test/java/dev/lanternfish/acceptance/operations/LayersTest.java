@@ -25,6 +25,7 @@ class LayersTest {
   private final JavaClasses product =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("dev.lanternfish");
 
   @Test
