@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.ObjectStore;
@@ -179,6 +181,24 @@ public final class Table {
 
   TableSchema schema() {
     return TableSchema.of(metadata);
+  }
+
+  int position(String column) {
+    int position = schema().indexOf(column);
+    if (position < 0) {
+      throw new SqlException(SqlState.UNDEFINED_COLUMN, describe(column) + " does not exist");
+    }
+    return position;
+  }
+
+  void requireNoColumn(String column) {
+    if (schema().indexOf(column) >= 0) {
+      throw new SqlException(SqlState.DUPLICATE_COLUMN, describe(column) + " already exists");
+    }
+  }
+
+  private String describe(String column) {
+    return "column \"" + column + "\" of relation \"" + name() + "\"";
   }
 
   private Stream<FileScanTask> tasks() {

@@ -92,7 +92,7 @@ public final class Tables {
   public Transaction begin(Supplier<CatalogSnapshot> newest) {
     try (var _ = hold(catalog.cached().version())) {
       CatalogSnapshot base = newest.get();
-      return open(new Transaction(this, storage, base, new FileNames(base, false)), base);
+      return open(new Transaction(this, storage, base, new FileNames(base, false)));
     }
   }
 
@@ -118,7 +118,7 @@ public final class Tables {
     }
     var transaction = new Transaction(this, storage, base, new FileNames(base, true));
     // The pin keeps just the job's tables, where an open version would hold back all others too.
-    return pinned ? transaction : open(transaction, base);
+    return pinned ? transaction : open(transaction);
   }
 
   /** Undoes {@link Transaction#pin}. */
@@ -250,11 +250,11 @@ public final class Tables {
   }
 
   /** Keeps an earlier version too, for as long as the transaction is open. */
-  void reach(Transaction transaction, long version) {
+  void reach(ReadSet transaction, long version) {
     openVersions.merge(transaction, version, Math::min);
   }
 
-  void forget(Transaction transaction) {
+  void forget(ReadSet transaction) {
     openVersions.remove(transaction);
   }
 
@@ -270,8 +270,8 @@ public final class Tables {
     return storage;
   }
 
-  private Transaction open(Transaction transaction, CatalogSnapshot oldestNeeded) {
-    openVersions.put(transaction, oldestNeeded.version());
+  private static Transaction open(Transaction transaction) {
+    transaction.holdSnapshot();
     return transaction;
   }
 }

@@ -17,21 +17,16 @@ import dev.lanternfish.tables.load.LoadedFiles;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -42,30 +37,17 @@ import org.jspecify.annotations.Nullable;
  * time. Always close it.
  */
 public final class Transaction implements AutoCloseable {
-  /** The manifest entries that a merge may read while other commits wait for it. */
-  private static final long MERGE_COST_IN_COMMIT = 500;
-
-  /** After so many catch-ups that came too late, the commit merges at any cost. */
-  private static final int CATCH_UPS = 5;
-
   /** A group writes its files' manifest again at each lost race. */
   private static final int MOST_FILES_TO_GROUP = 32;
 
   /** A point to which the transaction can be rolled back. */
   public static final class Savepoint {
-    private final int steps;
-    private final List<TableChange> changes;
+    private final StagedChanges.Mark mark;
 
-    private Savepoint(int steps, List<TableChange> changes) {
-      this.steps = steps;
-      this.changes = changes;
+    private Savepoint(StagedChanges.Mark mark) {
+      this.mark = mark;
     }
   }
-
-  /**
-   * @param isCondition whether it only checks something, which the snapshot may predate
-   */
-  private record Step(Function<CatalogSnapshot, Change> action, boolean isCondition) {}
 
   /**
    * Files that are in no version of their table yet, in the hope that they can join an {@link
@@ -77,40 +59,32 @@ public final class Transaction implements AutoCloseable {
   private final Storage storage;
   private final FileNames names;
   private final TableEditor editor;
-  private final TableMerge merge;
-  private final List<Step> steps = new ArrayList<>();
-  private final Set<String> foldersUsed = new TreeSet<>();
-  private List<TableChange> changes = List.of();
-  private CatalogSnapshot base;
-  private CatalogSnapshot view;
+  private final StagedChanges staged;
+  private final ReadSet reads;
   private @Nullable String claimant;
   private @Nullable Deferred deferred;
 
   /** The folders of the tables that it has made, until those may have been committed. */
   private Set<String> ownFolders = new HashSet<>();
 
-  private final Set<Retention.Held> held = new LinkedHashSet<>();
-
-  /** The oldest version whose files it may read. */
-  private long oldestRead;
-
-  /** The oldest version after its own whose files the changes may name. */
-  private long mergedOnto = Long.MAX_VALUE;
-
   Transaction(Tables tables, Storage storage, CatalogSnapshot base, FileNames names) {
     this.tables = tables;
     this.storage = storage;
     this.names = names;
     editor = new TableEditor(storage.metadata(), storage.deletes(), names);
-    merge = new TableMerge(storage.metadata(), editor, names.catalogVersion());
-    this.base = base;
-    view = base;
-    oldestRead = base.version();
+    staged =
+        new StagedChanges(base, new TableMerge(storage.metadata(), editor, names.catalogVersion()));
+    reads = new ReadSet(tables, names);
+  }
+
+  /** Keeps the files of its whole snapshot until it is closed. */
+  void holdSnapshot() {
+    reads.holdSnapshot();
   }
 
   /** The catalog with this transaction's changes. Its version is that of its snapshot. */
   public CatalogSnapshot catalog() {
-    return view;
+    return staged.view();
   }
 
   /**
@@ -118,7 +92,7 @@ public final class Transaction implements AutoCloseable {
    * those to tables. The transaction stays on its snapshot.
    */
   public CatalogSnapshot definitionsOn(CatalogSnapshot newer) {
-    return newer.version() == base.version() ? view : newer.with(replay(newer, true));
+    return staged.definitionsOn(newer);
   }
 
   /**
@@ -126,24 +100,17 @@ public final class Transaction implements AutoCloseable {
    * throws if the one that it is given does not allow it.
    */
   public void update(Function<CatalogSnapshot, Change> step) {
-    view = view.with(step.apply(view));
-    steps.add(new Step(step, false));
+    staged.update(step);
   }
 
   /** Stages a check, which throws unless a newer catalog, with the steps so far, passes it. */
   public void require(Consumer<CatalogSnapshot> condition) {
-    steps.add(
-        new Step(
-            catalog -> {
-              condition.accept(catalog);
-              return Change.NONE;
-            },
-            true));
+    staged.require(condition);
   }
 
   /** Reads no file, so it also serves a damaged table. */
   public boolean contains(TableName name) {
-    return view.contains(TableEntry.key(name));
+    return staged.view().contains(TableEntry.key(name));
   }
 
   public Optional<Table> table(TableName name) {
@@ -160,7 +127,9 @@ public final class Transaction implements AutoCloseable {
     TableEntry found = committed;
     if (!time.isAfter(Instant.now())) {
       found =
-          read(new TimeTravel(tables.catalog(), storage.metadata(), base, committed).find(time));
+          reads.read(
+              new TimeTravel(tables.catalog(), storage.metadata(), staged.base(), committed)
+                  .find(time));
     }
     return new Table(new TableEntry(name, found.metadataLocation()), storage.metadata(), names);
   }
@@ -169,44 +138,28 @@ public final class Transaction implements AutoCloseable {
   public Optional<Table> latest(TableName name) {
     CatalogSnapshot newest = tables.catalog().snapshot();
     return TableEntry.find(newest, name)
-        .map(entry -> read(new Retention.Held(entry, newest.version(), null)))
+        .map(entry -> reads.read(new Retention.Held(entry, newest.version(), null)))
         .map(entry -> new Table(entry, storage.metadata(), names));
-  }
-
-  private TableEntry read(Retention.Held version) {
-    held.add(version);
-    oldestRead = Math.min(oldestRead, version.catalogVersion());
-    if (!names.forJob() || !Retention.held(tables.catalog().cached()).contains(version)) {
-      tables.reach(this, version.catalogVersion());
-    }
-    return version.table();
   }
 
   /** Adds to its {@link #pin} the versions that another has read apart from its snapshot. */
   public void pinPastOf(Transaction other) {
-    held.addAll(other.held);
+    reads.addPastOf(other.reads);
   }
 
   /** Keeps the files that it has read so far, even after it is closed. */
   public Tables.Hold hold() {
-    return tables.hold(oldestRead);
+    return reads.hold();
   }
 
   /** Once committed, keeps the versions of the tables that were looked up so far, for a job. */
   public Change pin(String holder) {
-    return Change.NONE.put(
-        Retention.JOB_PINS + holder,
-        new Retention.Pin(names.catalogVersion(), foldersUsed, List.copyOf(held)));
+    return reads.pin(holder);
   }
 
   /** Adds to a holder's pin, if it has one, the versions that were read apart from the snapshot. */
   public Change addPastToPin(String holder, CatalogSnapshot catalog) {
-    String key = Retention.JOB_PINS + holder;
-    return catalog
-        .get(key, Retention.Pin.class)
-        .filter(pin -> pin.version() == names.catalogVersion() && !pin.others().containsAll(held))
-        .map(pin -> Change.NONE.put(key, pin.adding(held, List.of())))
-        .orElse(Change.NONE);
+    return reads.addPastToPin(holder, catalog);
   }
 
   public Table create(TableName name, List<TableColumn> columns, Map<String, String> options) {
@@ -228,8 +181,8 @@ public final class Transaction implements AutoCloseable {
 
   private Table createIn(
       String location, TableName name, List<TableColumn> columns, Map<String, String> options) {
-    requireFree(view, name);
-    record(
+    requireFree(staged.view(), name);
+    staged.record(
         name,
         TableChange.of(null, new TableEntry(name, editor.create(location, columns, options))));
     return existing(name);
@@ -239,13 +192,13 @@ public final class Transaction implements AutoCloseable {
     TableEntry last = entry(name);
     update(
         catalog -> Retention.noteDrop(catalog, last).and(LoadRecord.drop(catalog, last.folder())));
-    record(name, changeOf(name).then(null, Reliance.ROWS, Set.of()));
+    staged.record(name, changeOf(name).then(null, Reliance.ROWS, Set.of()));
   }
 
   public void rename(TableName name, TableName newName) {
     TableEntry renamed = entry(name).renamed(newName);
-    requireFree(view, newName);
-    record(name, changeOf(name).then(renamed, Reliance.ROWS, Set.of()));
+    requireFree(staged.view(), newName);
+    staged.record(name, changeOf(name).then(renamed, Reliance.ROWS, Set.of()));
   }
 
   /** Conflicts with no change of rows, unless it follows {@link #relyOnAbsence}. */
@@ -261,7 +214,7 @@ public final class Transaction implements AutoCloseable {
           || files.size() > MOST_FILES_TO_GROUP
           || change.reliance() == Reliance.ROWS
           || change.absence().isChecked()
-          || hasEditedTables()) {
+          || staged.hasEditedTables()) {
         stageDeferred();
       }
     }
@@ -270,10 +223,6 @@ public final class Transaction implements AutoCloseable {
   /** Whether it has appended rows that {@link #catalog} does not show yet. */
   public boolean hasDeferredRows() {
     return deferred != null;
-  }
-
-  private boolean hasEditedTables() {
-    return changes.stream().anyMatch(change -> !Objects.equals(change.before(), change.after()));
   }
 
   private void stageDeferred() {
@@ -323,7 +272,7 @@ public final class Transaction implements AutoCloseable {
   public void forgetRemovedFiles(TableName name) {
     if (editor.listsRemovedFiles(existing(name).metadata())) {
       edit(name, Reliance.SHAPE, Set.of(), editor::rewriteManifests);
-      record(name, changeOf(name).forgetting());
+      staged.record(name, changeOf(name).forgetting());
     }
   }
 
@@ -334,12 +283,12 @@ public final class Transaction implements AutoCloseable {
   /** Existing rows read NULL in it, so replace all files if it has a default. */
   public void addColumn(TableName name, TableColumn column) {
     Table table = existing(name);
-    requireNoColumn(table, column.name());
+    table.requireNoColumn(column.name());
     setColumn(name, table.columns().size(), column, column.acceptsAbsence());
   }
 
   public void dropColumn(TableName name, String column) {
-    setColumn(name, position(existing(name), column), null, false);
+    setColumn(name, existing(name).position(column), null, false);
   }
 
   /**
@@ -348,9 +297,9 @@ public final class Transaction implements AutoCloseable {
    */
   public void alterColumn(TableName name, String column, TableColumn changed) {
     Table table = existing(name);
-    int position = position(table, column);
+    int position = table.position(column);
     if (!changed.name().equals(column)) {
-      requireNoColumn(table, changed.name());
+      table.requireNoColumn(changed.name());
     }
     TableColumn before = table.columns().get(position);
     boolean fitsAnyRow =
@@ -360,12 +309,12 @@ public final class Transaction implements AutoCloseable {
 
   /** Changes nothing, but conflicts with a transaction that changes the table's columns first. */
   public void relyOnColumns(TableName name) {
-    record(name, changeOf(name).then(entry(name), Reliance.SHAPE, Set.of()));
+    staged.record(name, changeOf(name).then(entry(name), Reliance.SHAPE, Set.of()));
   }
 
   /** Changes nothing, but conflicts with a transaction that changes the table in any way first. */
   public void relyOnRows(TableName name) {
-    record(name, changeOf(name).then(entry(name), Reliance.ROWS, Set.of()));
+    staged.record(name, changeOf(name).then(entry(name), Reliance.ROWS, Set.of()));
   }
 
   /**
@@ -376,7 +325,7 @@ public final class Transaction implements AutoCloseable {
    */
   public void relyOnAbsence(TableName name, List<Set<Integer>> keys) {
     TableChange change = changeOf(name);
-    record(name, change.with(change.absence().lookedUpBy(existing(name).schema(), keys)));
+    staged.record(name, change.with(change.absence().lookedUpBy(existing(name).schema(), keys)));
   }
 
   /**
@@ -384,12 +333,12 @@ public final class Transaction implements AutoCloseable {
    * this transaction conflicts with any change that commits from now on.
    */
   public void noteRead(TableName name) {
-    record(name, changeOf(name));
+    staged.record(name, changeOf(name));
   }
 
   /** The files that a table has loaded with {@code only_new}. */
   public LoadRecord loadRecord(TableName name) {
-    return LoadRecord.of(view, entry(name).folder());
+    return LoadRecord.of(staged.view(), entry(name).folder());
   }
 
   /** Adds to that record. Conflicts with a transaction that first loads one of the same files. */
@@ -425,14 +374,12 @@ public final class Transaction implements AutoCloseable {
 
   public Savepoint savepoint() {
     stageDeferred();
-    return new Savepoint(steps.size(), changes);
+    return new Savepoint(staged.mark());
   }
 
   public void rollbackTo(Savepoint savepoint) {
-    steps.subList(savepoint.steps, steps.size()).clear();
-    changes = savepoint.changes;
     deferred = null;
-    moveTo(base, false);
+    staged.rollbackTo(savepoint.mark);
   }
 
   /**
@@ -445,8 +392,8 @@ public final class Transaction implements AutoCloseable {
 
   /** The same, for a caller that has just read the catalog. */
   public void refresh(CatalogSnapshot newest) {
-    if (newest.version() != base.version()) {
-      moveTo(newest, true);
+    if (newest.version() != staged.base().version()) {
+      staged.moveTo(newest, true);
     }
   }
 
@@ -462,34 +409,16 @@ public final class Transaction implements AutoCloseable {
    * @throws SqlException 08007 if the outcome is unknown
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> last) {
-    if (deferred instanceof Deferred append && !hasEditedTables()) {
-      return commitInGroup(append, last);
+    if (deferred instanceof Deferred append && !staged.hasEditedTables()) {
+      try {
+        return committer().commitInGroup(append.table, append.files, last);
+      } finally {
+        deferred = null;
+        staged.clear();
+      }
     }
     stageDeferred();
     return commitWith((_, changed) -> last.apply(changed));
-  }
-
-  private CatalogSnapshot commitInGroup(Deferred append, Function<CatalogSnapshot, Change> last) {
-    Function<CatalogSnapshot, Change> rest =
-        newest -> {
-          requireKept(newest);
-          // Throws unless the table is the same, and still takes these rows.
-          var _ = merged(newest, Long.MAX_VALUE);
-          String folder = TableEntry.find(newest, append.table).orElseThrow().folder();
-          Retention.requireKept(names.catalogVersion(), Retention.horizon(newest, folder));
-          WriteClaim.check(newest, append.table, false, claimant);
-          Change all = replay(newest, true);
-          return all.and(last.apply(newest.with(all)));
-        };
-    try {
-      return tables
-          .appends()
-          .commit(append.table, new AppendGroups.Append(append.files, editor, rest));
-    } finally {
-      deferred = null;
-      steps.clear();
-      changes = List.of();
-    }
   }
 
   /** Commits a transaction that has only moved a table's rows, and tells other writers so. */
@@ -503,143 +432,31 @@ public final class Transaction implements AutoCloseable {
                     .put());
   }
 
-  /** Takes a last step, which is given the catalog without and with the transaction's changes. */
   private CatalogSnapshot commitWith(BiFunction<CatalogSnapshot, CatalogSnapshot, Change> last) {
     Set<String> made = ownFolders;
     ownFolders = new HashSet<>();
-    // A job's pin does not hold the versions that it merges onto.
-    try (var _ = tables.hold(tables.catalog().cached().version())) {
-      for (int attempt = 1; ; attempt++) {
-        long maxCost = attempt > CATCH_UPS ? Long.MAX_VALUE : MERGE_COST_IN_COMMIT;
-        try {
-          return tables
-              .catalog()
-              .commit(
-                  newest -> {
-                    requireKept(newest);
-                    // Others' changes in the same entry may never commit, so nothing of them is
-                    // kept.
-                    mergeOnto(newest.committed(), maxCost);
-                    List<TableChange> proposed = merged(newest, maxCost);
-                    proposed.forEach(change -> WriteClaim.check(newest, change, claimant));
-                    Change all =
-                        writes(proposed, newest)
-                            .and(noteNewFiles(proposed, newest))
-                            .and(replay(newest, true));
-                    return all.and(last.apply(newest, newest.with(all)));
-                  });
-        } catch (TableMerge.TooCostly _) {
-          CatalogSnapshot newest = tables.catalog().snapshot();
-          requireKept(newest);
-          mergeOnto(newest, Long.MAX_VALUE);
-        }
-      }
+    try {
+      return committer().commit(last);
     } catch (SqlException e) {
       if (e.state() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         ownFolders = made;
       }
       throw e;
     } finally {
-      steps.clear();
-      changes = List.of();
+      staged.clear();
     }
+  }
+
+  private Committer committer() {
+    return new Committer(tables, staged, names, editor, claimant);
   }
 
   /** Discards what was not committed, and lets the collector at the snapshot's files. */
   @Override
   public void close() {
-    tables.forget(this);
+    reads.release();
     ownFolders.forEach(storage::deleteSoon);
     ownFolders.clear();
-  }
-
-  /**
-   * Writes the changed tables' entries again, with {@link TableEntry#newSince} for the collector.
-   */
-  private Change noteNewFiles(List<TableChange> proposed, CatalogSnapshot newest) {
-    Change all = Change.NONE;
-    for (TableChange change : proposed) {
-      if (change.after() instanceof TableEntry after && !after.equals(change.before())) {
-        all = all.and(after.following(change.before(), newest, editor.oldestFile()).put());
-      }
-    }
-    return all;
-  }
-
-  /** Throws if the collector may have deleted a file that the changes name. */
-  private void requireKept(CatalogSnapshot newest) {
-    long version = names.catalogVersion();
-    long oldest =
-        names.forJob() && Retention.isPinned(newest, version) && !merge.undidMerges()
-            ? mergedOnto
-            : version;
-    Retention.requireKept(oldest, Retention.horizon(newest));
-    for (TableChange change : changes) {
-      if (change.after() instanceof TableEntry after && !after.equals(change.before())) {
-        boolean spared =
-            change.before() == null || Retention.isPinned(newest, version, after.folder());
-        Retention.requireKept(spared ? oldest : version, Retention.horizon(newest, after.folder()));
-      }
-    }
-  }
-
-  /** Keeps the result, so that the next lost race starts from here. */
-  private void mergeOnto(CatalogSnapshot committed, long maxCost) {
-    List<TableChange> moved = merged(committed, maxCost);
-    if (!moved.equals(changes)) {
-      mergedOnto = Math.min(mergedOnto, committed.version());
-      changes = moved;
-    }
-  }
-
-  private void moveTo(CatalogSnapshot catalog, boolean withConditions) {
-    List<TableChange> moved = merged(catalog, Long.MAX_VALUE);
-    view = catalog.with(writes(moved, catalog).and(replay(catalog, withConditions)));
-    changes = moved;
-    base = catalog;
-  }
-
-  private List<TableChange> merged(CatalogSnapshot onto, long maxCost) {
-    return changes.stream().flatMap(change -> merge.onto(onto, change, maxCost).stream()).toList();
-  }
-
-  /** Names are freed first, since one table may take another's. */
-  private static Change writes(List<TableChange> changes, CatalogSnapshot onto) {
-    List<TableChange> real =
-        changes.stream().filter(each -> !Objects.equals(each.before(), each.after())).toList();
-    Change all = Change.NONE;
-    for (TableChange change : real) {
-      if (change.before() instanceof TableEntry before) {
-        all = all.delete(TableEntry.key(before.name()));
-      }
-    }
-    for (TableChange change : real) {
-      if (change.after() instanceof TableEntry after) {
-        String key = TableEntry.key(after.name());
-        if (onto.contains(key) && !all.writes().containsKey(key)) {
-          throw new ConflictException(duplicate(after.name()));
-        }
-        all = all.and(after.put());
-      }
-    }
-    return all;
-  }
-
-  private Change replay(CatalogSnapshot onto, boolean withConditions) {
-    Change all = Change.NONE;
-    CatalogSnapshot current = onto;
-    try {
-      for (Step step : steps) {
-        if (withConditions || !step.isCondition()) {
-          Change more = step.action().apply(current);
-          all = all.and(more);
-          current = current.with(more);
-        }
-      }
-    } catch (SqlException e) {
-      throw new ConflictException(e);
-    }
-    return all;
   }
 
   private void setColumn(
@@ -664,49 +481,21 @@ public final class Transaction implements AutoCloseable {
       var written = new FileChanges(files, table, files.table(edited.metadataLocation()));
       change = change.with(change.absence().adding(written.addedData()));
     }
-    record(name, change);
+    staged.record(name, change);
   }
 
   /** What the transaction has done so far to the table that now has this name. */
   private TableChange changeOf(TableName name) {
-    TableEntry entry = entry(name);
-    return changes.stream()
-        .filter(change -> entry.equals(change.after()))
-        .findFirst()
-        .orElseGet(() -> TableChange.of(entry, entry));
-  }
-
-  /** Replaces the change of the table that had this name. */
-  private void record(TableName name, TableChange change) {
-    TableEntry old = TableEntry.find(view, name).orElse(null);
-    changes =
-        Stream.concat(
-                changes.stream().filter(other -> old == null || !old.equals(other.after())),
-                Stream.of(change))
-            .toList();
-    if (!Objects.equals(old, change.after())) {
-      Change put = change.after() instanceof TableEntry after ? after.put() : Change.NONE;
-      view = view.with(Change.NONE.delete(TableEntry.key(name)).and(put));
-    }
+    return staged.changeOf(entry(name));
   }
 
   private Optional<TableEntry> find(TableName name) {
     if (deferred != null && deferred.table.equals(name)) {
       stageDeferred();
     }
-    Optional<TableEntry> entry = TableEntry.find(view, name);
-    entry.filter(found -> foldersUsed.add(found.folder())).ifPresent(this::holdUnlessPinned);
+    Optional<TableEntry> entry = TableEntry.find(staged.view(), name);
+    entry.ifPresent(found -> reads.add(found, staged.base()));
     return entry;
-  }
-
-  /** A job that lists the catalog reads tables that its pin lacks. */
-  private void holdUnlessPinned(TableEntry table) {
-    long version = names.catalogVersion();
-    if (names.forJob()
-        && base.contains(TableEntry.key(table.name()))
-        && !Retention.isPinned(tables.catalog().cached(), version, table.folder())) {
-      tables.reach(this, version);
-    }
   }
 
   private Table existing(TableName name) {
@@ -721,33 +510,9 @@ public final class Transaction implements AutoCloseable {
     return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
   }
 
-  private static int position(Table table, String column) {
-    int position = table.schema().indexOf(column);
-    if (position < 0) {
-      throw new SqlException(
-          SqlState.UNDEFINED_COLUMN, describe(table, column) + " does not exist");
-    }
-    return position;
-  }
-
-  private static void requireNoColumn(Table table, String column) {
-    if (table.schema().indexOf(column) >= 0) {
-      throw new SqlException(
-          SqlState.DUPLICATE_COLUMN, describe(table, column) + " already exists");
-    }
-  }
-
-  private static String describe(Table table, String column) {
-    return "column \"" + column + "\" of relation \"" + table.name() + "\"";
-  }
-
   private static void requireFree(CatalogSnapshot catalog, TableName name) {
     if (catalog.contains(TableEntry.key(name))) {
-      throw duplicate(name);
+      throw StagedChanges.duplicate(name);
     }
-  }
-
-  private static SqlException duplicate(TableName name) {
-    return new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
   }
 }

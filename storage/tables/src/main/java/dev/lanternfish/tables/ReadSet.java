@@ -1,0 +1,81 @@
+package dev.lanternfish.tables;
+
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.iceberg.FileNames;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The versions of tables that a transaction has read, whose files the collector must keep. */
+final class ReadSet {
+  private final Tables tables;
+  private final FileNames names;
+  private final Set<String> foldersUsed = new TreeSet<>();
+  private final Set<Retention.Held> held = new LinkedHashSet<>();
+
+  /** The oldest version whose files it may read. */
+  private long oldestRead;
+
+  ReadSet(Tables tables, FileNames names) {
+    this.tables = tables;
+    this.names = names;
+    oldestRead = names.catalogVersion();
+  }
+
+  /**
+   * Notes a table that was looked up. A job that lists the catalog reads tables that its pin lacks,
+   * so it holds its whole snapshot.
+   */
+  void add(TableEntry table, CatalogSnapshot snapshot) {
+    long version = names.catalogVersion();
+    if (foldersUsed.add(table.folder())
+        && names.forJob()
+        && snapshot.contains(TableEntry.key(table.name()))
+        && !Retention.isPinned(tables.catalog().cached(), version, table.folder())) {
+      holdSnapshot();
+    }
+  }
+
+  /** Notes a version that is read apart from the snapshot, and returns its entry. */
+  TableEntry read(Retention.Held version) {
+    held.add(version);
+    oldestRead = Math.min(oldestRead, version.catalogVersion());
+    if (!names.forJob() || !Retention.held(tables.catalog().cached()).contains(version)) {
+      tables.reach(this, version.catalogVersion());
+    }
+    return version.table();
+  }
+
+  void holdSnapshot() {
+    tables.reach(this, names.catalogVersion());
+  }
+
+  void addPastOf(ReadSet other) {
+    held.addAll(other.held);
+  }
+
+  Tables.Hold hold() {
+    return tables.hold(oldestRead);
+  }
+
+  Change pin(String holder) {
+    return Change.NONE.put(
+        Retention.JOB_PINS + holder,
+        new Retention.Pin(names.catalogVersion(), foldersUsed, List.copyOf(held)));
+  }
+
+  Change addPastToPin(String holder, CatalogSnapshot catalog) {
+    String key = Retention.JOB_PINS + holder;
+    return catalog
+        .get(key, Retention.Pin.class)
+        .filter(pin -> pin.version() == names.catalogVersion() && !pin.others().containsAll(held))
+        .map(pin -> Change.NONE.put(key, pin.adding(held, List.of())))
+        .orElse(Change.NONE);
+  }
+
+  void release() {
+    tables.forget(this);
+  }
+}
