@@ -19,6 +19,9 @@ public interface AnswerDisk extends AutoCloseable {
     /** Each hears on the loop what the index has, from the store if the disk lacks it. */
     void lookUp(List<Lookup> lookups);
 
+    /** What this node can tell without reading the store. */
+    CompletableFuture<AnswerPage> find(CallKey[] keys);
+
     /** Reads from the store for a worker that cannot. */
     CompletableFuture<RelayedReads.Found> readFor(RelayedReads.Wanted wanted);
 

@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's part in the cluster's stored answers. A look-up sees every earlier put, so no key is
@@ -124,6 +126,26 @@ public final class AnswerStore implements AutoCloseable {
 
   public void lookUp(CacheNamespace namespace, Lookup lookup) {
     open(namespace).lookUp(lookup);
+  }
+
+  /**
+   * Looks up many keys with no object for each. The listener hears once, later, on the loop. Before
+   * it buys a replacement for an answer that was found, it must look that key up singly, since
+   * another worker may be buying one too.
+   */
+  public void lookUp(CacheNamespace namespace, CallKey[] keys, Consumer<AnswerPage> listener) {
+    open(namespace).lookUp(keys, listener);
+  }
+
+  /** Puts each answer that is not null under the key at its position. */
+  public void put(CacheNamespace namespace, CallKey[] keys, @Nullable Stored[] answers) {
+    OpenNamespace open = open(namespace);
+    for (int i = 0; i < keys.length; i++) {
+      if (answers[i] instanceof Stored stored) {
+        unflushedPuts++;
+        open.put(keys[i], stored);
+      }
+    }
   }
 
   /** Whether look-ups there wait for a long load of its index. */

@@ -10,6 +10,7 @@ import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -205,6 +206,22 @@ public final class DiskAnswers implements AnswerDisk {
             List<Found> found = find(keys);
             node.loop().execute(() -> answer(lookups, found));
           });
+    }
+
+    @Override
+    public CompletableFuture<AnswerPage> find(CallKey[] keys) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            upkeep.noteUse(id);
+            var page = new AnswerPage(new Stored[keys.length], new BitSet());
+            List<Found> found = find(Arrays.asList(keys));
+            for (int i = 0; i < keys.length; i++) {
+              page.answers()[i] = found.get(i) instanceof Found.Here here ? here.stored() : null;
+              page.stragglers().set(i, found.get(i) instanceof Found.InStore);
+            }
+            return page;
+          },
+          thread);
     }
 
     /** What only an earlier release's files have is stored when it is first used. */

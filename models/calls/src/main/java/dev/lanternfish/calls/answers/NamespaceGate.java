@@ -165,6 +165,10 @@ final class NamespaceGate {
     }
   }
 
+  BitSet loaded() {
+    return (BitSet) loaded.clone();
+  }
+
   /** Whether look-ups wait for a load that has already taken a while. */
   boolean holdsUp() {
     return load != null

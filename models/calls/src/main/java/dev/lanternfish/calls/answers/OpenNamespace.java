@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,35 @@ final class OpenNamespace implements Flusher.Flushable {
   void lookUp(Lookup lookup) {
     whole.peerWriters.greet();
     new Contested(lookup).start();
+  }
+
+  /** A key is settled here only if nothing about its shard was in doubt from start to end. */
+  void lookUp(CallKey[] keys, Consumer<AnswerPage> listener) {
+    PeerWriters peers = whole.peerWriters;
+    peers.greet();
+    whole.byGateway.forEach(OpenNamespace::flush);
+    long epoch = peers.epoch();
+    int generation = store.indexGeneration();
+    BitSet settled = peers.uncontested(gate.loaded());
+    reader
+        .find(keys)
+        .thenAcceptAsync(
+            page -> {
+              settled.and(peers.uncontested(gate.loaded()));
+              if (epoch != peers.epoch() || !store.disk.isSound(generation)) {
+                settled.clear();
+              }
+              for (int i = 0; i < keys.length; i++) {
+                if (!settled.get(keys[i].shard())) {
+                  page.stragglers().set(i);
+                  page.answers()[i] = null;
+                } else if (page.answers()[i] == null && !page.stragglers().get(i)) {
+                  peers.claim(keys[i].shard());
+                }
+              }
+              listener.accept(page);
+            },
+            node.loop());
   }
 
   void put(CallKey key, Stored stored) {

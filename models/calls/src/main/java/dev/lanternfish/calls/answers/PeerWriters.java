@@ -210,6 +210,14 @@ final class PeerWriters implements Flusher.Flushable {
     return ownClaim();
   }
 
+  /** Removes the shards in which another worker may have answers that this one lacks. */
+  BitSet uncontested(BitSet shards) {
+    shards.andNot(uncalled);
+    shards.andNot(called);
+    shards.andNot(claimedByOthers);
+    return shards;
+  }
+
   private boolean needsRollCall(int shard) {
     return uncalled.get(shard) || called.get(shard);
   }

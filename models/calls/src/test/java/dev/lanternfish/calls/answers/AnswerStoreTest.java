@@ -53,6 +53,22 @@ class AnswerStoreTest {
   }
 
   @Test
+  void aPageSettlesKeysOnlyOnceTheirShardsAreLoaded() {
+    try (Worker worker = start("a", LARGE_DISK)) {
+      List<Entry> entries = samples.entries(2, 10);
+      assertThat(worker.findPage(entries).stragglers().cardinality()).isEqualTo(2);
+      worker.find(entries);
+      worker.put(entries.subList(0, 1));
+
+      AnswerPage page = worker.findPage(entries);
+
+      assertThat(page.stragglers().isEmpty()).isTrue();
+      assertThat(page.answers()[0].value()).isEqualTo(entries.getFirst().stored().value());
+      assertThat(page.answers()[1]).isNull();
+    }
+  }
+
+  @Test
   void aMissReadsNothingAndAHitIsReadOnce() {
     List<Entry> entries = stored(samples.entries(5000, 100));
     try (Worker worker = start("b", LARGE_DISK)) {

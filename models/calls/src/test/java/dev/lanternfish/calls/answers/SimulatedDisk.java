@@ -105,6 +105,17 @@ public final class SimulatedDisk implements AnswerDisk {
       }
 
       @Override
+      public CompletableFuture<AnswerPage> find(CallKey[] keys) {
+        var page = new AnswerPage(new Stored[keys.length], new BitSet());
+        for (int i = 0; i < keys.length; i++) {
+          boolean held = keys[i].shard() < store.loadingShards;
+          page.stragglers().set(i, held);
+          page.answers()[i] = held ? null : known.get(keys[i]);
+        }
+        return within(store.lookUpNanos, 5_000_000, page);
+      }
+
+      @Override
       public int segmentsLeft() {
         return 0;
       }

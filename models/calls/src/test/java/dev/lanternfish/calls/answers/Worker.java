@@ -100,8 +100,9 @@ final class Worker implements Membership, AutoCloseable {
   }
 
   List<Entry> put(List<Entry> entries) {
-    loop.submit(() -> entries.forEach(entry -> answers.put(NAMESPACE, entry.key(), entry.stored())))
-        .syncUninterruptibly();
+    CallKey[] keys = entries.stream().map(Entry::key).toArray(CallKey[]::new);
+    Stored[] values = entries.stream().map(Entry::stored).toArray(Stored[]::new);
+    loop.submit(() -> answers.put(NAMESPACE, keys, values)).syncUninterruptibly();
     return entries;
   }
 
@@ -130,6 +131,13 @@ final class Worker implements Membership, AutoCloseable {
                                   Entry.of(entry.key(), stored).bytes(), entry.bytes()))
                   .toList();
             });
+  }
+
+  AnswerPage findPage(List<Entry> entries) {
+    var page = new CompletableFuture<AnswerPage>();
+    CallKey[] keys = entries.stream().map(Entry::key).toArray(CallKey[]::new);
+    loop.execute(() -> answers.lookUp(NAMESPACE, keys, page::complete));
+    return page.join();
   }
 
   void putAndReplicate(List<Entry> entries) {
