@@ -3,7 +3,9 @@ package dev.lanternfish.pgwire;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The account of what connections keep in the heap outside the operators' pool: messages read
@@ -22,6 +24,9 @@ public final class SessionMemory {
   private final long capacity;
   private final Map<String, Long> bytesByUser = new HashMap<>();
   private long usedBytes;
+
+  /** The charges that have taken spare memory, and not yet ended. */
+  private final Set<Charge> spareHolders = new HashSet<>();
 
   SessionMemory(long capacity) {
     this.capacity = capacity;
@@ -61,12 +66,19 @@ public final class SessionMemory {
     }
 
     /**
-     * For what only saves time. Such charges stay within half of the account, and each takes at
-     * most a third of what the others have left there, so a latecomer still gets some.
+     * For what only saves time. Such charges stay within half of the account, and the more of them
+     * there are, the less of the rest each takes: a third, a quarter, a fifth. With a fixed part, a
+     * few dozen idle holders would leave a latecomer nothing.
      */
     public boolean trySpare(long bytes) {
       synchronized (SessionMemory.this) {
-        return tryResize(bytes, (capacity / 2 - usedBytes + counted) / 3);
+        spareHolders.remove(this);
+        boolean fits =
+            tryResize(bytes, (capacity / 2 - usedBytes + counted) / (3 + spareHolders.size()));
+        if (counted > 0) {
+          spareHolders.add(this);
+        }
+        return fits;
       }
     }
 
@@ -88,6 +100,9 @@ public final class SessionMemory {
         bytesByUser.merge(user, more, (held, added) -> held + added == 0 ? null : held + added);
         usedBytes += more;
         counted = wanted;
+      }
+      if (counted == 0) {
+        spareHolders.remove(this);
       }
       return true;
     }
