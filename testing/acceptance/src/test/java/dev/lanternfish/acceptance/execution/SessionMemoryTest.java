@@ -11,6 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -164,14 +168,25 @@ class SessionMemoryTest {
 
     assertSurvives(
         () -> {
+          List<Callable<Void>> sessions = new ArrayList<>();
           for (int session = 0; session < 30; session++) {
             Wire wire = connect();
-            wire.ask("BEGIN");
-            for (int row = 0; row < 250; row++) {
-              assertThat(wire.ask(insert)).isSubsetOf("INSERT 0 1", "ERROR 53200", "ERROR 25P02");
+            sessions.add(() -> insertWithoutCommit(wire, insert));
+          }
+          try (ExecutorService sixAtATime = Executors.newFixedThreadPool(6)) {
+            for (Future<Void> session : sixAtATime.invokeAll(sessions)) {
+              session.get();
             }
           }
         });
+  }
+
+  private static Void insertWithoutCommit(Wire wire, String insert) throws Exception {
+    wire.ask("BEGIN");
+    for (int row = 0; row < 250; row++) {
+      assertThat(wire.ask(insert)).isSubsetOf("INSERT 0 1", "ERROR 53200", "ERROR 25P02");
+    }
+    return null;
   }
 
   @Test
