@@ -32,3 +32,21 @@ and one report listed two folders, of which the clear had rightly erased one. Ea
 
 A full run beside eight testers' clusters failed three tests, all on a time limit. In `LargeArgumentsTest`, the `SET` of the next timeout was itself ended by the last one, of 60 ms. That could happen in any long pause, so the `SET` is now repeated on 57014,
 and the closing `SELECT 1` always gets the longer of the test's two timeouts. The statements under test keep theirs. `JobsTest` did not get 300 answers in 10 s, and a case of `SessionMemoryTest` passed its 120 s. Those two are unchanged.
+
+## A timeout on a machine with a slower disk
+
+A commit that had passed in 26 minutes took 38 elsewhere, and `SessionMemoryTest.rowsThatOpenTransactionsHaveInserted` needed 150 s of its 120. Modules that only compute
+took the same time on both machines (`cluster`, 91 s and 90 s), and those that write files did not (`calls`, 240 s and 139 s). So the disk is the likely cause; that machine could not be measured.
+
+The test's 30 transactions insert 7,500 rows of 60 kB, and stay open. A profile showed half of the coordinator's time in writing small files. Each holder of spare memory took a third of what was left,
+so the later transactions got too little to hold one row.
+
+| Change, each on top of the last; single runs on a busy machine | Time |
+|---|---|
+| None | 69 s |
+| The more holders there are, the smaller the part of the rest that each takes | 57 s |
+| Tests keep their files in `/dev/shm` where that is large | 51 s |
+| A faster check of a text's width in `Footprints` | no gain in the profile; undone |
+| The test's sessions insert six at a time, with the same rows, heap and limit | 14 to 17 s |
+
+The wrong guess was that files were most of it: the rest is 7,500 round trips, one after another.
