@@ -8,20 +8,24 @@ a transaction conflicts with whoever first removes one of its files, adds a file
 | Option | Judgement |
 |---|---|
 | Merge only while no transaction is open | Never, under a feed. It also needs a fence between asking the coordinators and committing |
-| Translate the write's positions into the merged file | Keeps the merge, but a rewritten file becomes thousands of marks, and it does nothing for `TRUNCATE` or upserts |
-| **The write takes the merge back** | The inputs still exist, since the write's snapshot keeps every later version. Only the merge's work is lost |
+| The write takes the merge back | Built first, and removed. Each merged file had its inputs listed beside it. But a merged file that someone had changed could not be taken back, so its two writers conflicted (Z664). A night's job would also have brought back a night's small files, and only if no collection had run |
+| **The write is carried over by its rows' identities** | Needs only three versions: the write's base, its own and the newest. The merge is kept |
 
-Only the last was built. A merged file has its inputs listed beside it, so `Merges` can describe the other writers' changes as if there had been no merge. Conflicts are judged on that, and only the merges
-that hold a changed file are undone. Undoing all of them would let a stream of upserts, whose keys lie within every merged file's bounds, prevent any merge.
-The catalog's entry names the last version that was no merge, so "nothing but merges has happened" takes no read.
+We had first dismissed the last one, because a rewritten file would become thousands of marks. That was wrong: comparing identities shows which rows the write really deleted, and only those are marked.
+`RowRebase` reads the identities in the files that both sides changed, and in each side's new files of those partitions. The rows stay where the other side put them.
+The write's own copies of them are dropped by writing its files again. Marking them would be cheaper, but could bring the bytes of a row back into the table after a `VACUUM` had erased it.
 
-A merged file that someone has changed is not taken back. Its two writers then conflict, as any two writers of one file do.
+An upsert is judged by the keys of the rows that are new in a merged file, and not by that file's bounds. For `TRUNCATE` and the like, the catalog's entry names the last version that was no merge, so "nothing but merges has happened" takes no read.
 
-`AutomaticMergeTest` plays random histories of inserts, deletions, merges and collections against a list of the committed rows. With one deleting writer it allows no conflict at all.
+Rows are compared only in a table that has ever been merged. Elsewhere the users chose which rows share a file, and a conflict costs no read of data. "Merged since the write began" would be too narrow: two writers that both begin after a merge would still conflict because of it.
+One effect remains. An upsert that rewrites a merged file has that file's wide bounds, so more new keys of others fall within them.
+
+`AutomaticMergeTest` plays random histories of inserts, deletions, merges and collections against a list of the committed rows. It allows a conflict only where two writers deleted the same row.
 
 ## What is left alone
 
-A job that loses a race compares the later versions of its sources with its own, so a merge is not proved harmless to it. `CREATE TABLE AS` cannot lose one, and is the night's job, so it alone does not hold merges up.
+A job reads its pinned files and commits as any write does. If it loses a race to a real writer, a source that has only been merged counts as unchanged, but the pieces of its target's merged files are computed again, from stored answers.
+Only a job that creates a materialized view holds merges up, since that view has recorded nothing yet.
 Each refresh of a view records whether its calls' arguments depend on the order of rows. A view over another view sees new identities whenever that one computes rows again.
 
 ## Which files

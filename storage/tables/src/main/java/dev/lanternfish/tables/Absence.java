@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.types.Comparators;
@@ -48,12 +49,36 @@ record Absence(Set<List<NestedField>> keys, List<DataFile> added, boolean outdat
     return new Absence(keys, added, isChecked() && added.isEmpty());
   }
 
-  boolean mayBeIn(DataFile theirs) {
+  /** Those of another writer's files that may hold a row that we added too. */
+  List<DataFile> suspects(List<DataFile> theirs) {
+    return theirs.stream()
+        .filter(file -> overlaps((field, ours) -> apart(field, ours, file)))
+        .toList();
+  }
+
+  List<NestedField> fields() {
+    return keys.stream().flatMap(List::stream).distinct().toList();
+  }
+
+  /** Whether we may have added a row with these values of the {@link #fields}. It lacks NULLs. */
+  boolean mayEqual(Map<NestedField, Object> row) {
+    return overlaps(
+        (field, ours) -> {
+          if (!(row.get(field) instanceof Object value)) {
+            return true;
+          }
+          var bound = Map.of(field.fieldId(), Conversions.toByteBuffer(field.type(), value));
+          return isBelow(field, ours.upperBounds(), bound)
+              || isBelow(field, bound, ours.lowerBounds());
+        });
+  }
+
+  private boolean overlaps(BiPredicate<NestedField, DataFile> isApart) {
     return keys.stream()
         .anyMatch(
             key ->
                 added.stream()
-                    .anyMatch(ours -> key.stream().noneMatch(field -> apart(field, ours, theirs))));
+                    .anyMatch(ours -> key.stream().noneMatch(field -> isApart.test(field, ours))));
   }
 
   private static boolean apart(NestedField field, DataFile a, DataFile b) {

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.FileScanTask;
 
-/** Merges some of a table's small or marked files, in a commit that other writers may take back. */
+/** Merges some of a table's small or marked files. Their rows keep their identity. */
 public final class AutomaticMerge {
   private AutomaticMerge() {}
 

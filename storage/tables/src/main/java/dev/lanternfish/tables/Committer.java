@@ -106,9 +106,7 @@ final class Committer {
   private void requireKept(CatalogSnapshot newest) {
     long version = names.catalogVersion();
     long oldest =
-        names.forJob() && Retention.isPinned(newest, version) && !staged.undidMerges()
-            ? staged.mergedOnto()
-            : version;
+        names.forJob() && Retention.isPinned(newest, version) ? staged.mergedOnto() : version;
     Retention.requireKept(oldest, Retention.horizon(newest));
     for (TableChange change : staged.tables()) {
       if (change.after() instanceof TableEntry after && !after.equals(change.before())) {

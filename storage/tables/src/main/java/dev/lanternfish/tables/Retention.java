@@ -14,6 +14,7 @@ import dev.lanternfish.store.catalog.Replaced;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -141,13 +142,15 @@ public final class Retention {
     for (Map.Entry<String, Pin> named : catalog.list(JOB_PINS, Pin.class).entrySet()) {
       Pin pin = named.getValue();
       if (pin.folders() != null && pin.holds(table)) {
-        change =
-            change.put(
-                JOB_PINS + named.getKey(),
-                pin.adding(List.of(), List.of(table.metadataLocation())));
+        change = change.put(JOB_PINS + named.getKey(), pin.adding(List.of(), lastFiles(table)));
       }
     }
     return change;
+  }
+
+  /** A version's metadata file, and that of the one from which merges alone have made it. */
+  private static List<String> lastFiles(TableEntry table) {
+    return Stream.of(table.metadataLocation(), table.lastChanged()).distinct().toList();
   }
 
   /** Does for some jobs what an earlier release did not, as far back as the log is kept. */
@@ -177,10 +180,10 @@ public final class Retention {
     }
   }
 
-  /** Whether a version that a job has pinned is known to be the last of a dropped table. */
+  /** Whether a version that a job has pinned is known to have the last rows of a dropped table. */
   public static boolean wasLast(CatalogSnapshot catalog, Table version) {
     return pins(catalog).stream()
-        .anyMatch(pin -> pin.dropped().contains(version.metadataLocation()));
+        .anyMatch(pin -> !Collections.disjoint(pin.dropped(), lastFiles(version.entry())));
   }
 
   /** Whether a job keeps a version of a table that may have been replaced by a catalog version. */

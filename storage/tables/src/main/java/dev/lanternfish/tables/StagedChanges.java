@@ -49,10 +49,6 @@ final class StagedChanges {
     return changes;
   }
 
-  boolean undidMerges() {
-    return merge.undidMerges();
-  }
-
   long mergedOnto() {
     return mergedOnto;
   }

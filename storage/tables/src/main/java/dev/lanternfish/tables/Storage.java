@@ -19,6 +19,7 @@ import dev.lanternfish.tables.iceberg.FileMerger;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.Partitioner;
 import dev.lanternfish.tables.iceberg.PositionDeletes;
+import dev.lanternfish.tables.iceberg.RowFinder;
 import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.iceberg.TableSink;
 import dev.lanternfish.tables.io.Location;
@@ -62,6 +63,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final MetadataFiles metadata;
   private final PositionDeletes deletes;
   private final TableScanner tableScanner;
+  private final RowFinder rowFinder;
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
   private final LoadedFiles loadedFiles;
@@ -90,6 +92,7 @@ public final class Storage implements Scanner, AutoCloseable {
     deletes = new PositionDeletes(locations, parquet);
     catalogs = new OutsideCatalogs(store, locations, s3, node);
     tableScanner = new TableScanner(metadata, this::metadataOf, parquet, deletes, estimator);
+    rowFinder = new RowFinder(metadata, parquet, tableScanner);
     parquetScanner = new ParquetScanner(parquet, estimator);
     textScanner = new TextScanner(locations);
     loadedFiles = new LoadedFiles(this.store);
@@ -275,6 +278,10 @@ public final class Storage implements Scanner, AutoCloseable {
 
   FileMerger merger() {
     return new FileMerger(locations, metadata, tableScanner);
+  }
+
+  RowFinder rowFinder() {
+    return rowFinder;
   }
 
   PositionDeletes deletes() {

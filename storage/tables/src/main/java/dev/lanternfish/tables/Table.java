@@ -163,6 +163,11 @@ public final class Table {
     };
   }
 
+  /** Whether nothing but automatic merges lies between this version and another. */
+  public boolean hasContentOf(Table other) {
+    return entry.hasContentOf(other.entry);
+  }
+
   /** Whether this is the same table as an earlier one, and starts with the same columns. */
   public boolean continues(Table earlier) {
     return id().equals(earlier.id())

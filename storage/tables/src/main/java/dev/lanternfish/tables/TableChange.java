@@ -4,10 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import org.apache.iceberg.DataFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,9 +72,8 @@ record TableChange(
     return new TableChange(newer, merged, reliance, absence, removed, overtaken, forgets);
   }
 
-  TableChange removing(List<DataFile> more) {
-    Set<String> all = new HashSet<>(removed);
-    more.forEach(file -> all.add(file.location()));
+  TableChange removing(Set<String> more) {
+    Set<String> all = Sets.union(removed, more).immutableCopy();
     return new TableChange(before, after, reliance, absence, all, overtaken, forgets);
   }
 }

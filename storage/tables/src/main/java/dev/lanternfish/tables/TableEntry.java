@@ -19,25 +19,27 @@ import org.jspecify.annotations.Nullable;
  *     them
  * @param newSince each of its files that the version before lacks is named for this catalog version
  *     or a later one, or was in the table at such a version. Null if that is not known
+ * @param everMerged whether an automatic merge has ever changed which of its rows share a file
  */
 public record TableEntry(
     TableName name,
     String metadataLocation,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String mergedFrom,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long newSince) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long newSince,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean everMerged) {
   static final String PREFIX = "table/";
 
   public TableEntry(TableName name, String metadataLocation) {
-    this(name, metadataLocation, null, null);
+    this(name, metadataLocation, null, null, false);
   }
 
   TableEntry renamed(TableName other) {
-    return new TableEntry(other, metadataLocation, mergedFrom, newSince);
+    return new TableEntry(other, metadataLocation, mergedFrom, newSince, everMerged);
   }
 
   /** This version, which only merged files of an earlier one. */
   TableEntry asMergeOf(TableEntry earlier) {
-    return new TableEntry(name, metadataLocation, earlier.lastChanged(), newSince);
+    return new TableEntry(name, metadataLocation, earlier.lastChanged(), newSince, true);
   }
 
   /**
@@ -49,7 +51,8 @@ public record TableEntry(
         before == null || find(catalog.committed(), before.name).equals(Optional.of(before))
             ? oldestFile
             : Math.min(oldestFile, before.oldestNewFile());
-    return new TableEntry(name, metadataLocation, mergedFrom, oldest);
+    return new TableEntry(
+        name, metadataLocation, mergedFrom, oldest, before != null && before.everMerged);
   }
 
   /** See {@link #newSince}. If that is not known, the files may be of any age. */
@@ -62,7 +65,8 @@ public record TableEntry(
     return lastChanged().equals(other.lastChanged());
   }
 
-  private String lastChanged() {
+  /** The metadata file of the last version that was no automatic merge. */
+  String lastChanged() {
     return requireNonNullElse(mergedFrom, metadataLocation);
   }
 

@@ -2,16 +2,20 @@ package dev.lanternfish.tables;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.iceberg.FileChanges;
-import dev.lanternfish.tables.iceberg.Merges;
+import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.RowRebase;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 
@@ -21,24 +25,19 @@ import org.apache.iceberg.TableMetadata;
  * larger, so that a large write loses little by losing a race to a small one.
  */
 final class TableMerge {
-  /** The merge would read more manifest entries than it was allowed to. */
+  /** The merge would read more manifest entries than it was allowed to, or data files. */
   static final class TooCostly extends RuntimeException {}
 
+  private final Storage storage;
   private final MetadataFiles files;
   private final TableEditor editor;
-  private final long snapshotVersion;
-  private boolean undidMerges;
+  private final FileNames names;
 
-  /** Takes the catalog version on which the transaction began. */
-  TableMerge(MetadataFiles files, TableEditor editor, long snapshotVersion) {
-    this.files = files;
+  TableMerge(Storage storage, TableEditor editor, FileNames names) {
+    this.storage = storage;
+    this.files = storage.metadata();
     this.editor = editor;
-    this.snapshotVersion = snapshotVersion;
-  }
-
-  /** If so, the changes may name files of any version since the transaction began. */
-  boolean undidMerges() {
-    return undidMerges;
+    this.names = names;
   }
 
   /** Empty if the table was only read, and is gone. */
@@ -63,18 +62,15 @@ final class TableMerge {
       case NOTHING -> found.map(theirs -> change.movedTo(theirs, theirs));
       case SHAPE -> {
         TableEntry theirs = found.orElseThrow(() -> ConflictException.on(before.name()));
-        boolean mayUndo = snapshotVersion >= Retention.horizon(catalog, theirs.folder());
-        yield Optional.of(merge(change, before, theirs, mayUndo, maxCost));
+
+        yield Optional.of(merge(change, before, theirs, maxCost));
       }
       case ROWS -> throw ConflictException.of(new ConflictException.Race(before.name(), true));
     };
   }
 
-  /**
-   * @param mayUndo whether the files that were merged since the transaction began are still kept
-   */
   private TableChange merge(
-      TableChange change, TableEntry before, TableEntry theirEntry, boolean mayUndo, long maxCost) {
+      TableChange change, TableEntry before, TableEntry theirEntry, long maxCost) {
     TableEntry ourEntry = requireNonNull(change.after());
     TableMetadata base = files.table(before.metadataLocation());
     TableMetadata ours = files.table(ourEntry.metadataLocation());
@@ -91,40 +87,75 @@ final class TableMerge {
 
     var our = new FileChanges(files, base, ours);
     var their = new FileChanges(files, base, theirs);
-    List<DataFile> undone = List.of();
+    var versions = new RowRebase.Versions(base, ours, theirs);
+    // Which rows share a file is then no longer the users' doing, so only rows can conflict.
+    boolean byRows = theirEntry.everMerged() && !filledNewColumn(base, theirs);
+    Set<String> contested = Set.of();
     if (!change.absence().added().isEmpty() || !change.removed().isEmpty()) {
       requireAffordable(their, maxCost);
-      var merges = new Merges(files, theirs, their);
-      if (merges.addedData().stream().anyMatch(change.absence()::mayBeIn)) {
+      Absence absence = change.absence();
+      List<DataFile> suspects = absence.suspects(their.addedData());
+      contested = Sets.intersection(their.changedData(), change.removed()).immutableCopy();
+      if (byRows && maxCost < Long.MAX_VALUE && !(suspects.isEmpty() && contested.isEmpty())) {
+        throw new TooCostly();
+      }
+      if (!suspects.isEmpty()
+          && (!byRows
+              || storage
+                  .rowFinder()
+                  .mayHaveNewRow(base, theirs, suspects, absence.fields(), absence::mayEqual))) {
         throw ConflictException.of(new ConflictException.Race(before.name(), true));
-      }
-      undone = merges.holding(change.removed());
-      if (merges.changedData().stream().anyMatch(change.removed()::contains)
-          || (!undone.isEmpty() && !mayUndo)) {
-        throw ConflictException.on(before.name());
-      }
-      if (!undone.isEmpty()) {
-        undidMerges = true;
-        theirs = files.table(merges.undo(editor, undone));
-        their = new FileChanges(files, base, theirs);
       }
     }
 
     boolean repeatOurs = theyAltered || (!weAltered && our.cost() <= their.cost());
-    FileChanges repeated = repeatOurs ? our : their;
-    requireAffordable(repeated, maxCost);
     // Their manifests descend from those that we rewrote, and our removals are listed once more.
-    boolean rewrites = repeatOurs && change.forgets();
-    if (rewrites) {
-      requireAffordable(their, maxCost);
+    boolean rewrites = change.forgets() && (repeatOurs || !contested.isEmpty());
+    String merged;
+    TableChange moved = change;
+    if (contested.isEmpty()) {
+      FileChanges repeated = repeatOurs ? our : their;
+      requireAffordable(repeated, maxCost);
+      if (rewrites) {
+        requireAffordable(their, maxCost);
+      }
+      merged = editor.apply(repeatOurs ? theirs : ours, repeated);
+    } else if (byRows) {
+      merged = rebaseRows(versions, ourEntry, contested, change.forgets());
+      moved = change.removing(new FileChanges(files, theirs, files.table(merged)).changedData());
+    } else {
+      throw ConflictException.on(before.name());
     }
-    String merged = editor.apply(repeatOurs ? theirs : ours, repeated);
     var after =
         new TableEntry(
             before.name(), rewrites ? editor.rewriteManifests(files.table(merged)) : merged);
     return before.hasContentOf(theirEntry)
-        ? change.removing(undone).movedOverMerges(theirEntry, after)
-        : change.removing(undone).movedTo(theirEntry, after);
+        ? moved.movedOverMerges(theirEntry, after)
+        : moved.movedTo(theirEntry, after);
+  }
+
+  private String rebaseRows(
+      RowRebase.Versions versions, TableEntry ourEntry, Set<String> contested, boolean erases) {
+    var ours = new Table(ourEntry, files, names);
+    String merged =
+        new RowRebase(
+                storage.rowFinder(),
+                editor,
+                task -> storage.merger().merge(ours.source(), ours.rewriteTarget(), List.of(task)),
+                versions)
+            .run(contested, erases)
+            .orElseThrow(() -> ConflictException.on(ourEntry.name()));
+    // That version has their columns.
+    return sameShape(versions.base(), versions.ours())
+        ? merged
+        : editor.apply(
+            versions.ours(), new FileChanges(files, versions.ours(), files.table(merged)));
+  }
+
+  /** Such a column's default changed every row, though the rows kept their identity. */
+  private static boolean filledNewColumn(TableMetadata old, TableMetadata now) {
+    return IntStream.range(old.schema().columns().size(), now.schema().columns().size())
+        .anyMatch(column -> TableSchema.firstDefault(now, column) != null);
   }
 
   private static void requireAffordable(FileChanges changes, long maxCost) {

@@ -72,8 +72,7 @@ public final class Transaction implements AutoCloseable {
     this.storage = storage;
     this.names = names;
     editor = new TableEditor(storage.metadata(), storage.deletes(), names);
-    staged =
-        new StagedChanges(base, new TableMerge(storage.metadata(), editor, names.catalogVersion()));
+    staged = new StagedChanges(base, new TableMerge(storage, editor, names));
     reads = new ReadSet(tables, names);
   }
 

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.InMemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A merge changes no row, and fails no transaction that began before it. */
@@ -45,24 +46,47 @@ class AutomaticMergeTest {
     return AutomaticMerge.run(leader.tables, T, true, _ -> true);
   }
 
+  /** The write commits after the merge has taken its snapshot. */
+  private void mergeAround(Runnable write) {
+    var written = new AtomicBoolean();
+    try {
+      AutomaticMerge.run(
+          leader.tables,
+          T,
+          true,
+          _ -> {
+            if (!written.getAndSet(true)) {
+              write.run();
+            }
+            return true;
+          });
+    } catch (ConflictException _) {
+      // A merge gives way to a write that has marked one of its files.
+    }
+  }
+
   /** Marks the row, or removes its file and writes the file's other rows again. */
   private void delete(Transaction transaction, long id, boolean byMarking) {
     Table table = transaction.table(T).orElseThrow();
     List<List<Object>> all =
-        user.read(new Scan(table.source(), List.of(0, Scan.FILE_PATH, Scan.ROW_POSITION), null));
+        user.read(
+            new Scan(
+                table.source(),
+                List.of(0, Scan.FILE_PATH, Scan.ROW_POSITION, Scan.FIRST_FILE, Scan.FIRST_POSITION),
+                null));
     List<Object> victim =
         all.stream().filter(row -> row.getFirst().equals(id)).findAny().orElseThrow();
     String file = (String) victim.get(1);
     List<List<Object>> others =
         all.stream()
             .filter(row -> row != victim && row.get(1).equals(file))
-            .map(row -> row.subList(0, 1))
+            .map(row -> row(row.get(0), row.get(3), row.get(4)))
             .toList();
     if (byMarking && !others.isEmpty()) {
       transaction.replace(
           T, List.of(), Map.of(file, new int[] {((Long) victim.get(2)).intValue()}), List.of());
     } else {
-      transaction.replace(T, List.of(file), user.write(table, others));
+      transaction.replace(T, List.of(file), user.write(table.rewriteTarget(), others));
     }
   }
 
@@ -130,18 +154,7 @@ class AutomaticMergeTest {
   void aMergeDoesNotHideNewRowsFromATruncation() {
     try (Transaction transaction = user.tables.begin()) {
       transaction.truncate(T);
-      // The insert lands while the merge runs.
-      var inserted = new AtomicBoolean();
-      AutomaticMerge.run(
-          leader.tables,
-          T,
-          true,
-          _ -> {
-            if (!inserted.getAndSet(true)) {
-              user.insert(newRows());
-            }
-            return true;
-          });
+      mergeAround(() -> user.insert(newRows()));
 
       assertThatThrownBy(transaction::commit).isInstanceOf(ConflictException.class);
     }
@@ -163,29 +176,105 @@ class AutomaticMergeTest {
     assertThat(regions.read()).hasSize(4).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void writersOfTwoFilesBothCommitThoughAMergeCameBetweenThem(
+      boolean firstMarks, boolean secondMarks) {
+    user.commit(
+        first -> {
+          delete(first, 0, firstMarks);
+          assertThat(merge()).isTrue();
+          user.commit(second -> delete(second, 11, secondMarks));
+        });
+
+    assertThat(user.read())
+        .hasSize(10)
+        .doesNotHaveDuplicates()
+        .doesNotContain(row(0L))
+        .doesNotContain(row(11L));
+  }
+
   @Test
-  @KnownBug("Z664")
-  void writersOfTwoFilesBothCommitThoughAMergeCameBetweenThem() {
+  void anUpsertCommitsThoughAMergedFileThatSpansItsKeyGainedAndLostOtherRows() {
+    user.commit(earlier -> delete(earlier, 5, false));
+
+    user.commit(
+        upsert -> {
+          upsert.relyOnAbsence(T, List.of(Set.of(0)));
+          user.insert(upsert, List.of(row(5L)));
+          leader.insert(List.of(row(-1L)));
+          leader.insert(newRows());
+          assertThat(merge()).isTrue();
+          user.commit(other -> delete(other, 11, false));
+        });
+
+    assertThat(user.read()).hasSize(15).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRewriteBringsBackNoCopyOfARowThatAnotherHasDeleted() {
     user.commit(
         first -> {
           delete(first, 0, false);
+          user.insert(first, newRows());
+          compact(first);
           assertThat(merge()).isTrue();
-          user.commit(second -> delete(second, 11, false));
+          user.commit(second -> delete(second, 1, false));
         });
 
-    assertThat(user.read()).hasSize(10);
+    assertThat(user.read()).hasSize(13).doesNotHaveDuplicates();
+    assertThat(user.table().metadata().currentSnapshot().summary())
+        .as("the rows that are left, and the first writer's marked one")
+        .containsEntry("total-records", "14");
+  }
+
+  @Test
+  void anErasureConflictsWithAMarkThatWouldKeepItsFile() {
+    assertThat(merge()).isTrue();
+    user.commit(earlier -> delete(earlier, 0, true));
+
+    try (Transaction erasure = user.tables.begin()) {
+      delete(erasure, 1, false);
+      erasure.forgetRemovedFiles(T);
+      user.commit(other -> delete(other, 2, true));
+
+      assertThatThrownBy(erasure::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
+  void aDeletionKeepsTheColumnThatItsTransactionAdded() {
+    user.commit(
+        transaction -> {
+          delete(transaction, 0, false);
+          transaction.addColumn(T, column("note", SqlType.TEXT));
+          user.insert(transaction, List.of(row(99L, "new")));
+          assertThat(merge()).isTrue();
+        });
+
+    assertThat(user.read()).hasSize(12).contains(row(99L, "new")).contains(row(1L, null));
+  }
+
+  /** Rewrites all rows into one file, as OPTIMIZE does. */
+  private void compact(Transaction transaction) {
+    Table table = transaction.table(T).orElseThrow();
+    var rows =
+        user.read(new Scan(table.source(), List.of(0, Scan.FIRST_FILE, Scan.FIRST_POSITION), null));
+    transaction.replace(T, table.files(), user.write(table.rewriteTarget(), rows));
   }
 
   private record Open(
       Transaction transaction, List<List<Object>> added, List<List<Object>> deleted) {}
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 5})
   void randomHistoriesLeaveExactlyTheCommittedRows(int seed) {
     var random = new Random(seed);
     int deleters = 1 + seed % 3;
     List<List<Object>> expected = new ArrayList<>(user.read());
     List<Open> open = new ArrayList<>();
+    Set<List<Object>> gone = new HashSet<>();
+    assertThat(merge()).isTrue();
 
     for (int step = 0; step < 150; step++) {
       while (open.size() < deleters) {
@@ -194,7 +283,15 @@ class AutomaticMergeTest {
       Open one = open.get(random.nextInt(deleters));
       try {
         switch (random.nextInt(9)) {
-          case 0, 1 -> AutomaticMerge.run(leader.tables, T, random.nextBoolean(), _ -> true);
+          case 0 -> AutomaticMerge.run(leader.tables, T, random.nextBoolean(), _ -> true);
+          case 1 -> {
+            List<Object> victim = expected.remove(random.nextInt(expected.size()));
+            gone.add(victim);
+            mergeAround(
+                () ->
+                    user.commit(
+                        other -> delete(other, (Long) victim.getFirst(), random.nextBoolean())));
+          }
           case 2 -> {
             List<List<Object>> rows = newRows();
             leader.insert(rows);
@@ -215,6 +312,7 @@ class AutomaticMergeTest {
           default -> {
             one.transaction.commit();
             expected.addAll(one.added);
+            gone.addAll(one.deleted);
             one.deleted.forEach(
                 row -> assertThat(expected.remove(row)).as("deleted once").isTrue());
             open.remove(one);
@@ -222,7 +320,10 @@ class AutomaticMergeTest {
           }
         }
       } catch (ConflictException e) {
-        assertThat(deleters).as("only another writer's deletion may conflict").isGreaterThan(1);
+        assertThat(one.deleted)
+            .as("only two deletions of one row conflict")
+            .anyMatch(gone::contains);
+
         open.remove(one);
         one.transaction.close();
       }

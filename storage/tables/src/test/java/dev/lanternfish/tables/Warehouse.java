@@ -8,10 +8,12 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
@@ -97,8 +99,12 @@ final class Warehouse {
   }
 
   List<WrittenFile> write(Table table, List<? extends List<?>> rows) {
-    try (PageSink sink = storage.sink(table.writeTarget())) {
-      List<SqlType> types = table.columns().stream().map(TableColumn::type).toList();
+    return write(table.writeTarget(), rows);
+  }
+
+  List<WrittenFile> write(WriteTarget target, List<? extends List<?>> rows) {
+    try (PageSink sink = storage.sink(target)) {
+      List<SqlType> types = target.columns().stream().map(Column::type).toList();
       Lists.partition(rows, 1_000).forEach(part -> sink.append(Values.page(types, part)));
       return sink.finish();
     }

@@ -114,8 +114,9 @@ public final class AutoOptimizer {
         // A refresh knows its pieces by their files.
         && stored.view() == null
         && !relation.temporary()
+        // Whether a new view would pay again is known only once it is committed.
         && Retention.holdersOf(snapshot, table).stream()
-            .allMatch(job -> JobOwners.onlyCreatesTable(catalog, job))
+            .noneMatch(job -> JobOwners.createsView(catalog, job))
         && ViewReuse.allowsMerging(catalog, relation);
   }
 }

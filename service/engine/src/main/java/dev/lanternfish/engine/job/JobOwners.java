@@ -64,11 +64,12 @@ public final class JobOwners {
         .collect(Collectors.toSet());
   }
 
-  /** Whether a job only creates a table, and so never looks at a later version of what it reads. */
-  public static boolean onlyCreatesTable(CatalogView catalog, String job) {
+  /** Whether a job creates a materialized view. */
+  static boolean createsView(CatalogView catalog, String job) {
     return catalog
         .get(JobDefinition.KEYSPACE, job)
-        .filter(definition -> definition.statement() instanceof DataStatement.CreateTableAs)
+        .filter(
+            definition -> definition.statement() instanceof DataStatement.CreateMaterializedView)
         .isPresent();
   }
 

@@ -118,7 +118,7 @@ final class JobSnapshots {
         lost |= wasReplaced(source, later.catalog());
         if (source.body() instanceof RelationEntry.Stored) {
           Table then = first.table(source);
-          Optional<ScanSource.Table> now = laterRows(source, then.source(), later);
+          Optional<ScanSource.Table> now = laterRows(source, then, later);
           now.ifPresent(found -> rows.put(then.source().metadataLocation(), found));
           lost |= now.isEmpty() && !Retention.wasLast(services.catalog().cached(), then);
         }
@@ -149,13 +149,17 @@ final class JobSnapshots {
     return sources;
   }
 
-  /** Empty if it is gone, or may have been made ready for the next job. */
+  /**
+   * Empty if it is gone, or may have been made ready for the next job. One whose files have only
+   * been merged counts as unchanged.
+   */
   private static Optional<ScanSource.Table> laterRows(
-      RelationEntry source, ScanSource.Table then, SqlTransaction later) {
+      RelationEntry source, Table then, SqlTransaction later) {
     return successor(later.catalog(), source)
         .filter(now -> truncations(now) == truncations(source))
-        .map(now -> later.table(now).source())
-        .filter(now -> !source.temporary() || now.equals(then));
+        .map(later::table)
+        .map(now -> (now.hasContentOf(then) ? then : now).source())
+        .filter(now -> !source.temporary() || now.equals(then.source()));
   }
 
   /** Whether its name now stands for other contents or another query. */

@@ -111,7 +111,7 @@ final class TargetRaces {
               .filter(table -> !racesForTarget || table.continues(seen))
               .orElseThrow(() -> JobSnapshots.changed(name));
       // A refresh that wrote no file has changed only the view's entry.
-      return !now.source().equals(seen.source())
+      return !now.hasContentOf(seen)
           || !newest.loadRecord(name).equals(last.loadRecord(name))
           || !pieces(newest, name).equals(pieces(last, name));
     }

@@ -72,10 +72,10 @@ public final class FileChanges {
   }
 
   /** The data files that were removed, or from which rows were deleted. */
-  static Set<String> changedData(List<ContentFile<?>> removed, List<ContentFile<?>> added) {
+  public Set<String> changedData() {
     return Stream.concat(
-            removed.stream().filter(DataFile.class::isInstance).map(ContentFile::location),
-            added.stream()
+            removed().stream().filter(DataFile.class::isInstance).map(ContentFile::location),
+            added().stream()
                 .filter(DeleteFile.class::isInstance)
                 .map(file -> ((DeleteFile) file).referencedDataFile()))
         .collect(Collectors.toSet());

@@ -16,20 +16,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.TableMetadata;
 
 /**
  * Copies the rows of several data files into one, on the calling thread, and keeps their identity.
  */
 public record FileMerger(Locations locations, MetadataFiles metadata, TableScanner scanner) {
   /**
-   * Also records the inputs, for {@link Merges}.
-   *
    * @param target takes the rows' identity too
    */
   @SuppressWarnings("ThreadPriorityCheck")
   public WrittenFile merge(ScanSource.Table source, WriteTarget target, List<FileScanTask> inputs) {
-    TableMetadata table = metadata.table(source.metadataLocation());
+
     List<Integer> columns =
         IntStream.concat(
                 IntStream.range(0, source.columns().size()),
@@ -49,11 +46,11 @@ public record FileMerger(Locations locations, MetadataFiles metadata, TableScann
 
     long expected = inputs.stream().mapToLong(FileMerger::liveRows).sum();
     checkState(merged.rows() == expected, "merged %s rows of %s", merged.rows(), expected);
-    Merges.record(metadata, table, TableEditor.dataFile(table, merged), inputs);
+
     return merged;
   }
 
-  private static long liveRows(FileScanTask task) {
+  static long liveRows(FileScanTask task) {
     return task.file().recordCount()
         - task.deletes().stream().mapToLong(DeleteFile::recordCount).sum();
   }

@@ -26,8 +26,6 @@ public record FileNames(long catalogVersion, String storeMark, boolean forJob) {
           ROOT
               + "((?:[0-9a-f]{8}\\.)?[0-9a-f]{8}-[0-9a-f-]{27})/(?:data|metadata)/(0|[1-9]\\d{0,17})-[^/]+");
 
-  private static final Pattern MERGED =
-      Pattern.compile("(.*)/data/(\\d+-[0-9a-f-]{36}-merged)[^/]*");
   private static final Pattern JOBS_FOLDER =
       Pattern.compile("(?:.*\\.)?[0-9a-f]{8}-[0-9a-f]{4}-3[0-9a-f-]{21}");
 
@@ -79,14 +77,6 @@ public record FileNames(long catalogVersion, String storeMark, boolean forJob) {
 
   String merged(TableMetadata table) {
     return name(table, "data", UUID.randomUUID() + "-merged" + Location.CHECKSUMMED + ".parquet");
-  }
-
-  /** For a file that an automatic merge made, where its inputs are listed. */
-  static Optional<String> inputsOf(String dataFile) {
-    Matcher name = MERGED.matcher(dataFile);
-    return name.matches()
-        ? Optional.of(name.group(1) + "/metadata/" + name.group(2) + ".inputs.json")
-        : Optional.empty();
   }
 
   /** The key for a list of files that the table has loaded. */

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.store.Requests;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -108,20 +109,20 @@ public final class ManifestIndex {
         ofDeletes.stream()
             .flatMap(manifest -> files(table, manifest, DeleteFile.class))
             .collect(Collectors.groupingBy(DeleteFile::referencedDataFile));
-    String schema = SchemaParser.toJson(table.schema());
-    String spec = PartitionSpecParser.toJson(table.spec());
-    ResidualEvaluator anyRow = ResidualEvaluator.unpartitioned(Expressions.alwaysTrue());
+    var task = tasksOf(table);
     return manifests
         .flatMap(manifest -> files(table, manifest, DataFile.class))
         .filter(wanted)
-        .map(
-            file ->
-                new BaseFileScanTask(
-                    file,
-                    deletes.getOrDefault(file.location(), List.of()).toArray(DeleteFile[]::new),
-                    schema,
-                    spec,
-                    anyRow));
+        .map(file -> task.apply(file, deletes.getOrDefault(file.location(), List.of())));
+  }
+
+  /** Joins a data file of the table and its delete files. */
+  static BiFunction<DataFile, List<DeleteFile>, FileScanTask> tasksOf(TableMetadata table) {
+    String schema = SchemaParser.toJson(table.schema());
+    String spec = PartitionSpecParser.toJson(table.spec());
+    ResidualEvaluator anyRow = ResidualEvaluator.unpartitioned(Expressions.alwaysTrue());
+    return (file, deletes) ->
+        new BaseFileScanTask(file, deletes.toArray(DeleteFile[]::new), schema, spec, anyRow);
   }
 
   private List<ManifestFile> manifests(TableMetadata table, ManifestContent content) {

@@ -9,7 +9,6 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import java.io.ByteArrayOutputStream;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -107,12 +106,6 @@ public final class MetadataFiles implements FileIO {
     if (metadata.formatVersion() > NEWEST_FORMAT) {
       throw SqlException.unsupported("Iceberg format " + metadata.formatVersion());
     }
-  }
-
-  /** A file that may be missing. */
-  Optional<byte[]> find(String uri) {
-    Location file = locations.resolve(uri);
-    return Optional.ofNullable(contents.getIfPresent(uri)).or(() -> file.store().get(file.key()));
   }
 
   void write(String uri, byte[] content) {

@@ -69,6 +69,10 @@ public final class RowIdentity {
         : Channel.of(scan, columns, file, stored(1, footer));
   }
 
+  static boolean isStoredIn(Footer footer) {
+    return stored(0, footer).stored() != null;
+  }
+
   private static FileColumn stored(int index, Footer footer) {
     NestedField field = FIELDS.get(index);
     return new FileColumn(field, COLUMNS.get(index).type(), footer.byId(field.fieldId()));
@@ -100,7 +104,7 @@ public final class RowIdentity {
   }
 
   /** A file's name is unique, and stays the same when its store is restored elsewhere. */
-  private static String name(String uri) {
+  static String name(String uri) {
     return uri.substring(uri.lastIndexOf('/') + 1);
   }
 }

@@ -156,12 +156,7 @@ public final class TableEditor {
     for (FileScanTask task : found) {
       before.addAll(task.deletes());
       if (deleted.get(task.file().location()) instanceof int[] more) {
-        writes.add(
-            () -> {
-              RoaringBitmap all = deletes.of(task);
-              all.add(more);
-              return deletes.write(table, names, task.file(), all);
-            });
+        writes.add(() -> mark(table, task, RoaringBitmap.bitmapOf(more)));
       } else {
         before.add(task.file());
       }
@@ -169,6 +164,11 @@ public final class TableEditor {
     List<ContentFile<?>> after = new ArrayList<>(together(writes));
     added.forEach(file -> after.add(dataFile(table, file)));
     return Optional.of(change(table, before, after));
+  }
+
+  /** Writes the delete file that takes the place of a data file's own, with more positions. */
+  DeleteFile mark(TableMetadata table, FileScanTask task, RoaringBitmap more) {
+    return deletes.write(table, names, task.file(), RoaringBitmap.or(deletes.of(task), more));
   }
 
   private static List<DeleteFile> together(List<Supplier<DeleteFile>> writes) {

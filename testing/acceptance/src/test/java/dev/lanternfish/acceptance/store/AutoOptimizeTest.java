@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterables;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cluster.Member.Role;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -28,8 +29,9 @@ class AutoOptimizeTest {
   void filesAreMergedWhereThatCostsNoWriterJobOrViewAnything() throws Exception {
     try (Sql sql = cluster.connect();
         Sql writer = cluster.connect()) {
-      List<String> spared = List.of("manual", "limited", "grouped", "changed");
-      for (String table : Iterables.concat(List.of("fed"), spared)) {
+      List<String> spared = List.of("manual", "limited", "grouped", "watched");
+      List<String> merged = List.of("fed", "changed", "raced", "source");
+      for (String table : Iterables.concat(merged, spared)) {
         sql.run("CREATE TABLE %s (id int, body text)".formatted(table));
         for (int id = 1; id <= 4; id++) {
           sql.run("INSERT INTO %s VALUES (%d, '%s %d')".formatted(table, id, table, id));
@@ -44,15 +46,25 @@ class AutoOptimizeTest {
           "CREATE MATERIALIZED VIEW gist AS SELECT ai_summarize(string_agg(body, ',')) FROM grouped");
       cluster.gateway().configure(Map.of("stalled", true));
       sql.run("SUBMIT JOB digest AS CREATE TABLE digest AS SELECT ai_summarize(body) FROM fed");
-      sql.run("SUBMIT JOB edit AS UPDATE changed SET body = ai_summarize(body) WHERE id = 1");
+      sql.run(
+          "SUBMIT JOB edit AS UPDATE changed SET body = ai_summarize(body) || '!' WHERE id = 1");
+      sql.run(
+          "SUBMIT JOB making AS CREATE MATERIALIZED VIEW made AS SELECT ai_summarize(body) FROM watched LIMIT 2");
+      // After a lost race, this job fails if its source has changed too.
+      sql.run(
+          "SUBMIT JOB chance AS UPDATE raced SET body = ai_summarize(body) || '!' WHERE random() < 2 AND id IN (SELECT id FROM source ORDER BY random() LIMIT 4)");
       writer.run("BEGIN; DELETE FROM fed WHERE id = 2");
 
       sql.run("ALTER SYSTEM SET auto_optimize_delay = 0");
 
-      await().atMost(Duration.ofMinutes(1)).until(() -> files(sql, "fed") == 1);
+      for (String table : merged) {
+        await().atMost(Duration.ofMinutes(1)).until(() -> files(sql, table) == 1);
+      }
+      sql.run("DELETE FROM fed WHERE id = 3");
+      sql.run("DELETE FROM raced WHERE id = 3");
       writer.run("COMMIT");
       await().atMost(Duration.ofMinutes(1)).until(() -> files(sql, "fed") == 1);
-      assertThat(sql.number("SELECT sum(id) FROM fed")).isEqualTo(1 + 3 + 4);
+      assertThat(sql.number("SELECT sum(id) FROM fed")).isEqualTo(1 + 4);
       for (String table : spared) {
         assertThat(files(sql, table)).as(table).isEqualTo(4);
       }
@@ -60,11 +72,20 @@ class AutoOptimizeTest {
       cluster.gateway().configure(Map.of("stalled", false));
       sql.run("WAIT FOR JOB digest");
       sql.run("WAIT FOR JOB edit");
+      sql.run("WAIT FOR JOB making");
+      sql.run("WAIT FOR JOB chance");
+      assertThat(sql.rows("SELECT id, body = 'changed ' || id FROM changed ORDER BY id"))
+          .hasToString("[[1, f], [2, t], [3, t], [4, t]]");
+      assertThat(sql.number("SELECT sum(id) FROM raced WHERE body <> 'raced ' || id"))
+          .isEqualTo(1 + 2 + 4);
+      assertThat(cluster.nodes().nodes(Role.COORDINATOR).getFirst().log())
+          .content()
+          .contains("Job chance goes on")
+          .doesNotContain("Job edit goes on");
       assertThat(sql.number("SELECT count(*) FROM digest")).isEqualTo(4);
       cluster.gateway().reset();
       sql.run("REFRESH MATERIALIZED VIEW jokes");
       assertThat(cluster.gateway().stats().inputTokens).isZero();
-      await().atMost(Duration.ofMinutes(1)).until(() -> files(sql, "changed") == 1);
     }
   }
 }
