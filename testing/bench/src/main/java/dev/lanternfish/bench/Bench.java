@@ -3,6 +3,7 @@ package dev.lanternfish.bench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
+import dev.lanternfish.bench.job.CallsBench;
 import dev.lanternfish.bench.job.EmbeddingsBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.job.NightBench;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Command;
       WholeTableBench.class,
       NightBench.class,
       PipelineBench.class,
+      CallsBench.class,
       EmbeddingsBench.class,
       StorageBench.class,
       FeedBench.class,

@@ -31,12 +31,13 @@ final class Rig implements AutoCloseable {
   final String password;
 
   private final RigOptions options;
-  private final ScratchCluster scratch = new ScratchCluster();
+  private final ScratchCluster scratch;
   private final @Nullable FakeModelProcess ownGateway;
   private final String url;
 
   Rig(RigOptions options) throws IOException, InterruptedException, SQLException {
     this.options = options;
+    scratch = new ScratchCluster(options.nodeEnvironment());
     if (options.gateway == null) {
       ownGateway = FakeModelProcess.start();
       gateway = ownGateway.client();

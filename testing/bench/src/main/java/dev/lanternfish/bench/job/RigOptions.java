@@ -116,7 +116,18 @@ public final class RigOptions {
   @Option(names = "--keep-logs", description = "A directory to copy the local nodes' logs to.")
   @Nullable Path keepLogs;
 
+  @Option(
+      names = "--nodes-of",
+      description = "Another built checkout, whose code the local nodes run instead.")
+  @Nullable Path nodesOf;
+
   Extent extent = Extent.LAST_MONTH;
+
+  Map<String, String> nodeEnvironment() {
+    return nodesOf == null
+        ? Map.of()
+        : Map.of("CLASSPATH", nodesOf.toAbsolutePath() + "/service/cli/target/lib/*");
+  }
 
   Tickets tickets() {
     return new Tickets(

@@ -1,0 +1,134 @@
+package dev.lanternfish.bench.job;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.lanternfish.cli.demo.DigestCheck;
+import dev.lanternfish.cli.demo.OvernightJob;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.fakemodel.Answers;
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+
+/** What one row costs the cluster, from its scan to its table, when no quota holds it back. */
+@Command(
+    name = "calls",
+    description = "Measure the CPU of a call, a stored answer and an embedding, on warm JVMs.",
+    defaultValueProvider = CallsBench.Defaults.class)
+public final class CallsBench implements Callable<Integer> {
+  private static final int DIMENSIONS = 1536;
+  private static final int ROWS_PER_EMBEDDING = 10;
+  private static final int REPLAYS = 3;
+
+  static final class Defaults implements IDefaultValueProvider {
+    private static final Map<String, String> VALUES =
+        Map.of(
+            "--rows", "2000000",
+            "--repeats", "0",
+            "--workers", "3",
+            "--worker-memory", "4g",
+            "--quota", "200000");
+
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+      return argument instanceof OptionSpec option ? VALUES.get(option.longestName()) : null;
+    }
+  }
+
+  @Mixin RigOptions options;
+
+  @Option(names = "--rounds", description = "All but the last only warm the JVMs.")
+  int rounds = 2;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    options.extent = OvernightJob.Extent.WHOLE_TABLE;
+    options.behavior.putIfAbsent("median", "30ms");
+    options.behavior.putIfAbsent("tail_share", "0");
+    try (Rig rig = new Rig(options);
+        Sql sql = rig.connect()) {
+      rig.gateway.configure(Map.of("dimensions", DIMENSIONS));
+      OvernightJob.addModel(sql, "bulk", options.packRows);
+      sql.run("CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'e')");
+      for (int round = 1; round <= rounds; round++) {
+        System.out.printf("%nround %d%n", round);
+        runRound(rig, sql);
+      }
+    }
+    return 0;
+  }
+
+  private void runRound(Rig rig, Sql sql) throws IOException, SQLException {
+    long vectors = options.rows / ROWS_PER_EMBEDDING;
+    double call = measure(rig, sql, "calls", options.rows, rig.job.statement("labels_0"));
+    double stored = 0;
+    for (int i = 1; i <= REPLAYS; i++) {
+      stored += measure(rig, sql, "stored answers", options.rows, rig.job.statement("labels_" + i));
+      checkState(rig.gateway.stats().arrivals == 0, "a stored answer was bought again");
+    }
+    double embedding =
+        measure(
+            rig,
+            sql,
+            "embeddings",
+            vectors,
+            "CREATE TABLE vectors AS SELECT id, ai_embed(body) AS v FROM tickets WHERE id < "
+                + vectors);
+    for (int i = 0; i <= REPLAYS; i++) {
+      DigestCheck.of(rig.job, sql, "labels_" + i);
+      sql.run("DROP TABLE labels_" + i);
+    }
+    checkVectors(rig, sql, vectors);
+    sql.run("DROP TABLE vectors");
+    sql.run("CLEAR MODEL CACHE");
+    System.out.printf(
+        "CPU a row       call %.1f us, stored answer %.2f us, embedding %.1f us%n",
+        call, stored / REPLAYS, embedding);
+  }
+
+  /** Returns the cluster's microseconds of CPU for each row. */
+  private static double measure(Rig rig, Sql sql, String label, long rows, String statement)
+      throws IOException, SQLException {
+    rig.gateway.reset();
+    Duration before = rig.cpu();
+    long start = System.nanoTime();
+    sql.run(statement);
+    double seconds = (System.nanoTime() - start) / 1e9;
+    double micros = rig.cpu().minus(before).toNanos() / 1e3 / rows;
+    System.out.printf("%-15s %,d rows in %.1f s, %.1f us each%n", label, rows, seconds, micros);
+    return micros;
+  }
+
+  /** Compares both ends of each vector with its own ticket's. */
+  private static void checkVectors(Rig rig, Sql sql, long count) throws SQLException {
+    BitSet seen = new BitSet();
+    try (Statement statement = sql.connection().createStatement();
+        ResultSet rows =
+            statement.executeQuery("SELECT id, v[1], v[%d] FROM vectors".formatted(DIMENSIONS))) {
+      while (rows.next()) {
+        int id = rows.getInt(1);
+        float[] expected = Answers.to(rig.job.tickets().get(id).body()).embedding(DIMENSIONS);
+        checkState(
+            !seen.get(id)
+                && rows.getFloat(2) == expected[0]
+                && rows.getFloat(3) == expected[DIMENSIONS - 1],
+            "ticket %s has a wrong vector, or two",
+            id);
+        seen.set(id);
+      }
+    }
+    checkState(seen.cardinality() == count, "%s vectors, not %s", seen.cardinality(), count);
+  }
+}
