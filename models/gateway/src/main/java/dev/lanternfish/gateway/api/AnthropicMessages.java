@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.api;
 
+import dev.lanternfish.gateway.api.JsonFields.Field;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -21,7 +22,19 @@ final class AnthropicMessages implements ChatApi {
   private static final String CACHE_MARK = "\"cache_control\":{\"type\":\"ephemeral\"}";
   private static final String OUTPUT_CONFIG = "output_config";
 
-  private final Model model;
+  private static final JsonFields REPLY = new JsonFields();
+private static final Field ERROR = REPLY.add("error");
+private static final Field MODEL = REPLY.add("model");
+private static final Field CONTENT = REPLY.add("content");
+private static final Field STOP_REASON = REPLY.add("stop_reason");
+private static final Field TIER = REPLY.add("usage.service_tier");
+private static final Field INPUT_TOKENS = REPLY.add("usage.input_tokens");
+private static final Field OUTPUT_TOKENS = REPLY.add("usage.output_tokens");
+private static final Field CACHE_READS = REPLY.add("usage.cache_read_input_tokens");
+private static final Field CACHE_WRITES = REPLY.add("usage.cache_creation_input_tokens");
+private static final Field THINKING_TOKENS = REPLY.add("usage.output_tokens_details.thinking_tokens");
+
+private final Model model;
   private final JsonNode parameters;
 
   AnthropicMessages(Model model) {
@@ -72,11 +85,11 @@ final class AnthropicMessages implements ChatApi {
   }
 
   @Override
-  public byte[] write(Request request) {
-    return Bodies.object(json -> write(json, request));
+  public byte[] write(Request request, byte[] text) {
+    return Bodies.object(json -> write(json, request, text));
   }
 
-  private void write(JsonGenerator json, Request request) throws IOException {
+  private void write(JsonGenerator json, Request request, byte[] text) throws IOException {
     Wording wording = request.wording();
     json.writeStringField("model", model.remoteName());
     json.writeNumberField("max_tokens", request.cap());
@@ -97,40 +110,41 @@ final class AnthropicMessages implements ChatApi {
     if (!model.systemMessage()) {
       Messages.instruction(json, request, CACHE_MARK, "user");
     }
-    Messages.row(json, request);
+    Messages.row(json, text);
     json.writeEndArray();
   }
 
   @Override
-  public @Nullable Completion read(JsonNode body, long estimatedInput) {
-    JsonNode content = body.path("content");
-    if (!content.isArray() || body.hasNonNull("error")) {
+  public @Nullable Completion read(byte[] body, long estimatedInput) {
+JsonFields.Values reply = REPLY.read(body);
+JsonNode content = reply.get(CONTENT);
+JsonNode error = reply.get(ERROR);
+if (!content.isArray() || !(error.isMissingNode() || error.isNull())) {
       return null;
     }
     String written = Completion.text(content);
-    JsonNode counts = body.path("usage");
     return new Completion(
         written,
-        Completion.ending(body.path("stop_reason").asText("")),
+        Completion.ending(reply.get(STOP_REASON).asText("")),
         content.valueStream().anyMatch(block -> block.path("type").asText().endsWith("thinking"))
-            || Bodies.count(counts.path("output_tokens_details").path("thinking_tokens")) > 0,
-        Bodies.count(counts.path("output_tokens")),
-        usage(counts, estimatedInput, Math.ceilDiv(written.length(), Bodies.BYTES_PER_TOKEN)),
-        body.path("model").asText(""));
+            || Bodies.count(reply.get(THINKING_TOKENS)) > 0,
+        Bodies.count(reply.get(OUTPUT_TOKENS)),
+        usage(reply, estimatedInput, Math.ceilDiv(written.length(), Bodies.BYTES_PER_TOKEN)),
+        reply.get(MODEL).asText(""));
   }
 
   /** Here the cache's tokens are no part of {@code input_tokens}. */
-  private static TokenUsage usage(JsonNode counts, long estimatedInput, long estimatedOutput) {
-    long read = Bodies.count(counts.path("cache_read_input_tokens"));
-    long written = Bodies.count(counts.path("cache_creation_input_tokens"));
-    long input = Bodies.count(counts.path("input_tokens")) + read + written;
-    long output = Bodies.count(counts.path("output_tokens"));
+  private static TokenUsage usage(JsonFields.Values reply, long estimatedInput, long estimatedOutput) {
+    long read = Bodies.count(reply.get(CACHE_READS));
+    long written = Bodies.count(reply.get(CACHE_WRITES));
+    long input = Bodies.count(reply.get(INPUT_TOKENS)) + read + written;
+    long output = Bodies.count(reply.get(OUTPUT_TOKENS));
     return new TokenUsage(
         input > 0 ? input : estimatedInput,
         read,
         written,
         output > 0 ? output : estimatedOutput,
-        counts.path("service_tier").asText().equals("batch") ? Tier.BATCH : Tier.STANDARD,
+        reply.get(TIER).asText().equals("batch") ? Tier.BATCH : Tier.STANDARD,
         input > 0 && (output > 0 || estimatedOutput == 0));
   }
 }

@@ -22,16 +22,17 @@ final class Bodies {
   static final Outcome MALFORMED = new Outcome.Transient("the reply is malformed");
 
   /** Numbers keep their digits, since they may be an answer. */
-  private static final ObjectReader JSON =
+  static final ObjectReader JSON =
       Json.MAPPER
           .readerFor(JsonNode.class)
-          .withFeatures(
-              DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+          .with(
               DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .with(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
           .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
-  interface Fields {
+  private static final ObjectReader WHOLE_DOCUMENT = JSON.with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+interface Fields {
     void write(JsonGenerator json) throws IOException;
   }
 
@@ -64,40 +65,10 @@ final class Bodies {
   /** A missing node unless it is JSON. */
   static JsonNode parse(byte[] json) {
     try {
-      return JSON.readTree(json);
+      return WHOLE_DOCUMENT.readTree(json);
     } catch (IOException | NumberFormatException _) {
       return MissingNode.getInstance();
     }
-  }
-
-  /**
-   * Budgets must hold whatever the gateway reports, so an estimate replaces a count that is absent
-   * or impossible. Some models' reasoning shows only in the total.
-   */
-  static TokenUsage usage(JsonNode usage, long estimatedInput, long estimatedOutput) {
-    long input = Math.max(count(usage.path("prompt_tokens")), count(usage.path("input_tokens")));
-    long output =
-        Math.max(count(usage.path("completion_tokens")), count(usage.path("output_tokens")));
-    long total = count(usage.path("total_tokens"));
-    boolean reported = input > 0 && (output > 0 || estimatedOutput == 0);
-    if (input == 0) {
-      input = total > output ? total - output : estimatedInput;
-    }
-    output = Math.max(output, total - input);
-    JsonNode details = usage.path("prompt_tokens_details");
-    long cached = Math.min(input, count(details.path("cached_tokens")));
-    // The second name is LiteLLM's.
-    long written =
-        Math.max(
-            count(details.path("cache_write_tokens")),
-            count(usage.path("cache_creation_input_tokens")));
-    return new TokenUsage(
-        input,
-        cached,
-        Math.min(written, input - cached),
-        output > 0 ? output : estimatedOutput,
-        Tier.STANDARD,
-        reported);
   }
 
   static long count(JsonNode tokens) {

@@ -15,9 +15,11 @@ interface ChatApi {
   }
 
   /**
-   * @param text the user's message, in UTF-8
+   * All of a request but the user's message.
+   *
+   * @param newCapField whether the model wants {@code max_completion_tokens}
    */
-  record Request(Wording wording, byte[] text, int cap, Caching caching, boolean flex) {}
+  record Request(Wording wording, int cap, boolean newCapField, Caching caching, boolean flex) {}
 
   /** The path below the gateway's URL. */
   String operation();
@@ -30,8 +32,11 @@ interface ChatApi {
 
   boolean mayAskForFlex();
 
-  byte[] write(Request request);
+  /**
+   * @param text the user's message, in UTF-8
+   */
+  byte[] write(Request request, byte[] text);
 
   /** Null if the body holds no message. */
-  @Nullable Completion read(JsonNode body, long estimatedInput);
+  @Nullable Completion read(byte[] body, long estimatedInput);
 }

@@ -53,6 +53,12 @@ final class ChatPrompt implements Prompt {
   private @Nullable Wording terse;
   private @Nullable Wording packed;
 
+/** The template of the latest request, and all that it depends on. */
+private @Nullable Template template;
+private ChatApi.@Nullable Request templateOf;
+private @Nullable Template packTemplate;
+
+
   ChatPrompt(
       Model model, Question question, AnswerShape.Written shape, Dialect dialect, ChatApi api) {
     this.api = api;
@@ -163,22 +169,36 @@ final class ChatPrompt implements Prompt {
     var request =
         new ChatApi.Request(
             wording,
-            texts.size() > 1 ? Bodies.object(rows -> rows(rows, texts)) : texts.getFirst(),
-            cap,
+            cap, dialect.wantsMaxCompletionTokens,
             caching(wording),
             tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex);
     int replyBytes = Math.clamp((long) cap * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
     return new Encoded(
         new Post(
             api.operation(),
-            api.write(request),
+            template(request).fill(texts.size() > 1 ? List.of(pack(texts)) : texts),
             replyBytes,
             request.flex() ? FLEX_TIMEOUT : Duration.ZERO),
         new Sent(
             request, tier, texts.size(), inputTokens(texts.size(), textBytes), thoughts(texts)));
   }
 
-  /** What takes the model's thoughts out of a reply. Any answer but prose is JSON. */
+  private Template template(ChatApi.Request request) {
+if (template == null || !request.equals(templateOf)) {
+template = new Template(1, texts -> api.write(request, texts.getFirst()));
+templateOf = request;
+}
+return template;
+}
+
+private byte[] pack(List<byte[]> texts) {
+if (packTemplate == null || packTemplate.texts() != texts.size()) {
+packTemplate = new Template(texts.size(), gaps -> Bodies.object(json -> rows(json, gaps)));
+}
+return packTemplate.fill(texts);
+}
+
+/** What takes the model's thoughts out of a reply. Any answer but prose is JSON. */
   private UnaryOperator<String> thoughts(List<byte[]> texts) {
     return texts.size() == 1 && shape instanceof AnswerShape.Text
         ? Thoughts.inAnswerTo(question, texts.getFirst())::without
@@ -241,10 +261,9 @@ final class ChatPrompt implements Prompt {
 
     @Override
     public Outcome decode(Reply reply) {
-      var body = Bodies.parse(reply.body());
-      Completion written = reply.status() == 200 ? api.read(body, inputTokens) : null;
+      Completion written = reply.status() == 200 ? api.read(reply.body(), inputTokens) : null;
       if (written == null) {
-        return refused(new Refusal(model, reply, body));
+        return refused(new Refusal(model, reply, Bodies.parse(reply.body())));
       }
       Completion completion = written.cleaned(thoughts, cap, tier);
       dialect.reportsCacheWrites |= completion.usage().cacheWriteTokens() > 0;

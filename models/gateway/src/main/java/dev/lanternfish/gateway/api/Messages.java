@@ -44,9 +44,9 @@ final class Messages {
     json.writeEndArray();
   }
 
-  static void row(JsonGenerator json, ChatApi.Request request) throws IOException {
+  static void row(JsonGenerator json, byte[] text) throws IOException {
     start(json, "user");
-    json.writeUTF8String(request.text(), 0, request.text().length);
+    json.writeUTF8String(text, 0, text.length);
     json.writeEndObject();
   }
 

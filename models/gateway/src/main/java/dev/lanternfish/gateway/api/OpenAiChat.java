@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.api;
 
+import dev.lanternfish.gateway.api.JsonFields.Field;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -32,7 +33,22 @@ final class OpenAiChat implements ChatApi {
   private static final String EXPLICIT = "{\"mode\":\"explicit\"}";
   private static final String CACHE_MARK = "\"prompt_cache_breakpoint\":" + EXPLICIT;
 
-  private final Model model;
+  private static final JsonFields REPLY = new JsonFields();
+private static final Field ERROR = REPLY.add("error");
+private static final Field MODEL = REPLY.add("model");
+private static final Field TIER = REPLY.add("service_tier");
+private static final Field CHOICE = REPLY.add("choices.0");
+private static final Field CHOICE_ERROR = REPLY.add("choices.0.error");
+private static final Field FINISH_REASON = REPLY.add("choices.0.finish_reason");
+private static final Field CONTENT = REPLY.add("choices.0.message.content");
+private static final Field REFUSAL = REPLY.add("choices.0.message.refusal");
+private static final Field REASONING = REPLY.add("choices.0.message.reasoning");
+private static final Field REASONING_CONTENT = REPLY.add("choices.0.message.reasoning_content");
+private static final Field WRITTEN_TOKENS = REPLY.add("usage.completion_tokens");
+private static final Field REASONING_TOKENS = REPLY.add("usage.completion_tokens_details.reasoning_tokens");
+private static final UsageFields USAGE = new UsageFields(REPLY, "usage.");
+
+private final Model model;
   private final Dialect dialect;
   private final JsonNode parameters;
 
@@ -67,17 +83,17 @@ final class OpenAiChat implements ChatApi {
   }
 
   @Override
-  public byte[] write(Request request) {
-    return Bodies.request(model, json -> write(json, request));
+  public byte[] write(Request request, byte[] text) {
+    return Bodies.request(model, json -> write(json, request, text));
   }
 
-  private void write(JsonGenerator json, Request request) throws IOException {
+  private void write(JsonGenerator json, Request request, byte[] text) throws IOException {
     Wording wording = request.wording();
     if (model.temperature() != null) {
       json.writeNumberField("temperature", model.temperature());
     }
     json.writeNumberField(
-        dialect.wantsMaxCompletionTokens ? "max_completion_tokens" : "max_tokens", request.cap());
+        request.newCapField() ? "max_completion_tokens" : "max_tokens", request.cap());
     if (request.flex()) {
       json.writeStringField("service_tier", "flex");
     }
@@ -91,36 +107,23 @@ final class OpenAiChat implements ChatApi {
     }
     json.writeArrayFieldStart("messages");
     Messages.instruction(json, request, CACHE_MARK, model.systemMessage() ? "system" : "user");
-    Messages.row(json, request);
+    Messages.row(json, text);
     json.writeEndArray();
   }
 
   @Override
-  public @Nullable Completion read(JsonNode body, long estimatedInput) {
-    JsonNode choice = body.path("choices").path(0);
-    if (!choice.isObject() || choice.hasNonNull("error") || body.path("error").isObject()) {
-      return null;
-    }
-    JsonNode message = choice.path("message");
-    JsonNode counts = body.path("usage");
-    String written = Completion.text(message.path("content"));
-    int thoughtLength =
-        message.path("reasoning_content").asText("").length()
-            + message.path("reasoning").asText("").length();
-    TokenUsage usage =
-        Bodies.usage(
-            counts,
-            estimatedInput,
-            Math.ceilDiv(written.length() + thoughtLength, Bodies.BYTES_PER_TOKEN));
-    return new Completion(
-        written,
-        message.path("refusal").asText("").isEmpty()
-            ? Completion.ending(choice.path("finish_reason").asText(""))
-            : Completion.Ending.REFUSED,
-        thoughtLength > 0
-            || Bodies.count(counts.path("completion_tokens_details").path("reasoning_tokens")) > 0,
-        Bodies.count(counts.path("completion_tokens")),
-        body.path("service_tier").asText().equals("flex") ? usage.in(Tier.FLEX) : usage,
-        body.path("model").asText(""));
+  public @Nullable Completion read(byte[] body, long estimatedInput) {
+JsonFields.Values reply = REPLY.read(body);
+JsonNode choiceError = reply.get(CHOICE_ERROR);
+if (!reply.get(CHOICE).isObject() || !(choiceError.isMissingNode() || choiceError.isNull()) || reply.get(ERROR).isObject()) { return null; }
+String written = Completion.text(reply.get(CONTENT));
+int thoughtLength = reply.get(REASONING_CONTENT).asText("").length() + reply.get(REASONING).asText("").length();
+TokenUsage usage = USAGE.read(reply, estimatedInput, Math.ceilDiv(written.length() + thoughtLength, Bodies.BYTES_PER_TOKEN));
+return new Completion(written,
+ reply.get(REFUSAL).asText("").isEmpty() ? Completion.ending(reply.get(FINISH_REASON).asText("")) : Completion.Ending.REFUSED,
+ thoughtLength > 0 || Bodies.count(reply.get(REASONING_TOKENS)) > 0,
+ Bodies.count(reply.get(WRITTEN_TOKENS)),
+ reply.get(TIER).asText().equals("flex") ? usage.in(Tier.FLEX) : usage,
+ reply.get(MODEL).asText(""));
   }
 }

@@ -29,7 +29,9 @@ final class Vectors {
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
           .build();
-  private static final AnswerShape SHAPE = new AnswerShape.Vector();
+  private static final JsonFields COUNTS = new JsonFields();
+private static final UsageFields USAGE = new UsageFields(COUNTS, "");
+private static final AnswerShape SHAPE = new AnswerShape.Vector();
   private static final byte[] NOTHING = new byte[0];
   private static final Result NO_DIRECTION =
       new Result.Failure(Reason.OFF_SCHEMA, "the embedding is all zeros, or is not all numbers");
@@ -56,7 +58,7 @@ final class Vectors {
 
   private @Nullable Outcome reply(int rows, long estimatedInput) throws IOException {
     List<Item> items = new ArrayList<>(rows);
-    JsonNode usage = MissingNode.getInstance();
+    JsonFields.Values usage = COUNTS.none();
     String servedBy = "";
     json.nextToken();
     for (String field; (field = json.nextFieldName()) != null; json.skipChildren()) {
@@ -66,14 +68,14 @@ final class Vectors {
           items.add(item());
         }
       } else if (field.equals("usage") && value == JsonToken.START_OBJECT) {
-        usage = Json.MAPPER.readTree(json);
+        usage = COUNTS.read(json);
       } else if (field.equals("model")) {
         servedBy = json.getValueAsString("");
       }
     }
     return items.isEmpty()
         ? null
-        : match(items, rows, Bodies.usage(usage, estimatedInput, 0), servedBy);
+        : match(items, rows, USAGE.read(usage, estimatedInput, 0), servedBy);
   }
 
   /** Gemini leaves out an index of 0. */
@@ -96,14 +98,11 @@ final class Vectors {
   /** The JDK's decoder is many times faster than the parser's, but knows no JSON escapes. */
   private byte[] base64() throws IOException {
     int start = (int) json.currentTokenLocation().getByteOffset() + 1;
-    int end = start;
-    while (end < body.length && body[end] != '"' && body[end] != '\\') {
-      end++;
-    }
-    if (start == 0 || end == body.length || body[end] == '\\') {
+    int end = JsonStrings.nextSpecial(body, start);
+    if (start == 0 || end == body.length || body[end] != '"') {
       return json.getBinaryValue();
     }
-    return Base64.getDecoder().decode(Arrays.copyOfRange(body, start, end));
+    return Base64.getDecoder().decode(ByteBuffer.wrap(body, start, end - start)).array();
   }
 
   /** Some servers write NaN as null. */

@@ -1,0 +1,118 @@
+package dev.lanternfish.gateway.api;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a few chosen values of a JSON document in one pass, and builds no tree for the rest. Once
+ * all fields have been added, any thread may read.
+ */
+final class JsonFields {
+  private static final JsonNode SOME_OBJECT = JsonNodeFactory.instance.objectNode();
+  private static final String FIRST_ELEMENT = "0";
+
+  /** A place in the document. */
+  static final class Field {
+    private final int slot;
+    private final Map<String, Field> members = new HashMap<>();
+    private @Nullable Field firstElement;
+
+    private Field(int slot) {
+      this.slot = slot;
+    }
+  }
+
+  /** What one document has in the chosen places. */
+  static final class Values {
+    private final @Nullable JsonNode[] bySlot;
+
+    private Values(int slots) {
+      bySlot = new JsonNode[slots];
+    }
+
+    /** A missing node if it is absent. An object with chosen fields of its own appears empty. */
+    JsonNode get(Field field) {
+      return bySlot[field.slot] instanceof JsonNode value ? value : MissingNode.getInstance();
+    }
+  }
+
+  private final Field root = new Field(0);
+  private int slots = 1;
+
+  /**
+   * @param path such as {@code choices.0.message}, where 0 is an array's first element
+   */
+  Field add(String path) {
+    Field field = root;
+    for (String name : Splitter.on('.').split(path)) {
+      if (name.equals(FIRST_ELEMENT)) {
+        field.firstElement = field.firstElement == null ? new Field(slots++) : field.firstElement;
+        field = field.firstElement;
+      } else {
+        field = field.members.computeIfAbsent(name.intern(), _ -> new Field(slots++));
+      }
+    }
+    return field;
+  }
+
+  Values none() { return new Values(slots); }
+
+/** All are missing unless the bytes are one JSON value. */
+  Values read(byte[] document) {
+    try (JsonParser json = Bodies.JSON.createParser(document)) {
+      json.nextToken();
+      Values values = read(json);
+      return json.nextToken() == null ? values : none();
+    } catch (IOException | NumberFormatException _) {
+      return none();
+    }
+  }
+
+  /** Reads the value that starts at the parser's current token. */
+  Values read(JsonParser json) throws IOException {
+    Values values = none();
+    read(json, root, values);
+    return values;
+  }
+
+  private static void read(JsonParser json, @Nullable Field field, Values into) throws IOException {
+    JsonToken token = json.currentToken();
+    if (field == null) {
+      json.skipChildren();
+    } else if (field.members.isEmpty() && field.firstElement == null) {
+      into.bySlot[field.slot] = value(json);
+    } else if (token == JsonToken.START_OBJECT) {
+      into.bySlot[field.slot] = SOME_OBJECT;
+      for (String name; (name = json.nextFieldName()) != null; ) {
+        json.nextToken();
+        read(json, field.members.get(name), into);
+      }
+    } else if (token == JsonToken.START_ARRAY) {
+      for (Field next = field.firstElement; json.nextToken() != JsonToken.END_ARRAY; next = null) {
+        read(json, next, into);
+      }
+    }
+  }
+
+  private static JsonNode value(JsonParser json) throws IOException {
+    if (json.isExpectedNumberIntToken() && json.getNumberType() == JsonParser.NumberType.INT) {
+      return IntNode.valueOf(json.getIntValue());
+    }
+    return switch (json.currentToken()) {
+      case VALUE_STRING -> TextNode.valueOf(json.getText());
+      case VALUE_NULL -> NullNode.getInstance();
+      default -> Bodies.JSON.readTree(json);
+    };
+  }
+}

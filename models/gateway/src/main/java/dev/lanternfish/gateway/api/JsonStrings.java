@@ -1,0 +1,63 @@
+package dev.lanternfish.gateway.api;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.stream.IntStream;
+
+/** Escapes UTF-8 for a JSON string. Few bytes need that, so it looks at eight at a time. */
+final class JsonStrings {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final byte[][] ESCAPES =
+      IntStream.rangeClosed(0, '\\')
+          .mapToObj(Character::toString)
+          .map(JsonStringEncoder.getInstance()::quoteAsUTF8)
+          .toArray(byte[][]::new);
+
+  private JsonStrings() {}
+
+  static int escapedLength(byte[] text) {
+    int length = text.length;
+    for (int at = nextSpecial(text, 0); at < text.length; at = nextSpecial(text, at + 1)) {
+      length += ESCAPES[text[at]].length - 1;
+    }
+    return length;
+  }
+
+  static void escape(byte[] text, ByteBuffer out) {
+    int from = 0;
+    for (int at; (at = nextSpecial(text, from)) < text.length; from = at + 1) {
+      out.put(text, from, at - from).put(ESCAPES[text[at]]);
+    }
+    out.put(text, from, text.length - from);
+  }
+
+  /** The position of the next quote, backslash or control character, or else the length. */
+  static int nextSpecial(byte[] text, int from) {
+    int at = from;
+    for (; at <= text.length - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORDS.get(text, at);
+      // Each subtraction sets the top bit of an ASCII byte that is less than what it subtracts.
+      long below =
+          (word - ' ' * EACH_BYTE)
+              | ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
+              | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE);
+      long found = below & ~word & (EACH_BYTE << 7);
+      if (found != 0) {
+        return at + Long.numberOfTrailingZeros(found) / Byte.SIZE;
+      }
+    }
+    while (at < text.length && !isSpecial(text[at])) {
+      at++;
+    }
+    return at;
+  }
+
+  private static boolean isSpecial(byte each) {
+    return each == '"' || each == '\\' || (each >= 0 && each < ' ');
+  }
+}
