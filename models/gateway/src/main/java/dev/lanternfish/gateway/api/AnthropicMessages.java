@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.api;
 
-import dev.lanternfish.gateway.api.JsonFields.Field;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -10,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Schemas;
 import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.api.JsonFields.Field;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.util.Set;
@@ -23,18 +23,19 @@ final class AnthropicMessages implements ChatApi {
   private static final String OUTPUT_CONFIG = "output_config";
 
   private static final JsonFields REPLY = new JsonFields();
-private static final Field ERROR = REPLY.add("error");
-private static final Field MODEL = REPLY.add("model");
-private static final Field CONTENT = REPLY.add("content");
-private static final Field STOP_REASON = REPLY.add("stop_reason");
-private static final Field TIER = REPLY.add("usage.service_tier");
-private static final Field INPUT_TOKENS = REPLY.add("usage.input_tokens");
-private static final Field OUTPUT_TOKENS = REPLY.add("usage.output_tokens");
-private static final Field CACHE_READS = REPLY.add("usage.cache_read_input_tokens");
-private static final Field CACHE_WRITES = REPLY.add("usage.cache_creation_input_tokens");
-private static final Field THINKING_TOKENS = REPLY.add("usage.output_tokens_details.thinking_tokens");
+  private static final Field ERROR = REPLY.add("error");
+  private static final Field MODEL = REPLY.add("model");
+  private static final Field CONTENT = REPLY.add("content");
+  private static final Field STOP_REASON = REPLY.add("stop_reason");
+  private static final Field TIER = REPLY.add("usage.service_tier");
+  private static final Field INPUT_TOKENS = REPLY.add("usage.input_tokens");
+  private static final Field OUTPUT_TOKENS = REPLY.add("usage.output_tokens");
+  private static final Field CACHE_READS = REPLY.add("usage.cache_read_input_tokens");
+  private static final Field CACHE_WRITES = REPLY.add("usage.cache_creation_input_tokens");
+  private static final Field THINKING_TOKENS =
+      REPLY.add("usage.output_tokens_details.thinking_tokens");
 
-private final Model model;
+  private final Model model;
   private final JsonNode parameters;
 
   AnthropicMessages(Model model) {
@@ -116,10 +117,10 @@ private final Model model;
 
   @Override
   public @Nullable Completion read(byte[] body, long estimatedInput) {
-JsonFields.Values reply = REPLY.read(body);
-JsonNode content = reply.get(CONTENT);
-JsonNode error = reply.get(ERROR);
-if (!content.isArray() || !(error.isMissingNode() || error.isNull())) {
+    JsonFields.Values reply = REPLY.read(body);
+    JsonNode content = reply.get(CONTENT);
+    JsonNode error = reply.get(ERROR);
+    if (!content.isArray() || !(error.isMissingNode() || error.isNull())) {
       return null;
     }
     String written = Completion.text(content);
@@ -134,7 +135,8 @@ if (!content.isArray() || !(error.isMissingNode() || error.isNull())) {
   }
 
   /** Here the cache's tokens are no part of {@code input_tokens}. */
-  private static TokenUsage usage(JsonFields.Values reply, long estimatedInput, long estimatedOutput) {
+  private static TokenUsage usage(
+      JsonFields.Values reply, long estimatedInput, long estimatedOutput) {
     long read = Bodies.count(reply.get(CACHE_READS));
     long written = Bodies.count(reply.get(CACHE_WRITES));
     long input = Bodies.count(reply.get(INPUT_TOKENS)) + read + written;

@@ -9,9 +9,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.provider.Outcome;
-import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,14 +23,14 @@ final class Bodies {
   static final ObjectReader JSON =
       Json.MAPPER
           .readerFor(JsonNode.class)
-          .with(
-              DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .with(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
           .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
-  private static final ObjectReader WHOLE_DOCUMENT = JSON.with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final ObjectReader WHOLE_DOCUMENT =
+      JSON.with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-interface Fields {
+  interface Fields {
     void write(JsonGenerator json) throws IOException;
   }
 

@@ -53,11 +53,11 @@ final class ChatPrompt implements Prompt {
   private @Nullable Wording terse;
   private @Nullable Wording packed;
 
-/** The template of the latest request, and all that it depends on. */
-private @Nullable Template template;
-private ChatApi.@Nullable Request templateOf;
-private @Nullable Template packTemplate;
+  /** The template of the latest request, and all that it depends on. */
+  private @Nullable Template template;
 
+  private ChatApi.@Nullable Request templateOf;
+  private @Nullable Template packTemplate;
 
   ChatPrompt(
       Model model, Question question, AnswerShape.Written shape, Dialect dialect, ChatApi api) {
@@ -169,7 +169,8 @@ private @Nullable Template packTemplate;
     var request =
         new ChatApi.Request(
             wording,
-            cap, dialect.wantsMaxCompletionTokens,
+            cap,
+            dialect.wantsMaxCompletionTokens,
             caching(wording),
             tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex);
     int replyBytes = Math.clamp((long) cap * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
@@ -184,21 +185,21 @@ private @Nullable Template packTemplate;
   }
 
   private Template template(ChatApi.Request request) {
-if (template == null || !request.equals(templateOf)) {
-template = new Template(1, texts -> api.write(request, texts.getFirst()));
-templateOf = request;
-}
-return template;
-}
+    if (template == null || !request.equals(templateOf)) {
+      template = new Template(1, texts -> api.write(request, texts.getFirst()));
+      templateOf = request;
+    }
+    return template;
+  }
 
-private byte[] pack(List<byte[]> texts) {
-if (packTemplate == null || packTemplate.texts() != texts.size()) {
-packTemplate = new Template(texts.size(), gaps -> Bodies.object(json -> rows(json, gaps)));
-}
-return packTemplate.fill(texts);
-}
+  private byte[] pack(List<byte[]> texts) {
+    if (packTemplate == null || packTemplate.texts() != texts.size()) {
+      packTemplate = new Template(texts.size(), gaps -> Bodies.object(json -> rows(json, gaps)));
+    }
+    return packTemplate.fill(texts);
+  }
 
-/** What takes the model's thoughts out of a reply. Any answer but prose is JSON. */
+  /** What takes the model's thoughts out of a reply. Any answer but prose is JSON. */
   private UnaryOperator<String> thoughts(List<byte[]> texts) {
     return texts.size() == 1 && shape instanceof AnswerShape.Text
         ? Thoughts.inAnswerTo(question, texts.getFirst())::without

@@ -66,9 +66,11 @@ final class JsonFields {
     return field;
   }
 
-  Values none() { return new Values(slots); }
+  Values none() {
+    return new Values(slots);
+  }
 
-/** All are missing unless the bytes are one JSON value. */
+  /** All are missing unless the bytes are one JSON value. */
   Values read(byte[] document) {
     try (JsonParser json = Bodies.JSON.createParser(document)) {
       json.nextToken();

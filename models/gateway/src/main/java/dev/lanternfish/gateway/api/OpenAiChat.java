@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.api;
 
-import dev.lanternfish.gateway.api.JsonFields.Field;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.api.JsonFields.Field;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.util.Set;
@@ -34,21 +34,22 @@ final class OpenAiChat implements ChatApi {
   private static final String CACHE_MARK = "\"prompt_cache_breakpoint\":" + EXPLICIT;
 
   private static final JsonFields REPLY = new JsonFields();
-private static final Field ERROR = REPLY.add("error");
-private static final Field MODEL = REPLY.add("model");
-private static final Field TIER = REPLY.add("service_tier");
-private static final Field CHOICE = REPLY.add("choices.0");
-private static final Field CHOICE_ERROR = REPLY.add("choices.0.error");
-private static final Field FINISH_REASON = REPLY.add("choices.0.finish_reason");
-private static final Field CONTENT = REPLY.add("choices.0.message.content");
-private static final Field REFUSAL = REPLY.add("choices.0.message.refusal");
-private static final Field REASONING = REPLY.add("choices.0.message.reasoning");
-private static final Field REASONING_CONTENT = REPLY.add("choices.0.message.reasoning_content");
-private static final Field WRITTEN_TOKENS = REPLY.add("usage.completion_tokens");
-private static final Field REASONING_TOKENS = REPLY.add("usage.completion_tokens_details.reasoning_tokens");
-private static final UsageFields USAGE = new UsageFields(REPLY, "usage.");
+  private static final Field ERROR = REPLY.add("error");
+  private static final Field MODEL = REPLY.add("model");
+  private static final Field TIER = REPLY.add("service_tier");
+  private static final Field CHOICE = REPLY.add("choices.0");
+  private static final Field CHOICE_ERROR = REPLY.add("choices.0.error");
+  private static final Field FINISH_REASON = REPLY.add("choices.0.finish_reason");
+  private static final Field CONTENT = REPLY.add("choices.0.message.content");
+  private static final Field REFUSAL = REPLY.add("choices.0.message.refusal");
+  private static final Field REASONING = REPLY.add("choices.0.message.reasoning");
+  private static final Field REASONING_CONTENT = REPLY.add("choices.0.message.reasoning_content");
+  private static final Field WRITTEN_TOKENS = REPLY.add("usage.completion_tokens");
+  private static final Field REASONING_TOKENS =
+      REPLY.add("usage.completion_tokens_details.reasoning_tokens");
+  private static final UsageFields USAGE = new UsageFields(REPLY, "usage.");
 
-private final Model model;
+  private final Model model;
   private final Dialect dialect;
   private final JsonNode parameters;
 
@@ -113,17 +114,29 @@ private final Model model;
 
   @Override
   public @Nullable Completion read(byte[] body, long estimatedInput) {
-JsonFields.Values reply = REPLY.read(body);
-JsonNode choiceError = reply.get(CHOICE_ERROR);
-if (!reply.get(CHOICE).isObject() || !(choiceError.isMissingNode() || choiceError.isNull()) || reply.get(ERROR).isObject()) { return null; }
-String written = Completion.text(reply.get(CONTENT));
-int thoughtLength = reply.get(REASONING_CONTENT).asText("").length() + reply.get(REASONING).asText("").length();
-TokenUsage usage = USAGE.read(reply, estimatedInput, Math.ceilDiv(written.length() + thoughtLength, Bodies.BYTES_PER_TOKEN));
-return new Completion(written,
- reply.get(REFUSAL).asText("").isEmpty() ? Completion.ending(reply.get(FINISH_REASON).asText("")) : Completion.Ending.REFUSED,
- thoughtLength > 0 || Bodies.count(reply.get(REASONING_TOKENS)) > 0,
- Bodies.count(reply.get(WRITTEN_TOKENS)),
- reply.get(TIER).asText().equals("flex") ? usage.in(Tier.FLEX) : usage,
- reply.get(MODEL).asText(""));
+    JsonFields.Values reply = REPLY.read(body);
+    JsonNode choiceError = reply.get(CHOICE_ERROR);
+    if (!reply.get(CHOICE).isObject()
+        || !(choiceError.isMissingNode() || choiceError.isNull())
+        || reply.get(ERROR).isObject()) {
+      return null;
+    }
+    String written = Completion.text(reply.get(CONTENT));
+    int thoughtLength =
+        reply.get(REASONING_CONTENT).asText("").length() + reply.get(REASONING).asText("").length();
+    TokenUsage usage =
+        USAGE.read(
+            reply,
+            estimatedInput,
+            Math.ceilDiv(written.length() + thoughtLength, Bodies.BYTES_PER_TOKEN));
+    return new Completion(
+        written,
+        reply.get(REFUSAL).asText("").isEmpty()
+            ? Completion.ending(reply.get(FINISH_REASON).asText(""))
+            : Completion.Ending.REFUSED,
+        thoughtLength > 0 || Bodies.count(reply.get(REASONING_TOKENS)) > 0,
+        Bodies.count(reply.get(WRITTEN_TOKENS)),
+        reply.get(TIER).asText().equals("flex") ? usage.in(Tier.FLEX) : usage,
+        reply.get(MODEL).asText(""));
   }
 }

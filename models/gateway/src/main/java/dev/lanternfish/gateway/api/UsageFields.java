@@ -2,8 +2,8 @@ package dev.lanternfish.gateway.api;
 
 import static dev.lanternfish.gateway.api.Bodies.count;
 
-import dev.lanternfish.gateway.provider.TokenUsage;
 import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.provider.TokenUsage;
 
 /** The counts of tokens in OpenAI's replies, and in those that imitate them. */
 final class UsageFields {
@@ -44,6 +44,11 @@ final class UsageFields {
     long read = Math.min(in, count(reply.get(cached)));
     long written = Math.max(count(reply.get(cacheWrite)), count(reply.get(liteLlmCacheWrite)));
     return new TokenUsage(
-        in, read, Math.min(written, in - read), out > 0 ? out : estimatedOutput, Tier.STANDARD, reported);
+        in,
+        read,
+        Math.min(written, in - read),
+        out > 0 ? out : estimatedOutput,
+        Tier.STANDARD,
+        reported);
   }
 }

@@ -5,9 +5,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.gateway.provider.Outcome;
@@ -30,8 +27,8 @@ final class Vectors {
           .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
           .build();
   private static final JsonFields COUNTS = new JsonFields();
-private static final UsageFields USAGE = new UsageFields(COUNTS, "");
-private static final AnswerShape SHAPE = new AnswerShape.Vector();
+  private static final UsageFields USAGE = new UsageFields(COUNTS, "");
+  private static final AnswerShape SHAPE = new AnswerShape.Vector();
   private static final byte[] NOTHING = new byte[0];
   private static final Result NO_DIRECTION =
       new Result.Failure(Reason.OFF_SCHEMA, "the embedding is all zeros, or is not all numbers");

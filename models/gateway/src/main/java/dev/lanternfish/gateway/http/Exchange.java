@@ -140,6 +140,17 @@ public final class Exchange {
     return wanted && timedOut == null;
   }
 
+  /** The identity's hash would cost each request a call into the JVM. */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(sentAt);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other;
+  }
+
   private void hangUp() {
     Runnable once = hangUp;
     hangUp = () -> {};

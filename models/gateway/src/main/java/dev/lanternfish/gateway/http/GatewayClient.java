@@ -114,7 +114,7 @@ public final class GatewayClient implements AutoCloseable {
 
   /** Does once what makes a JVM's first request slow. */
   public static void rehearse() {
-    Http2Codec.rehearse();
+    Http2Connection.rehearse();
   }
 
   /** Whether a request can be written now. Opens connections ahead for so many that are waiting. */

@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.net.Transport;
 import io.netty.buffer.ByteBuf;
@@ -9,19 +10,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.netty.util.concurrent.Future;
@@ -39,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * that are hung up on are reset at a pace that servers tolerate. If more wait and nobody needs the
  * connection, it is closed instead, which ends them all at once.
  */
-final class Http2Connection extends Http2EventAdapter implements Connection {
+final class Http2Connection extends Http2FrameAdapter implements Connection {
   /**
    * For the connection. Each stream keeps the default 64 kB until the {@link ReplyRoom} admits it.
    */
@@ -53,6 +49,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   private static final long RESET_RETRY_MILLIS = 50;
   private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+
+  private static final String INVALID = "the reply is not valid HTTP/2";
 
   private static final class Stream {
     final Exchange exchange;
@@ -73,9 +71,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private final Channel channel;
   private final Pool pool;
   private final Promise<Connection> opened;
-  private final DefaultHttp2Connection state = new DefaultHttp2Connection(false);
-  private final Http2ConnectionHandler codec;
-  private final ChannelHandlerContext context;
+  private final Http2Writer<Exchange> writer;
   private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
   private final Pings pings;
   private final ResetAllowance resets = new ResetAllowance();
@@ -92,7 +88,14 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private Future<?> restEnd;
   private long restNanos;
 
-  private long unwrittenBytes;
+  private int lastStream = 1;
+  private long mostStreams = Integer.MAX_VALUE;
+  private int receivedBytes;
+
+  /** Whether what is being read has freed a slot. */
+  private boolean freed;
+
+  private boolean goneAway;
   private long idleSince = System.nanoTime();
   private String closeCause = "the connection was closed";
 
@@ -102,71 +105,59 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     this.opened = opened;
     pings = new Pings(pool.habits().pingSpacing(), System.nanoTime());
     restEnd = channel.newSucceededFuture();
-    // The default distributor keeps a priority tree, which costs time with thousands of streams.
-    state
-        .remote()
-        .flowController(
-            new DefaultHttp2RemoteFlowController(state, new UniformStreamByteDistributor(state)));
-    state.addListener(this);
-    codec = Http2Codec.of(state, this, Http2Settings.defaultSettings().pushEnabled(false));
-    channel.pipeline().addLast(codec, new Lifecycle());
-    context = channel.pipeline().context(codec);
+    writer = new Http2Writer<>(channel, this::written);
+    channel.pipeline().addLast(new Http2Reader(this, this::invalid), new Lifecycle());
+    writer.preface(Http2Settings.defaultSettings().pushEnabled(false));
+  }
+
+  /** Writes one request to nowhere, which loads the codec's classes. */
+  static void rehearse() {
+    var channel = new EmbeddedChannel(new Http2Reader(new Http2FrameAdapter(), _ -> {}));
+    var writer = new Http2Writer<String>(channel, _ -> {});
+    writer.request(1, new DefaultHttp2Headers(false).method("POST").path("/"), new byte[1], "");
+    writer.flush();
+    channel.finishAndReleaseAll();
   }
 
   /** The connection is open once the gateway's SETTINGS have named its stream cap. */
   static void install(Channel channel, Pool pool, Promise<Connection> opened) {
-    new Http2Connection(channel, pool, opened).channel.flush();
+    new Http2Connection(channel, pool, opened).flush();
   }
 
   @Override
   public int freeSlots() {
-    if (retired
-        || state.goAwayReceived()
-        || !channel.isActive()
-        || state.local().lastStreamCreated() >= LAST_STREAM_ID) {
+    if (retired || goneAway || !channel.isActive() || lastStream >= LAST_STREAM_ID) {
       return 0;
     }
-    return Math.max(0, state.local().maxActiveStreams() - state.local().numActiveStreams());
+    long free = mostStreams - streams.size();
+    for (int id : writer.unfinishedStreams()) {
+      free -= streams.containsKey(id) ? 0 : 1;
+    }
+    return Math.clamp(free, 0, Integer.MAX_VALUE);
   }
 
   @Override
   public boolean writable() {
-    return channel.isWritable()
-        && state.remote().flowController().windowSize(state.connectionStream()) > unwrittenBytes
-        && silentNanos(System.nanoTime()) < PAUSE_AFTER_SILENCE;
+    return writer.isWritable() && silentNanos(System.nanoTime()) < PAUSE_AFTER_SILENCE;
   }
 
   @Override
   public void send(Target target, Post post, Exchange exchange) {
-    byte[] body = post.body();
-    int id = state.local().incrementAndGetNextStreamId();
+    lastStream += 2;
+    int id = lastStream;
     streams.put(id, new Stream(exchange));
     exchange.onHangUp(() -> hangUp(id));
     shared = streams.size() > 1;
-    Http2Headers headers =
-        new DefaultHttp2Headers(false, 8)
-            .method(HttpMethod.POST.asciiName())
-            .scheme(target.scheme)
-            .authority(target.authority)
-            .path(target.path(post))
-            .add(HttpHeaderNames.CONTENT_TYPE, target.contentType)
-            .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-    target.headers.forEach(headers::add);
-    unwrittenBytes += body.length;
-    codec.encoder().writeHeaders(context, id, headers, 0, false, context.newPromise());
-    // Flow control can hold the body back, so only a PING after its last byte proves anything.
-    codec
-        .encoder()
-        .writeData(context, id, Unpooled.wrappedBuffer(body), 0, true, context.newPromise())
-        .addListener(
-            written -> {
-              unwrittenBytes -= body.length;
-              if (channel.isActive()) {
-                pings.written(exchange);
-              } else {
-                exchange.arrive();
-              }
-            });
+    writer.request(id, target.http2Headers(post), post.body(), exchange);
+  }
+
+  /** Flow control can hold a body back, so only a PING after its last byte proves anything. */
+  private void written(Exchange exchange) {
+    if (channel.isActive()) {
+      pings.written(exchange);
+    } else {
+      exchange.arrive();
+    }
   }
 
   /**
@@ -199,8 +190,9 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     while (!hungUp.isEmpty() && channel.isActive() && resets.tryTake(now, alone)) {
       int id = hungUp.getFirst();
       Stream stream = requireNonNull(forget(id));
-      codec.resetStream(context, id, Http2Error.CANCEL.code(), context.newPromise());
-      channel.flush();
+      writer.reset(id, Http2Error.CANCEL);
+      writer.flush();
+      slotsFreed();
       stream.exchange.end();
     }
     if (!hungUp.isEmpty() && !resetScheduled && channel.isActive()) {
@@ -218,8 +210,13 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     }
   }
 
+  private void slotsFreed() {
+    idleSince = System.nanoTime();
+    pool.freed(this);
+  }
+
   private boolean isProven() {
-    return unwrittenBytes == 0 && !pings.isOpen() && !pings.isWanted();
+    return writer.hasWrittenAll() && !pings.isOpen() && !pings.isWanted();
   }
 
   private @Nullable Stream forget(int id) {
@@ -250,20 +247,20 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public void flush() {
-    channel.flush();
+    writer.flush();
   }
 
   private void ping(long number) {
     lastPingAt = System.nanoTime();
-    codec.encoder().writePing(context, false, number, context.newPromise());
-    channel.flush();
+    writer.ping(number);
+    writer.flush();
     channel.config().setAutoRead(true);
   }
 
   @Override
   public boolean poll() {
     pings.sendIfDue(System.nanoTime(), this::ping);
-    return unwrittenBytes > 0 || pings.isWanted();
+    return !writer.hasWrittenAll() || pings.isWanted();
   }
 
   @Override
@@ -285,12 +282,24 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   @Override
   public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings)
       throws Http2Exception {
+    writer.accept(settings);
+    mostStreams = requireNonNullElse(settings.maxConcurrentStreams(), mostStreams);
     if (opened.isDone()) {
       pool.freed(this);
       return;
     }
-    state.local().flowController().incrementWindowSize(state.connectionStream(), RECEIVE_WINDOW);
+    writer.grant(0, RECEIVE_WINDOW);
     opened.trySuccess(this);
+  }
+
+  @Override
+  public void onWindowUpdateRead(ChannelHandlerContext context, int id, int bytes) {
+    writer.granted(id, bytes);
+  }
+
+  @Override
+  public void onPingRead(ChannelHandlerContext context, long number) throws Http2Exception {
+    writer.answerPing(number);
   }
 
   @Override
@@ -308,6 +317,12 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
       boolean exclusive,
       int padding,
       boolean last) {
+    onHeadersRead(context, id, headers, padding, last);
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext context, int id, Http2Headers headers, int padding, boolean last) {
     Stream stream = streams.get(id);
     if (stream != null && headers.status() != null) {
       stream.headers = headers;
@@ -321,6 +336,11 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   public int onDataRead(
       ChannelHandlerContext context, int id, ByteBuf data, int padding, boolean last) {
     int consumed = data.readableBytes() + padding;
+    receivedBytes += consumed;
+    if (receivedBytes >= RECEIVE_WINDOW / 2) {
+      writer.grant(0, receivedBytes);
+      receivedBytes = 0;
+    }
     Stream stream = streams.get(id);
     if (stream == null) {
       return consumed;
@@ -328,13 +348,17 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     boolean discarded = !hungUp.isEmpty() && hungUp.contains(id);
     int before = stream.body == null ? 0 : stream.body.size();
     if (!discarded && before + data.readableBytes() > stream.exchange.maxReplyBytes) {
+      if (last) {
+        end(id);
+      }
       stream.exchange.fail(Reply.TOO_LARGE);
     } else if (last) {
       finish(id, stream, data);
-    } else if (!discarded) {
-      ReplyBody body = body(id, stream);
-      body.add(data);
-      return body.isWaiting() ? 0 : consumed;
+    } else if (discarded) {
+      writer.grant(id, consumed);
+    } else {
+      body(id, stream).add(data);
+      writer.grant(id, padding);
     }
     return consumed;
   }
@@ -352,25 +376,39 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   }
 
   private void widen(int id, int bytes) {
-    if (state.stream(id) instanceof Http2Stream stream) {
-      try {
-        state.local().flowController().incrementWindowSize(stream, bytes);
-        channel.flush();
-      } catch (Http2Exception e) {
-        channel.pipeline().fireExceptionCaught(e);
-      }
+    if (streams.containsKey(id)) {
+      writer.grant(id, Math.min(bytes, RECEIVE_WINDOW));
+      writer.flush();
+    }
+  }
+
+  /** The gateway has ended the stream. */
+  private @Nullable Stream end(int id) {
+    freed |= streams.containsKey(id);
+    return forget(id);
+  }
+
+  private void invalid(int id) {
+    if (streams.get(id) instanceof Stream stream) {
+      stream.exchange.fail(INVALID);
     }
   }
 
   private void finish(int id, Stream stream, ByteBuf tail) {
     Http2Headers headers = stream.headers;
-    Integer status = headers == null ? null : headers.getInt(":status");
+    boolean discarded = !hungUp.isEmpty() && hungUp.contains(id);
+    byte[] body = stream.body == null ? ByteBufUtil.getBytes(tail) : stream.body.finish(tail);
+    end(id);
+    Integer status =
+        headers == null ? null : headers.getInt(Http2Headers.PseudoHeaderName.STATUS.value());
     if (headers == null || status == null) {
       stream.exchange.fail("the reply has no status");
       return;
     }
-    byte[] body = stream.body == null ? ByteBufUtil.getBytes(tail) : stream.body.finish(tail);
-    forget(id);
+    if (!discarded && headers.getInt(HttpHeaderNames.CONTENT_LENGTH, body.length) != body.length) {
+      stream.exchange.fail(INVALID);
+      return;
+    }
     answered = true;
     pool.habits().saw(headers::get);
     pool.replied(this, status);
@@ -381,7 +419,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public void onRstStreamRead(ChannelHandlerContext context, int id, long code) {
-    Stream stream = forget(id);
+    writer.drop(id);
+    Stream stream = end(id);
     if (stream == null) {
       return;
     }
@@ -392,25 +431,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     }
   }
 
-  @Override
-  public void onStreamClosed(Http2Stream closed) {
-    idleSince = System.nanoTime();
-    Stream stream = forget(closed.id());
-    if (stream != null) {
-      if (state.goAwayReceived() && closed.id() > state.local().lastStreamKnownByPeer()) {
-        stream.exchange.turnAway();
-      } else if (channel.isActive()) {
-        stream.exchange.fail("the reply is not valid HTTP/2");
-      } else {
-        lose(stream);
-      }
-    }
-    pool.freed(this);
-  }
-
   /** A request that was alone on the connection may be why it ended. */
   private void lose(Stream stream) {
-    stream.discard();
     if (shared || closedByUs) {
       stream.exchange.lose(closeCause);
     } else {
@@ -423,12 +445,24 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     if (code == Http2Error.ENHANCE_YOUR_CALM.code()) {
       pool.habits().toldToCalmDown(pings.leastSpacing());
     }
+    goneAway = true;
+    for (int id : List.copyOf(streams.keySet())) {
+      if (id > lastId && end(id) instanceof Stream disowned) {
+        writer.drop(id);
+        disowned.exchange.turnAway();
+      }
+    }
   }
 
   private final class Lifecycle extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      if (state.goAwayReceived() && streams.isEmpty()) {
+      writer.flush();
+      if (freed) {
+        freed = false;
+        slotsFreed();
+      }
+      if (goneAway && streams.isEmpty()) {
         Connector.reset(channel);
       }
       rest();
@@ -437,6 +471,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
+      // Not at once, since the channel may be in the middle of a flush.
+      channel.eventLoop().execute(writer::flush);
       pool.unblocked();
     }
 
@@ -450,8 +486,13 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     public void channelInactive(ChannelHandlerContext context) {
       opened.tryFailure(new IOException("it did not speak HTTP/2: " + closeCause));
       pool.closed(Http2Connection.this, !answered && !closedByUs);
+      writer.closed();
       pings.closed(System.nanoTime());
-      List.copyOf(streams.values()).forEach(Http2Connection.this::lose);
+      for (int id : List.copyOf(streams.keySet())) {
+        if (forget(id) instanceof Stream stream) {
+          lose(stream);
+        }
+      }
     }
   }
 }

@@ -1,6 +1,10 @@
 package dev.lanternfish.gateway.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.net.URI;
 import java.util.HashMap;
@@ -19,6 +23,7 @@ public final class Target {
 
   private final URI base;
   private final Map<String, AsciiString> paths = new HashMap<>();
+  private final Map<String, Http2Headers> http2Headers = new HashMap<>();
 
   Target(URI url, Map<AsciiString, AsciiString> headers) {
     this(url, headers, HttpHeaderValues.APPLICATION_JSON, _ -> {});
@@ -39,6 +44,25 @@ public final class Target {
 
   AsciiString path(Post post) {
     return paths.computeIfAbsent(post.operation(), this::join);
+  }
+
+  /** They are changed by the next call. */
+  Http2Headers http2Headers(Post post) {
+    return http2Headers
+        .computeIfAbsent(post.operation(), this::commonHeaders)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, post.body().length);
+  }
+
+  private Http2Headers commonHeaders(String operation) {
+    Http2Headers all =
+        new DefaultHttp2Headers(false)
+            .method(HttpMethod.POST.asciiName())
+            .scheme(scheme)
+            .authority(authority)
+            .path(join(operation))
+            .add(HttpHeaderNames.CONTENT_TYPE, contentType);
+    headers.forEach(all::add);
+    return all;
   }
 
   /** Any thread. The operation may have a query of its own. */
