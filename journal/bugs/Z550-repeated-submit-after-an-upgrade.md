@@ -1,5 +1,5 @@
 # Z550. After an upgrade, a repeated `SUBMIT` fails if the session set a `search_path` that needs quotes
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the operator's tools
 Test: `JobsAcrossChangesTest.aSubmitRepeatsAnEarlierReleasesUnderAQuotedSearchPath`
 
@@ -9,4 +9,4 @@ The paths `sales, public` and `public` pass, and so does the repeat under the ol
 `JobDefinition.isRepeatedBy` compares the stored texts when `meanings` is null. The old releases stored `$user, public`, and this one stores the quotes. The finder suggests comparing `SearchPath.schemas(...)` of both.
 The test rewrites a job's definition into the old form, and runs no old release.
 
-It was found too late, and no fix was tried.
+**Fix.** As suggested: the two paths are compared as lists of names.

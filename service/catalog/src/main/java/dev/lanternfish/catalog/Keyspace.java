@@ -41,7 +41,7 @@ public record Keyspace<T>(String noun, Class<T> type, SqlState missing, SqlState
     return new SqlException(duplicate, noun + " \"" + name + "\" already exists");
   }
 
-  String key(String name) {
+  public String key(String name) {
     return noun + "/" + name;
   }
 }

@@ -3,7 +3,7 @@ package dev.lanternfish.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.Bootstrap;
-import dev.lanternfish.catalog.Upgrade;
+import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalogs;

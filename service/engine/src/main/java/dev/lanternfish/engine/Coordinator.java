@@ -28,17 +28,16 @@ import dev.lanternfish.engine.job.JobBatches;
 import dev.lanternfish.engine.job.JobMeters;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
-import dev.lanternfish.engine.job.OldJobs;
 import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Erasures;
-import dev.lanternfish.engine.query.OldDefinitions;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StagedGenerations;
 import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.engine.system.BuiltInCatalog;
+import dev.lanternfish.engine.upgrade.LastSteps;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.pgwire.Authenticator;
@@ -182,7 +181,8 @@ public final class Coordinator implements Backend, AutoCloseable {
       // A store that is full can still be read. Each clean-up tries again.
       LOG.warn("What this coordinator reads is kept only while it answers: {}", e.getMessage());
     }
-    OldJobs.pinTheirPast(services);
+    var upgrade = new LastSteps(services);
+    upgrade.pinWhatJobsRead();
     lostCommits.settle();
     tasks.add(new Periodic("settle-lost-commits", LIMIT_INTERVAL, lostCommits::settle));
     tasks.add(new Periodic("run-jobs", Jobs.INTERVAL, jobs::reconcile));
@@ -208,8 +208,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(
         new Periodic("merge-files", AutoOptimizer.INTERVAL, new AutoOptimizer(services)::runRound));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
-    Thread.ofVirtual().name("note-old-drops").start(() -> OldJobs.noteTheirDrops(services));
-    Thread.ofVirtual().name("complete-definitions").start(() -> OldDefinitions.complete(services));
+    Thread.ofVirtual().name("finish-upgrade").start(upgrade::take);
   }
 
   @Override
@@ -360,10 +359,8 @@ public final class Coordinator implements Backend, AutoCloseable {
       new ProxyStore(services.storage().store())
           .collect(services.catalog(), ViewFiles::keptByViews);
     }
-    OldJobs.pinTheirPast(services);
-    OldJobs.noteTheirDrops(services);
+    new LastSteps(services).take();
     // On every coordinator, since it also renews the pin on what its own statements read.
     services.tables().collectGarbage();
-    OldDefinitions.complete(services);
   }
 }

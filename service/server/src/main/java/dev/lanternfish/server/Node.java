@@ -4,7 +4,7 @@ import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallRehearsal;
 import dev.lanternfish.calls.CallService;
 import dev.lanternfish.catalog.ModelEntry;
-import dev.lanternfish.catalog.Upgrade;
+import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.node.ControlPlane;

@@ -7,7 +7,7 @@ import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.catalog.CatalogView;
-import dev.lanternfish.catalog.Upgrade;
+import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;

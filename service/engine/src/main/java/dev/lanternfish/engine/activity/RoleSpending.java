@@ -4,7 +4,6 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.catalog.RoleEntry;
-import dev.lanternfish.core.model.CallStats;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.Map;
@@ -60,23 +59,8 @@ record RoleSpending(Key of, Map<Long, Double> spent, Map<Long, Double> ceilings)
     }
   }
 
-  /** On the day of an upgrade from format 1, a user has only a {@link UsageEntry} so far. */
   static RoleSpending read(CatalogView catalog, Key key) {
-    return catalog
-        .get(KEYSPACE, key.path())
-        .orElseGet(
-            () -> {
-              double earlier =
-                  key.id() != 0 || key.monthly()
-                      ? 0
-                      : UsageEntry.read(catalog, key.day(), key.role(), 0)
-                          .byModel()
-                          .values()
-                          .stream()
-                          .mapToDouble(CallStats::cost)
-                          .sum();
-              return new RoleSpending(key, earlier == 0 ? Map.of() : Map.of(0L, earlier), Map.of());
-            });
+    return catalog.get(KEYSPACE, key.path()).orElse(new RoleSpending(key, Map.of(), Map.of()));
   }
 
   void write(CatalogView catalog) {

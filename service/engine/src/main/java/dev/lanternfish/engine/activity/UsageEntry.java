@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.activity;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.model.CallStats;
@@ -15,7 +14,6 @@ import java.util.TreeMap;
  * @param salt the user's, which tells them from others who had the name
  * @param byProcess each one's spending, by model
  */
-@JsonIgnoreProperties("ceilings") // Format 1 kept reservations here.
 public record UsageEntry(
     LocalDate day, String user, long salt, Map<Long, Map<String, CallStats>> byProcess) {
   static final Keyspace<UsageEntry> KEYSPACE = Keyspace.of("usage", UsageEntry.class);

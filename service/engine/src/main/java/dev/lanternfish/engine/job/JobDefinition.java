@@ -60,7 +60,7 @@ public record JobDefinition(
     @Nullable ResolvedNames meanings,
     @Nullable Moves moves,
     @Nullable Duration deadline) {
-  static final Keyspace<JobDefinition> KEYSPACE =
+  public static final Keyspace<JobDefinition> KEYSPACE =
       Keyspace.of("job-definition", JobDefinition.class);
 
   /** The version of a schedule's template, and of a run that could not start. */
@@ -94,7 +94,7 @@ public record JobDefinition(
     return (DataStatement) SqlParser.parse(sql).getFirst();
   }
 
-  boolean hasSnapshot() {
+  public boolean hasSnapshot() {
     return catalogVersion != NO_SNAPSHOT;
   }
 
@@ -181,7 +181,7 @@ public record JobDefinition(
         && Objects.equals(deadline, other.deadline)
         && settings.timeZone().getRules().equals(other.settings.timeZone().getRules())
         && (meanings == null
-            ? settings.get(Setting.SEARCH_PATH).equals(other.settings.get(Setting.SEARCH_PATH))
+            ? settings.searchPath("$user").equals(other.settings.searchPath("$user"))
             : meanings.holdFor(
                 requireNonNull(requireNonNull(other.meanings).searchPath()),
                 SchemaEntry.temporary(other.processId),
@@ -212,7 +212,7 @@ public record JobDefinition(
   }
 
   /** The same with the roles, grants and models with which it passed at SUBMIT. */
-  void checkAsSubmitted(Services services, JobEntry job, SqlTransaction trial) {
+  public void checkAsSubmitted(Services services, JobEntry job, SqlTransaction trial) {
     CatalogSnapshot then = services.catalog().snapshotAt(catalogVersion);
     var tracked = new TrackedStatement(job.user(), sql);
     var _ = check(services, job.name(), job.user(), trial, tracked, () -> then);

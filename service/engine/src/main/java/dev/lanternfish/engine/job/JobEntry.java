@@ -47,7 +47,7 @@ public record JobEntry(
   /** Stands for an epoch in the accounts of the job's batches, which belong to no one run. */
   static final long BATCHES = -1;
 
-  static final Keyspace<JobEntry> KEYSPACE = Keyspace.of("job", JobEntry.class);
+  public static final Keyspace<JobEntry> KEYSPACE = Keyspace.of("job", JobEntry.class);
 
   public enum State {
     RUNNING,

@@ -76,7 +76,7 @@ public final class StatementCatalog implements BinderCatalog {
     this.inOthersView = inOthersView;
   }
 
-  StatementCatalog enter(RelationEntry entry) {
+  public StatementCatalog enter(RelationEntry entry) {
     String owner = entry.access().owner();
     Principal user = scope.viewer().principal();
     boolean trusted =

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
@@ -269,6 +270,7 @@ class JobEndingsTest {
       await().until(() -> wasLast.test("unchanged"));
       assertThat(wasLast).rejects("changed");
     }
+    await().until(() -> node.catalog.snapshot().get(Upgrade.UNFINISHED, Boolean.class).isEmpty());
   }
 
   private void storeAsTheEarlierReleaseDid() {
@@ -279,6 +281,7 @@ class JobEndingsTest {
               node.catalog.cached().get("pin/job/rescue", Retention.Pin.class).orElseThrow();
           catalog.add(
               Change.NONE.put("pin/job/rescue", new Retention.Pin(pin.version(), pin.folders())));
+          catalog.add(Change.NONE.put(Upgrade.UNFINISHED, true));
         };
     node.catalog.commit(asItWasStored::changeOf);
   }

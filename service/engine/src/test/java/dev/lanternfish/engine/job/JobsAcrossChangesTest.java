@@ -11,7 +11,6 @@ import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.engine.session.LocalSession;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -238,7 +237,6 @@ class JobsAcrossChangesTest {
   }
 
   @Test
-  @KnownBug("Z550")
   void aSubmitRepeatsAnEarlierReleasesUnderAQuotedSearchPath() throws Exception {
     bo.query("SET search_path = \"$user\", public");
     bo.query(SUBMIT + SERIES);

@@ -10,6 +10,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
@@ -114,7 +115,7 @@ class ViewColumnsTest {
         draft ->
             recorded.forEach(
                 entry -> draft.put(Keyspace.RELATIONS, entry.key(), asReleased(entry)));
-    catalog.commit(forget::changeOf);
+    catalog.commit(latest -> forget.changeOf(latest).put(Upgrade.UNFINISHED, true));
 
     cluster.nodes().down();
     cluster.nodes().up();

@@ -37,7 +37,7 @@ class LayersTest {
   void theEngineHasLayers() {
     checkTopDown(
         "dev.lanternfish.engine",
-        "system session admin explain copy job batch write ddl access query proxy prepare activity audit metrics coordination");
+        "upgrade system session admin explain copy job batch write ddl access query proxy prepare activity audit metrics coordination");
   }
 
   @Test

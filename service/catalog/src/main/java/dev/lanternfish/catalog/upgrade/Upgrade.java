@@ -1,6 +1,7 @@
-package dev.lanternfish.catalog;
+package dev.lanternfish.catalog.upgrade;
 
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Migration;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.Tables;
@@ -13,10 +14,15 @@ import java.util.List;
  * records may no longer fit them.
  */
 public final class Upgrade {
+  /** This key stands until a coordinator has taken the last steps, which need to bind SQL. */
+  public static final String UNFINISHED = "upgrade/unfinished";
+
   private static final List<Migration> TO_FORMAT_2 =
       List.of(Retention::upgrade, ModelUpgrade::changeOf);
 
-  private static final List<Migration> TO_FORMAT_3 = List.of(ErasureUpgrade::changeOf);
+  private static final List<Migration> TO_FORMAT_3 =
+      List.of(
+          ErasureUpgrade::changeOf, UsageUpgrade::changeOf, _ -> Change.NONE.put(UNFINISHED, true));
 
   public static final Migration STEPS =
       Migration.of(List.of(Migration.toFormat(2, TO_FORMAT_2), Migration.toFormat(3, TO_FORMAT_3)));

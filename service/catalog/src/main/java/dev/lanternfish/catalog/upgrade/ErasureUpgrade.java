@@ -1,4 +1,4 @@
-package dev.lanternfish.catalog;
+package dev.lanternfish.catalog.upgrade;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.store.catalog.CatalogSnapshot;

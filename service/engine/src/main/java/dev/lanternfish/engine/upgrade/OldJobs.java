@@ -1,8 +1,10 @@
-package dev.lanternfish.engine.job;
+package dev.lanternfish.engine.upgrade;
 
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.engine.job.JobDefinition;
+import dev.lanternfish.engine.job.JobEntry;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.tables.Retention;
@@ -12,38 +14,42 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Adds to the pins of an earlier release's jobs what that did not record. */
-public final class OldJobs {
+final class OldJobs {
   private static final Logger LOG = LoggerFactory.getLogger(OldJobs.class);
 
   private OldJobs() {}
 
-  /** Call it before anything is collected. It leaves for a later call what it cannot bind now. */
-  public static void pinTheirPast(Services services) {
-    unfinished(services)
-        .forEach(
-            (job, old) -> {
-              if (SqlParser.words(old.sql()).contains("system_time")) {
-                try {
-                  pin(services, job, old);
-                } catch (SqlException e) {
-                  LOG.warn(
-                      "What job {} reads as of a time may not be kept: {}",
-                      job.name(),
-                      e.getMessage());
-                }
-              }
-            });
+  /** Returns false if a job cannot be bound now. */
+  static boolean pinTheirPast(Services services) {
+    boolean done = true;
+    for (var job : unfinished(services).entrySet()) {
+      if (SqlParser.words(job.getValue().sql()).contains("system_time")) {
+        try {
+          pin(services, job.getKey(), job.getValue());
+        } catch (SqlException e) {
+          LOG.warn(
+              "What job {} reads as of a time may not be kept: {}",
+              job.getKey().name(),
+              e.getMessage());
+          done = false;
+        }
+      }
+    }
+    return done;
   }
 
   /**
    * Notes what their dropped tables last held. It may read a day of the log, before that is pruned.
+   * Returns false if that failed.
    */
-  public static void noteTheirDrops(Services services) {
+  static boolean noteTheirDrops(Services services) {
     try {
       Retention.noteEarlierDrops(
           services.catalog(), unfinished(services).keySet().stream().map(JobEntry::name).toList());
+      return true;
     } catch (SqlException e) {
       LOG.warn("What the dropped tables of earlier jobs held is not yet known: {}", e.getMessage());
+      return false;
     }
   }
 

@@ -1,4 +1,4 @@
-package dev.lanternfish.engine.query;
+package dev.lanternfish.engine.upgrade;
 
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
@@ -10,6 +10,12 @@ import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.query.Caller;
+import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.query.ResolvedNameLog;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.BoundStatement;
@@ -32,25 +38,30 @@ import org.slf4j.LoggerFactory;
  * Records what an earlier release did not of its views and functions: the columns of the files that
  * a view reads, as they are now, and the overload that each call means.
  */
-public final class OldDefinitions {
+final class OldDefinitions {
   private static final Logger LOG = LoggerFactory.getLogger(OldDefinitions.class);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private OldDefinitions() {}
 
-  /** Leaves for a later call whatever cannot be bound now, such as a view of a missing file. */
-  public static void complete(Services services) {
+  /** Returns false if one cannot be bound now, such as a view of a missing file. */
+  static boolean complete(Services services) {
+    boolean done = true;
     for (RelationEntry entry :
         new CatalogView(services.catalog().cached()).list(Keyspace.RELATIONS)) {
       if (entry.query().orElse(null) instanceof RelationEntry.View old
           && (old.lacksCalls() || lacksFiles(entry, old))) {
         try {
-          replace(services, entry, old, completed(services, entry, old));
+          RelationEntry.View view = completed(services, entry, old);
+          replace(services, entry, old, view);
+          done &= entry.materialized().isEmpty() || !lacksFiles(entry, view);
         } catch (SqlException e) {
           LOG.warn("What {} uses is not yet recorded: {}", entry.qualifiedName(), e.getMessage());
+          done = false;
         }
       }
     }
+    return done;
   }
 
   private static boolean lacksFiles(RelationEntry entry, RelationEntry.View view) {

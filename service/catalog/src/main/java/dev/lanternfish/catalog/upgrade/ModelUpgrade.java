@@ -1,7 +1,8 @@
-package dev.lanternfish.catalog;
+package dev.lanternfish.catalog.upgrade;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;

@@ -1,0 +1,41 @@
+package dev.lanternfish.engine.upgrade;
+
+import dev.lanternfish.catalog.upgrade.Upgrade;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.store.catalog.Change;
+
+/**
+ * Ends an {@link Upgrade} with the steps that bind SQL or read users' files. Those can fail for a
+ * while, so they are repeated until all have succeeded, and then never run again.
+ */
+public final class LastSteps {
+  private final Services services;
+
+  public LastSteps(Services services) {
+    this.services = services;
+  }
+
+  /** The quick step that must come before a job runs. */
+  public void pinWhatJobsRead() {
+    if (isUnfinished()) {
+      OldJobs.pinTheirPast(services);
+    }
+  }
+
+  /** Call it before anything is collected. */
+  public void take() {
+    if (!isUnfinished()) {
+      return;
+    }
+    boolean done = OldJobs.pinTheirPast(services);
+    done &= OldJobs.noteTheirDrops(services);
+    done &= OldDefinitions.complete(services);
+    if (done) {
+      services.catalog().commit(_ -> Change.NONE.delete(Upgrade.UNFINISHED));
+    }
+  }
+
+  private boolean isUnfinished() {
+    return services.catalog().cached().get(Upgrade.UNFINISHED, Boolean.class).isPresent();
+  }
+}
