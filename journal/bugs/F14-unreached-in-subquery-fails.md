@@ -1,7 +1,7 @@
 # F14. An `IN` subquery that no row reaches still fails the statement
 Status: open
 Found by: an independent tester (a model), while reproducing a reviewer's suspicions
-Test: `CornersTest.anInSubqueryThatNoRowOfAJoinReachesRaisesNoError`, `CornersTest.norDoesOneInsideASubqueryThatHasNoRow`; the fixed part: `SpreadTest.anInSubqueryThatNoRowOfASmallTableReachesRaisesNoError`
+Test: `CornersTest.anInSubqueryThatNoRowOfAJoinReachesRaisesNoError`, `CornersTest.anInSubqueryInsideOneThatHasNoRowRaisesNoError`; the fixed part: `SpreadTest.anInSubqueryThatNoRowOfASmallTableReachesRaisesNoError`
 
 **How it showed.** `WHERE name = 'tin' AND low IN (SELECT v::int FROM attr)` gives 22P02 though no row is `tin`. The manual says that a subquery fails
 only if a row reaches it.

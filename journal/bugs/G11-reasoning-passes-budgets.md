@@ -1,7 +1,7 @@
 # G11. Budgets are passed several times over by a model that reasons beyond its cap
 Status: open
 Found by: an independent tester (a model), on real gateways' habits
-Test: `LimitsInUseTest.aBudgetHoldsForAModelThatReasonsBeyondItsCap`, `LimitsInUseTest.soDoesADailyLimit`; for the open part, `LimitsInUseTest.aBudgetHoldsIfTheQuickRepliesDoNotReason`
+Test: `LimitsInUseTest.aBudgetHoldsForAModelThatReasonsBeyondItsCap`, `LimitsInUseTest.aDailyLimitHoldsForAModelThatReasonsBeyondItsCap`; for the open part, `LimitsInUseTest.aBudgetHoldsIfTheQuickRepliesDoNotReason`
 
 **How it showed.** Each reply reported 800 reasoning tokens that its cap did not bound. A statement spent 2.41 under `max_model_cost = 1`.
 

@@ -1,7 +1,7 @@
 # K13. `CANCEL QUERY` and `pg_cancel_backend` do nothing while the store is silent
 Status: fixed
 Found by: an independent tester (a model), while reproducing what the journal and the manual admitted
-Test: `SilentCatalogTest.aQueryIsCancelledWithoutTheCatalog`, `SilentCatalogTest.soItIsFromASessionThatKeepsItsSnapshot`, `SilentCatalogTest.aTransactionDoesNotKeepTheCatalogThatItsCancelUsed`
+Test: `SilentCatalogTest.aQueryIsCancelledWithoutTheCatalog`, `SilentCatalogTest.aSessionThatKeepsItsSnapshotCancelsAQueryWithoutTheCatalog`, `SilentCatalogTest.aTransactionDoesNotKeepTheCatalogThatItsCancelUsed`
 
 **How it showed.** With MinIO frozen, both hung in an open session, and the query went on at its full quota. A CancelRequest worked.
 

@@ -1,7 +1,7 @@
 # K22. Failed rows are counted once for each copy of the plan
 Status: fixed
 Found by: an independent tester (a model), while reproducing what the journal and the manual admitted
-Test: `CopiedFailuresTest.rowsThatTwoCopiesReadAreFoundAcrossTasks`, `MovedCallsTest.aFailedTextCountsInTheReaderThatHadMostOfItsRows`, `MovedCallsTest.aFailedRowIsCountedOnceThoughASubqueryUsesItsAnswer`, `MovedCallsTest.soItIsBesideAnotherCallOfItsFunction`
+Test: `CopiedFailuresTest.rowsThatTwoCopiesReadAreFoundAcrossTasks`, `MovedCallsTest.aFailedTextCountsInTheReaderThatHadMostOfItsRows`, `MovedCallsTest.aFailedRowIsCountedOnceThoughASubqueryUsesItsAnswer`, `MovedCallsTest.aFailedRowIsCountedOnceBesideAnotherCallOfItsFunction`
 
 **How it showed.** 10 of 100 rows failed. When a subquery used the answers, or a WITH query was read twice, the notice said "20 model calls failed and gave NULL".
 

@@ -1,7 +1,7 @@
 # K9. LIMIT shapes that ask about every row
 Status: open
 Found by: an independent tester (a model), while reproducing what the journal and the manual admitted
-Test: `MovedCallsTest.soDoesOneThatASubqueryLooksUpForEachRow`, `MovedCallsTest.aCountMadeOfManyOuterValuesStopsCalls`; the fixed part: `MovedCallsTest.aLimitStopsCallsThroughGroupsAndSets`, `MovedCallsTest.aLimitWhoseCountIsASubqueryStopsCalls`, `MovedCallsTest.aLimitWhoseCountIsAColumnStopsCalls`, `RandomCallsTest` (limits and sets)
+Test: `MovedCallsTest.aCountThatASubqueryLooksUpForEachRowStopsCalls`, `MovedCallsTest.aCountMadeOfManyOuterValuesStopsCalls`; the fixed part: `MovedCallsTest.aLimitStopsCallsThroughGroupsAndSets`, `MovedCallsTest.aLimitWhoseCountIsASubqueryStopsCalls`, `MovedCallsTest.aLimitWhoseCountIsAColumnStopsCalls`, `RandomCallsTest` (limits and sets)
 
 **How it showed.** `LIMIT 10` cost all 10,000 calls when its count was a subquery, or when it stood over `EXCEPT`, `INTERSECT` or groups by an
 expression. `ROLLUP` and full joins cost thousands.

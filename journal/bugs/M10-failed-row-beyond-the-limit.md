@@ -1,7 +1,7 @@
 # M10. Behind a gate, a failed row beyond the LIMIT fails the statement
 Status: fixed
 Found by: an independent tester (a model), on where calls are placed
-Test: `MovedCallsTest.aFailedRowBeyondTheLimitDoesNoHarmInAnExists`, `MovedCallsTest.butOneWithinItStillFailsTheStatement`
+Test: `MovedCallsTest.aFailedRowBeyondTheLimitDoesNoHarmInAnExists`, `MovedCallsTest.aFailedRowWithinTheLimitFailsTheStatement`
 
 **How it showed.** `WHERE EXISTS (... ai_filter(...)) ORDER BY id LIMIT 4` failed with 38000 in most runs, because the fifth row's text was refused. A
 plain model predicate gave the four rows.

@@ -1,7 +1,7 @@
 # M13. A call turns a hash join into a try of every pair
 Status: open
 Found by: an independent tester (a model), on where calls are placed
-Test: `MovedCallsTest.norDoesOneWithAComputedValue`, `MovedCallsTest.norDoesOneWithAValueComputedFromManyOuterValues`; the fixed part: `MovedCallsTest.anInWithACallUnderAnOrIsStillHashed`, `MovedCallsTest.aJoinOnAlternativesWithACallIsStillHashed`, `MovedCallsTest.aComparisonWithAnswersDoesNotTryEveryPair`, `MovedCallsTest.norDoesAJoinOnAnAnswerBesideAKeyWithFewValues`
+Test: `MovedCallsTest.aComparisonWithAListOfComputedValuesMakesNoPairs`, `MovedCallsTest.aComparisonWithAValueComputedFromManyOuterValuesMakesNoPairs`; the fixed part: `MovedCallsTest.anInWithACallUnderAnOrIsStillHashed`, `MovedCallsTest.aJoinOnAlternativesWithACallIsStillHashed`, `MovedCallsTest.aComparisonWithAnswersDoesNotTryEveryPair`, `MovedCallsTest.aJoinOnAnAnswerBesideAKeyWithFewValuesMakesNoPairs`
 
 **How it showed.** `id = 1 OR k IN (SELECT ... WHERE ai_filter(...))` took 20 s for 60,000 rows a side, with all answers stored. With a plain
 predicate it took 0.1 s.

@@ -1,7 +1,7 @@
 # P7. A lost owner's open requests pass `max_in_flight`
 Status: open
 Found by: an independent tester (a model), while checking a record of requests against every promise
-Test: `FrozenOwnersTest.aFrozenOwnersOpenRequestsStillTakeTheirSlots`, `FrozenOwnersTest.thoseThatEndedAsUsualGiveThemBackSoon`; for the open part, `FrozenOwnersTest.soDoThoseThatWereYoungAndThenStraggle`
+Test: `FrozenOwnersTest.aFrozenOwnersOpenRequestsStillTakeTheirSlots`, `FrozenOwnersTest.thoseThatEndedAsUsualGiveThemBackSoon`; for the open part, `FrozenOwnersTest.aFrozenOwnersYoungRequestsThatStraggleStillTakeTheirSlots`
 
 **How it showed.** With `max_in_flight = 10` and answers that take 20 s, an owner was frozen for 8 s, and the gateway had 20 requests open.
 

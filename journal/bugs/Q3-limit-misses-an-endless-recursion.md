@@ -1,7 +1,7 @@
 # Q3. A LIMIT does not stop an endless recursion in a subquery or below a window
 Status: open
 Found by: an independent tester (a model), while comparing SQL with PostgreSQL
-Test: `CornersTest.soItDoesOneThatDropsDuplicates`; the fixed part: `CornersTest.aLimitOfSeveralRowsStopsAnEndlessRecursionInASubquery`, `CornersTest.aLimitStopsAnEndlessRecursion`
+Test: `CornersTest.aLimitStopsAnEndlessRecursionThatDropsDuplicates`; the fixed part: `CornersTest.aLimitOfSeveralRowsStopsAnEndlessRecursionInASubquery`, `CornersTest.aLimitStopsAnEndlessRecursion`
 
 **How it showed.** A correlated subquery with an endless recursion and `LIMIT 1` ran until it was cancelled. So did `row_number() OVER ()` on such a
 recursion under a LIMIT. PostgreSQL answers at once.

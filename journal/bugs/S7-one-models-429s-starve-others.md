@@ -1,7 +1,7 @@
 # S7. One model's 429s starve the gateway's other models
 Status: fixed
 Found by: an independent tester (a model), on faults of the control plane
-Test: `LimitsInUseTest.aModelThatIsRefusedLeavesTheGatewaysOthersTheirRate`, `WaitsTest.aModelThatIsShutOutStopsSlowingItsGateway`, `WaitsTest.soDoesOneWithALowerLimitOfItsOwn`, `WaitsTest.butALimitOnBothModelsStillDoes`
+Test: `LimitsInUseTest.aModelThatIsRefusedLeavesTheGatewaysOthersTheirRate`, `WaitsTest.aModelThatIsShutOutStopsSlowingItsGateway`, `WaitsTest.aModelWithALowerLimitOfItsOwnStopsSlowingItsGateway`, `WaitsTest.aLimitOnBothModelsSlowsTheirGateway`
 
 **How it showed.** While a job's model got only 429s, a healthy model on the same gateway fell from 97 requests a second to 0.3. It was found a second
 time as G17.

@@ -1,7 +1,7 @@
 # Z311. While a returning worker loads its shards, it gives answers that were replaced
 Status: fixed
 Found by: an independent tester (a model), on stored answers
-Test: `NamespaceGateTest.anOldDisksAnswerDoesNotCountUntilItsShardIsLoaded`, `NamespaceGateTest.norIfTheLoadStandsStill`
+Test: `NamespaceGateTest.anOldDisksAnswerDoesNotCountUntilItsShardIsLoaded`, `NamespaceGateTest.anOldDisksAnswerDoesNotCountWhileItsLoadStandsStill`
 
 **How it showed.** A worker was down while `model_cache = 'off'` replaced the answers. Just after its return, a table of 1,000 rows got 421 old ones. The tests were given the older answer.
 

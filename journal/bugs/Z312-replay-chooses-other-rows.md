@@ -1,7 +1,7 @@
 # Z312. A replayed write pays for other rows of its LIMIT
 Status: fixed
 Found by: an independent tester (a model), checking a record against every promise
-Test: `RecoveryTest.norDoesItChooseOtherRowsForAWrite`
+Test: `RecoveryTest.aReplayDoesNotChooseOtherRowsForAWrite`
 
 **How it showed.** `UPDATE t SET a = ai_complete(body) WHERE id IN (SELECT id ... LIMIT 1000)` asked about up to 1,813 texts when a worker was killed. A full store did the same to `CREATE TABLE ... LIMIT 700`. The test asked about 4,214 for 3,000.
 

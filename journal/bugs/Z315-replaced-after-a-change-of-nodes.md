@@ -1,7 +1,7 @@
 # Z315. After a restart, a takeover or a new owner, a statement takes another session's fresh answers
 Status: fixed
 Found by: an independent tester (a model), on stored answers
-Test: `ReplacedAnswersTest.aStatementKeepsWhatItBought`, `ReplacedAnswersTest.aJobKeepsWhatItFoundStored`, `ReplacedAnswersTest.aQueryKeepsWhatItFoundStored`, `ReplacedAnswersTest.aJobThatBuysNothingKeepsItsMisses`, `RenewedAnswersTest.soDoesAJobWhoseRunEndsMeanwhile`
+Test: `ReplacedAnswersTest.aStatementKeepsWhatItBought`, `ReplacedAnswersTest.aJobKeepsWhatItFoundStored`, `ReplacedAnswersTest.aQueryKeepsWhatItFoundStored`, `ReplacedAnswersTest.aJobThatBuysNothingKeepsItsMisses`, `RenewedAnswersTest.aJobWhoseRunEndsMeanwhileKeepsTheAnswersThatAnotherSessionReplaces`
 
 The first fix covered the answers that any statement bought, and those that a job found stored, unless they were replaced in its first 10 s. The second covers all.
 

@@ -1,7 +1,7 @@
 # Z382. After two workers are lost at once, a subquery finds nothing for some rows
 Status: fixed
 Found by: an independent tester (a model), as a lead that a developer (a model) then reproduced
-Test: `LostOutcomesTest.aSubqueryFindsItsRowsThoughAllWorkersAreLostWithTheirDisks`, `CallPlacementTest.everyRunOfAPredicateThatAJobRepeatsIsMarkedAsACopy`, `MovedCallsTest.soIsAPredicateOnTheRowsOfASubquery`
+Test: `LostOutcomesTest.aSubqueryFindsItsRowsThoughAllWorkersAreLostWithTheirDisks`, `CallPlacementTest.everyRunOfAPredicateThatAJobRepeatsIsMarkedAsACopy`, `MovedCallsTest.aPredicateOnTheRowsOfASubqueryIsComputedOnce`
 
 **How it showed.** A job wrote `SELECT id, (SELECT count(*) FROM macros WHERE tier::int <= t.id) FROM t WHERE ai_filter(...)`, at a gateway that cut off a fifth of its answers. Both workers were killed and their disks
 emptied. In one of three runs, 149 of 6,450 rows were committed with a count of 0 for 3. Three runs with one worker killed were right, and so were four with both killed and their disks kept. `CLEAR MODEL CACHE` fails such a statement with 40001.

@@ -1,7 +1,7 @@
 # Z391. A worker that is killed while frozen keeps its slots for two minutes
 Status: fixed
 Found by: an independent tester (a model), as a lead
-Test: `FrozenOwnersTest.soDoAllOnceTheFrozenOwnerIsKilled`
+Test: `FrozenOwnersTest.allSlotsComeBackOnceTheFrozenOwnerIsKilled`
 
 **How it showed.** Under `max_in_flight = 8`, the owner was frozen before its first answer, and killed 7 s later. A query of 16 rows took 133 s. The test's rate was 0.
 

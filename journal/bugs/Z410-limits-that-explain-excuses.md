@@ -1,7 +1,7 @@
 # Z410. Other LIMITs that ask about every row
 Status: open
 Found by: a reviewer (a model), on where the manual is weaker than the promises
-Test: `LimitTest.soItDoesOnBothSidesOfAFullJoinAndInASubqueryOfAUnion`
+Test: `LimitTest.aLimitStopsCallsOnBothSidesOfAFullJoinAndInASubqueryOfAUnion`
 
 The promise excuses only sorting or grouping by an answer. [The manual](../../docs/guide/explain.md#limits) lists more shapes, and [K9](K9-limits-that-ask-about-every-row.md) and
 [M8](M8-more-limits-that-stop-nothing.md) cover only some of them. Over 3,000 rows, of which a fifth pass, `LIMIT 10` made these calls:

@@ -1,7 +1,7 @@
 # Z441. With two workers, a stall of 8 s behind a proxy still passes the quota
 Status: fixed
 Found by: an independent tester (a model), on the fix of S12
-Test: `ConnectionsTest.norHasOneThatIsAbortedMeanwhile`
+Test: `ConnectionsTest.aHeldRequestThatIsAbortedHasNotArrived`
 
 The stalled owner stood down, and hung up on the requests that the new owner took over. That counted as their arrival, as it did in the test, though a proxy still delivers what it has read. A second had up to 31 requests of 20.
 

@@ -1,7 +1,7 @@
 # Z451. One unreadable file of answers makes a job buy thousands of others again
 Status: fixed
 Found by: an independent tester (a model), on the fixes of stored answers
-Test: `AnswerStoreTest.aFileThatCannotBeReadCostsNoOtherFilesAnswers`, `NamespaceGateTest.aLargeStatementOutwaitsAStandstillAndPaysForNoAnswerThatExists`, `NamespaceGateTest.butItOutwaitsOnlyOneLoadThatFails`, `SegmentTest.aStoreThatGivesNoFileIsNotTakenForAnUnreadableFile`
+Test: `AnswerStoreTest.aFileThatCannotBeReadCostsNoOtherFilesAnswers`, `NamespaceGateTest.aLargeStatementOutwaitsAStandstillAndPaysForNoAnswerThatExists`, `NamespaceGateTest.aLargeStatementOutwaitsOnlyOneLoadThatFails`, `SegmentTest.aStoreThatGivesNoFileIsNotTakenForAnUnreadableFile`
 
 **How it showed.** A file of 20 answers gave a read error, and the workers restarted. A job bought 2,243 of 5,000 other answers again. The first test found none of its 100 answers, and the second got a miss. The last two guard the fix's limits.
 

@@ -1,7 +1,7 @@
 # Z453. A view and a job at one owner still buy the same texts twice
 Status: fixed
 Found by: an independent tester (a model), on the fix of Z313
-Test: `GatewaysTest.aViewAndAJobBuyEachTextOnceThoughTheirQueuesAreLong`, `GatewaysTest.norDoesOneBuyWhatTheOtherStoredDuringItsLookUp`
+Test: `GatewaysTest.aViewAndAJobBuyEachTextOnceThoughTheirQueuesAreLong`, `GatewaysTest.nothingIsBoughtThatAnotherStatementStoredDuringTheLookUp`
 
 **How it showed.** A view was made while a job asked about the same 1,500 texts, and over 200 were bought twice. The first test's gateway got 1,542 requests for 1,000 texts.
 

@@ -1,7 +1,7 @@
 # Z482. EXISTS or ANY on an inequality with a computed outer value tries every pair
 Status: fixed
 Found by: an independent tester (a model), on the planner's fixes
-Test: `MovedCallsTest.norDoesOneWithAValueComputedFromFewOuterValues`
+Test: `MovedCallsTest.aComparisonWithAValueComputedFromFewOuterValuesMakesNoPairs`
 
 **How it showed.** `EXISTS (SELECT FROM incidents i WHERE i.day < o.day - 7 AND ai_filter(...))`, for 100,000 orders on 30 days, had taken 0.2 s and was now cancelled after 20 s. All answers were stored.
 The test's three cases failed with `canceling statement due to statement timeout`.

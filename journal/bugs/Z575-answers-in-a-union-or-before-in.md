@@ -2,7 +2,7 @@
 
 Status: fixed
 Found by: an independent tester (a model), as two leads that a developer (a model) then reproduced
-Test: `NarrowedReadingsTest.aJobWithAnswersInAUnionChangesARowOnWhichBothSourcesAgree`, `NarrowedReadingsTest.soDoesOneThatLooksForAnAnswerInASubquery`, `OvertakenJobsTest.soDoesOneWithAnswersInAUnionOrBeforeIn`
+Test: `NarrowedReadingsTest.aJobWithAnswersInAUnionChangesARowOnWhichBothSourcesAgree`, `NarrowedReadingsTest.aJobThatLooksForAnAnswerInASubqueryChangesARowOnWhichBothSourcesAgree`, `OvertakenJobsTest.anOvertakenJobWithAnswersInAUnionOrBeforeInIsSubmittedAgainAtNoCost`
 
 **How it showed.** Another writer set every row of the target and loaded the source anew, but for row 2's source. The job left `2new`, where [the manual](../../docs/guide/jobs.md#other-writers) gives `2true`.
 That is the result of the job and then the other writer, so it is a serial order, but not the promised one.

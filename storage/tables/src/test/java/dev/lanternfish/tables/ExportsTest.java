@@ -342,7 +342,7 @@ class ExportsTest extends FileReading {
   }
 
   @Test
-  void norAreTheyInStructsOrAsTheNamesOfStructs() throws Exception {
+  void structsWhoseNamesDifferOnlyInCaseAreNotCalledDamage() throws Exception {
     Python.run(
         directory,
         """

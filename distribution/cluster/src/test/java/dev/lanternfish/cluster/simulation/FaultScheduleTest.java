@@ -34,7 +34,7 @@ class FaultScheduleTest {
 
   @Test
   @KnownBug("K26")
-  void soDoesItForTheOneSeedThatIsKnownToFail() {
+  void theQuotaIsKeptAndUsedForTheOneSeedThatIsKnownToFail() {
     assertThat(Schedule.run(4735, Bug.NONE).violations()).isEmpty();
   }
 

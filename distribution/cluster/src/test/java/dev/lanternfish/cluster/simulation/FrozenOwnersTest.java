@@ -146,7 +146,7 @@ class FrozenOwnersTest {
 
   @Test
   @KnownBug("P7")
-  void soDoThoseThatWereYoungAndThenStraggle() {
+  void aFrozenOwnersYoungRequestsThatStraggleStillTakeTheirSlots() {
     start(new Quota(NONE, NONE, NONE, 10), 2);
     world.gateway.answerAfter(2 * SECOND);
     world.time.runFor(60 * SECOND);
@@ -171,7 +171,7 @@ class FrozenOwnersTest {
   }
 
   @Test
-  void soDoAllOnceTheFrozenOwnerIsKilled() {
+  void allSlotsComeBackOnceTheFrozenOwnerIsKilled() {
     start(new Quota(NONE, NONE, NONE, 10), 2);
     world.gateway.answerAfter(60 * SECOND);
     world.time.runFor(10 * SECOND);

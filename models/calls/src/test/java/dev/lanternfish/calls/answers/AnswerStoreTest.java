@@ -408,7 +408,7 @@ class AnswerStoreTest {
   }
 
   @Test
-  void soDoesOneThatMissesTheErasureAndThenAdoptsAReplica() {
+  void aWorkerThatMissedAnErasureErasesTheReplicaThatItAdopts() {
     List<Entry> entries = samples.entries(10, 100);
     store.refusesAnswers = true;
     try (Worker holder = start("b", LARGE_DISK)) {

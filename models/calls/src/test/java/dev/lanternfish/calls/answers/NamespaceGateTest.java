@@ -115,7 +115,7 @@ class NamespaceGateTest {
   }
 
   @Test
-  void norIfTheLoadStandsStill() {
+  void anOldDisksAnswerDoesNotCountWhileItsLoadStandsStill() {
     CompletableFuture<Stored> answer = new CompletableFuture<>();
     NamespaceGate gate = returning(new CompletableFuture<>(), _ -> 1000, new NoLenders());
 
@@ -145,7 +145,7 @@ class NamespaceGateTest {
   }
 
   @Test
-  void butItOutwaitsOnlyOneLoadThatFails() {
+  void aLargeStatementOutwaitsOnlyOneLoadThatFails() {
     CompletableFuture<Stored> answer = new CompletableFuture<>();
     var load = CompletableFuture.<Void>failedFuture(new IllegalStateException("no store"));
     NamespaceGate gate = returning(load, _ -> 1000, new NoLenders());

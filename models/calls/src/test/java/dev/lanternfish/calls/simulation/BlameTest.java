@@ -208,7 +208,7 @@ class BlameTest extends Simulated {
   }
 
   @Test
-  void soDoesOneWhoseRowsAllFailFromSomePointOn() {
+  void aSiteWhoseRowsAllFailFromSomePointOnFailsItsStatement() {
     Run job = world.job(rows("row", 100_000)).start();
     world.time.run(5);
     gateway.cutsEveryAnswer = true;

@@ -101,7 +101,7 @@ class GatewaysTest extends Simulated {
   }
 
   @Test
-  void norDoesOneBuyWhatTheOtherStoredDuringItsLookUp() {
+  void nothingIsBoughtThatAnotherStatementStoredDuringTheLookUp() {
     start(1, new Quota(1000, 0, 0, 0));
     gateway.medianSeconds = 1;
     gateway.spread = 0;

@@ -61,7 +61,7 @@ class GoodRowsTest extends Simulated {
   }
 
   @Test
-  void soDoesOneWhoseRoomComesAndGoes() {
+  void aLimiterWhoseRoomComesAndGoesOnlyDelaysLongRows() {
     gateway.rule =
         request -> request.bytes() > 1000 && world.time.random.nextInt(10) > 0 ? 503 : 200;
     world.job(mixed(10_000)).finish().assertRight();

@@ -64,7 +64,7 @@ class MovedShardsTest extends Simulated {
   }
 
   @Test
-  void norAreTheyAtAnOwnerThatHasNothingToSend() {
+  void callsThatWaitForALoadAtAnIdleOwnerAreNotCountedAsUnsent() {
     world.store.loadingShards = ShardAssignment.SHARDS;
     Run job = world.job(rows("row", 100)).start();
     world.time.run(0.5);

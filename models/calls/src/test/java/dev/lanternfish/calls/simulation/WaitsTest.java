@@ -159,7 +159,7 @@ class WaitsTest extends Simulated {
   }
 
   @Test
-  void soDoesOneWithALowerLimitOfItsOwn() {
+  void aModelWithALowerLimitOfItsOwnStopsSlowingItsGateway() {
     start(1, new Quota(100, 0, 0, 0));
     RateWindow large = new RateWindow(5);
     gateway.rule =
@@ -174,7 +174,7 @@ class WaitsTest extends Simulated {
   }
 
   @Test
-  void butALimitOnBothModelsStillDoes() {
+  void aLimitOnBothModelsSlowsTheirGateway() {
     start(1, new Quota(100, 0, 0, 0));
     gateway.failShare = 0.1;
     gateway.failStatus = 429;

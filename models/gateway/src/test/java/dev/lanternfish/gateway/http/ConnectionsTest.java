@@ -259,7 +259,7 @@ class ConnectionsTest extends ClientFixture {
   }
 
   @Test
-  void norHasOneThatIsAbortedMeanwhile(@TempDir Path directory) throws Exception {
+  void aHeldRequestThatIsAbortedHasNotArrived(@TempDir Path directory) throws Exception {
     Semaphore passage = new Semaphore(1);
     try (TlsFront front = new TlsFront(model.url(), "http/1.1");
         RawServer proxy = proxyTo(front, passage)) {

@@ -166,7 +166,7 @@ class JobEndingsTest {
   }
 
   @Test
-  void soTheyDoWhenAnotherTakesTheJobOverWithOlderOnes() {
+  void shownFiguresOutlastATakeoverWithOlderOnes() {
     JobEntry saved = node.job("nightly");
     JobEntry live = saved.withProgress(saved.progress().withFraction(0.5));
     JobEntry taken = saved.runningOn(saved.holder());

@@ -98,7 +98,7 @@ class SilentCatalogTest {
   }
 
   @Test
-  void soItIsFromASessionThatKeepsItsSnapshot() throws Exception {
+  void aSessionThatKeepsItsSnapshotCancelsAQueryWithoutTheCatalog() throws Exception {
     assertCancelsWithoutTheCatalog("repeatable read");
   }
 

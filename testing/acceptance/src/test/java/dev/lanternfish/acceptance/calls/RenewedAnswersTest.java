@@ -104,7 +104,7 @@ class RenewedAnswersTest {
   }
 
   @Test
-  void soDoesAJobWhoseRunEndsMeanwhile() throws Exception {
+  void aJobWhoseRunEndsMeanwhileKeepsTheAnswersThatAnotherSessionReplaces() throws Exception {
     assertJobKeepsItsAnswers("resumed", true);
   }
 

@@ -47,7 +47,8 @@ class NarrowedReadingsTest extends RaceFixture {
         "SELECT id, ($slow(id)) = ALL (SELECT n > 0 FROM notes WHERE n <= id) AS ok FROM tickets",
         "SELECT id, ($slow(id)) IN (SELECT n > 0 FROM notes) AS ok FROM tickets UNION ALL SELECT 99, false"
       })
-  void soDoesOneThatLooksForAnAnswerInASubquery(String source) throws Exception {
+  void aJobThatLooksForAnAnswerInASubqueryChangesARowOnWhichBothSourcesAgree(String source)
+      throws Exception {
     assertThat(race(asJob(merge(source)), NEXT_LOAD)).isNull();
     assertThat(contents("digest")).isEqualTo("2true 3new 4new");
   }
@@ -58,7 +59,7 @@ class NarrowedReadingsTest extends RaceFixture {
         "SELECT id, $slow(id || body) AS ok FROM tickets UNION ALL SELECT 99, false",
         "SELECT id, ($slow(id || body)) IN (SELECT n > 0 FROM notes) AS ok FROM tickets"
       })
-  void neitherPaysForANextLoadWithTheSameKeys(String source) throws Exception {
+  void aJobDoesNotPayForANextLoadWithTheSameKeys(String source) throws Exception {
     assertThat(race(asJob(merge(source)), SAME_KEYS)).isNull();
     assertThat(contents("digest")).isEqualTo("2new 3new 4new");
   }

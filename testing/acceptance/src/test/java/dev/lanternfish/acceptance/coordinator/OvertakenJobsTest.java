@@ -305,7 +305,8 @@ class OvertakenJobsTest extends RaceFixture {
         "UPDATE digest d SET body = ok FROM (SELECT id, $slow(id) AS ok FROM tickets UNION ALL SELECT 99, false) t WHERE t.id = d.id",
         "UPDATE digest d SET body = (($slow(t.id)) IN (SELECT n > 0 FROM notes)) FROM tickets t WHERE t.id = d.id"
       })
-  void soDoesOneWithAnswersInAUnionOrBeforeIn(String write) throws Exception {
+  void anOvertakenJobWithAnswersInAUnionOrBeforeInIsSubmittedAgainAtNoCost(String write)
+      throws Exception {
     assertThat(
             race(
                 asJob(write),

@@ -166,7 +166,7 @@ class CornersTest {
 
   @Test
   @KnownBug("F14")
-  void norDoesOneInsideASubqueryThatHasNoRow() throws Exception {
+  void anInSubqueryInsideOneThatHasNoRowRaisesNoError() throws Exception {
     try (SideBySide both = SideBySide.connect(CLUSTER, POSTGRES, "public")) {
       assertThat(
               both.ours(
@@ -232,7 +232,7 @@ class CornersTest {
 
   @Test
   @KnownBug("Q3")
-  void soItDoesOneThatDropsDuplicates() throws Exception {
+  void aLimitStopsAnEndlessRecursionThatDropsDuplicates() throws Exception {
     assertAgrees(
         "SELECT * FROM t, LATERAL (WITH RECURSIVE r (n) AS (SELECT t.id UNION SELECT n + 1 FROM r) SELECT n FROM r LIMIT 2) x",
         "3s");
@@ -271,7 +271,7 @@ class CornersTest {
         "WHERE NOT EXISTS (SELECT FROM big b WHERE b.id = a.x + (SELECT g FROM t WHERE t.id = a.id % 7))",
         ", LATERAL (SELECT x FROM big b WHERE b.id = a.id + (SELECT max(id) FROM t) AND b.x < a.x) c"
       })
-  void soAreOtherKeysWithASubquery(String rest) throws Exception {
+  void otherKeysWithASubqueryAreHashed(String rest) throws Exception {
     assertAgrees("SELECT count(*) FROM big a " + rest, "20s");
   }
 

@@ -85,7 +85,7 @@ class LimitTest {
         "SELECT id FROM few f WHERE EXISTS (SELECT FROM few WHERE id = f.id AND ai_filter(body, 'any?')) UNION SELECT 0"
       })
   @KnownBug("Z410")
-  void soItDoesOnBothSidesOfAFullJoinAndInASubqueryOfAUnion(String query) throws Exception {
+  void aLimitStopsCallsOnBothSidesOfAFullJoinAndInASubqueryOfAUnion(String query) throws Exception {
     cluster.gateway().configure(Map.of("true_percent", 100));
     sql.run("CREATE TEMP TABLE few AS SELECT id, body FROM tickets WHERE id <= 2000");
     assertThat(sql.rows(query + " LIMIT 10")).hasSize(10);

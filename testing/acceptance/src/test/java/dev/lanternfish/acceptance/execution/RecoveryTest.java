@@ -172,7 +172,7 @@ class RecoveryTest {
 
   /** Here the calls stand above a join with the LIMIT's rows, and run on the workers. */
   @Test
-  void norDoesItChooseOtherRowsForAWrite() throws Exception {
+  void aReplayDoesNotChooseOtherRowsForAWrite() throws Exception {
     int limit = ROWS / 2;
     sql.run("SET model_hedging = 'off'");
     Future<List<List<String>>> result =
@@ -187,7 +187,7 @@ class RecoveryTest {
 
   @Test
   @KnownBug(value = "Z473", intermittent = true)
-  void norForAQuery() throws Exception {
+  void aReplayDoesNotChooseOtherRowsForAQuery() throws Exception {
     int limit = ROWS / 2;
     sql.run("SET model_hedging = 'off'");
     Future<List<List<String>>> result =

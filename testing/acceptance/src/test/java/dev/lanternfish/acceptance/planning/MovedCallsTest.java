@@ -132,14 +132,14 @@ class MovedCallsTest {
             + " FROM tickets t WHERE ai_filter(body, 'Is it?')",
         "UPDATE tickets t SET team = " + FALLIBLE_COUNT + " WHERE ai_filter(body, 'Is it?')"
       })
-  void soIsAPredicateOnTheRowsOfASubquery(String query) throws Exception {
+  void aPredicateOnTheRowsOfASubqueryIsComputedOnce(String query) throws Exception {
     anAnswerThatASubqueryUsesIsComputedOnce(query);
   }
 
   /** Outside a job's pieces, nothing else makes its two runs agree once two workers are lost. */
   @Test
   @KnownBug("Z571")
-  void andSoItIsWhereTheSubqueryDropsRows() throws Exception {
+  void aPredicateIsComputedOnceWhereItsSubqueryDropsRows() throws Exception {
     anAnswerThatASubqueryUsesIsComputedOnce(
         "SELECT id FROM tickets t WHERE ai_filter(body, 'Is it?') AND " + FALLIBLE_COUNT + " = 0");
   }
@@ -348,7 +348,7 @@ class MovedCallsTest {
 
   @Test
   @KnownBug("K9")
-  void soDoesOneThatASubqueryLooksUpForEachRow() throws Exception {
+  void aCountThatASubqueryLooksUpForEachRowStopsCalls() throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(
         "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM many WHERE ai_filter(body, 'Is it?') LIMIT (SELECT max(id) FROM tickets WHERE id <= n)) m");
   }
@@ -461,7 +461,7 @@ class MovedCallsTest {
 
   @Test
   @KnownBug("Z364")
-  void norDoesOneJustAfterTheLimitInALateralSubquery() throws Exception {
+  void aFailedRowJustAfterTheLimitDoesNoHarmInALateralSubquery() throws Exception {
     assertThat(
             sql.rows(
                 """
@@ -478,7 +478,7 @@ class MovedCallsTest {
         "SELECT id FROM tickets t WHERE EXISTS (SELECT FROM notes WHERE ticket = t.id AND %s) ORDER BY id",
         "SELECT t.id FROM tickets t, LATERAL (SELECT id FROM notes WHERE ticket = t.id AND %s ORDER BY id LIMIT 1) n ORDER BY t.id"
       })
-  void butOneWithinItStillFailsTheStatement(String query) throws Exception {
+  void aFailedRowWithinTheLimitFailsTheStatement(String query) throws Exception {
     String failing =
         query.formatted(
             "ai_filter(CASE WHEN t.id = 5 THEN 'REFUSEDROW' ELSE '' END || body, 'Is it?')");
@@ -524,7 +524,7 @@ class MovedCallsTest {
   }
 
   @Test
-  void soItIsBesideAnotherCallOfItsFunction() throws Exception {
+  void aFailedRowIsCountedOnceBesideAnotherCallOfItsFunction() throws Exception {
     aFailedRowIsCountedOnceThoughASubqueryUsesItsAnswer(
         10,
         "WITH t AS (%s) SELECT a.summary, b.summary, ai_summarize('row ' || id) FROM t a JOIN t b USING (id)");
@@ -615,7 +615,7 @@ class MovedCallsTest {
         "day + 7 > ANY (SELECT n FROM topics WHERE n > 14 AND ai_filter(%s, 'Is it?'))",
         "ref::int > ANY (SELECT n FROM topics WHERE n > 7 AND ai_filter(%s, 'Is it?'))"
       })
-  void norDoesOneWithAValueComputedFromFewOuterValues(String test) throws Exception {
+  void aComparisonWithAValueComputedFromFewOuterValuesMakesNoPairs(String test) throws Exception {
     sql.run(
         "CREATE TEMP TABLE orders AS SELECT n % 10 AS day, (n % 10)::text AS ref FROM topics; SET statement_timeout = '10s'");
 
@@ -627,7 +627,7 @@ class MovedCallsTest {
 
   @Test
   @KnownBug("M13")
-  void norDoesOneWithAValueComputedFromManyOuterValues() throws Exception {
+  void aComparisonWithAValueComputedFromManyOuterValuesMakesNoPairs() throws Exception {
     sql.run("SET statement_timeout = '3s'");
 
     assertThat(
@@ -638,7 +638,7 @@ class MovedCallsTest {
 
   @Test
   @KnownBug("M13")
-  void norDoesOneWithAComputedValue() throws Exception {
+  void aComparisonWithAListOfComputedValuesMakesNoPairs() throws Exception {
     sql.run("SET statement_timeout = '3s'");
 
     assertThat(
@@ -648,7 +648,7 @@ class MovedCallsTest {
   }
 
   @Test
-  void norDoesAJoinOnAnAnswerBesideAKeyWithFewValues() throws Exception {
+  void aJoinOnAnAnswerBesideAKeyWithFewValuesMakesNoPairs() throws Exception {
     sql.run(
         "CREATE TEMP TABLE tenants AS SELECT n % 10 AS tenant, 'word ' || n % 70 AS word FROM topics; SET statement_timeout = '20s'");
 

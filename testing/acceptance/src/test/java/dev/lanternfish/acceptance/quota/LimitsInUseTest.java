@@ -206,7 +206,7 @@ class LimitsInUseTest {
   }
 
   @Test
-  void soDoesADailyLimit() throws Exception {
+  void aDailyLimitHoldsForAModelThatReasonsBeyondItsCap() throws Exception {
     AtomicLong billed = new AtomicLong();
     try (var gateway =
         new ScriptedGateway(
