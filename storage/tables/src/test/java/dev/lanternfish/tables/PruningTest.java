@@ -105,7 +105,8 @@ class PruningTest {
     assertThat(warehouse.storage.splits(scanAll(warehouse.table().source(), null))).hasSize(3);
     assertThat(read(null).stream().map(List::getFirst).distinct().count()).isEqualTo(300_000);
     assertThat(read(call("=", ID, new Expr.Constant(ID.type(), 299_999L))).size())
-        .isEqualTo(300_000 - 2 * 131_072);
+        .as("the rows of the last page")
+        .isEqualTo(4_000);
   }
 
   @Test

@@ -5,8 +5,10 @@ import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.XxHash64;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -32,9 +34,7 @@ final class SystemFunctions {
                 .putDouble(row.real(1))
                 .hash()
                 .asLong());
-    library.add(
-        "sample_draw(bigint, bigint) float8",
-        row -> new SplittableRandom(row.whole(0) + row.whole(1)).nextDouble());
+    library.addKernel("sample_draw(bigint, bigint) float8", SystemFunctions::draws);
     library.add("text_hash(text) bigint", row -> XxHash64.hash(row.utf8(0)));
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 
@@ -79,6 +79,18 @@ final class SystemFunctions {
   }
 
   /** Moves to the next unit where the figure would reach 10,240, as PostgreSQL does. */
+  private static Vector draws(Kernel.Batch batch) {
+    long[] streams = batch.argument(0).longs();
+    long[] positions = batch.argument(1).longs();
+    long[] draws = new long[batch.size()];
+    for (int row = 0; row < draws.length; row++) {
+      draws[row] =
+          Double.doubleToRawLongBits(
+              new SplittableRandom(streams[row] + positions[row]).nextDouble());
+    }
+    return batch.result(draws);
+  }
+
   private static String prettySize(long bytes) {
     List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
     for (int unit = 0; ; unit++) {

@@ -16,6 +16,7 @@ import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.Footer;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.parquet.RowGroupMetrics;
+import dev.lanternfish.tables.parquet.RowSelection;
 import dev.lanternfish.tables.schema.Pruning;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSource;
@@ -33,6 +34,7 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.parquet.io.ColumnIO;
 
 /** Scans of read_parquet. Columns are matched across files by name. */
@@ -174,7 +176,10 @@ public final class ParquetScanner implements Scanner {
       }
     }
     Loss loss = Loss.of(FileColumns.options((ScanSource.Files) scan.source()));
-    return parquet.read(split.file(), parquet.rowGroups(split), channels, loss);
+    Expression filter = pruning(scan, schema, split.file());
+    List<RowSelection> rows =
+        parquet.select(scan, split, schema.iceberg(), columns, filter, channels);
+    return parquet.read(split.file(), rows, channels, loss);
   }
 
   @Override
@@ -196,15 +201,20 @@ public final class ParquetScanner implements Scanner {
   private List<BlockMetadata> matching(Scan scan, TableSchema schema, ScanSource.File file) {
     Footer footer = parquet.footer(file);
     List<FileColumn> columns = locate(schema, file);
-    Expression filter = Pruning.of(scan, schema, List.of(), true);
+
     if (!PathColumns.mayMatch(
         scan, PathColumns.values(scan, file, i -> columns.get(i).stored() == null))) {
       return List.of();
     }
-    // Its bounds are in the other calendar.
-    return footer.origin().julian()
-        ? footer.rowGroups()
-        : RowGroupMetrics.matching(footer.rowGroups(), schema.iceberg(), columns, filter);
+    return RowGroupMetrics.matching(
+        footer.rowGroups(), schema.iceberg(), columns, pruning(scan, schema, file));
+  }
+
+  private Expression pruning(Scan scan, TableSchema schema, ScanSource.File file) {
+    // Such a file's bounds are in the other calendar.
+    return parquet.footer(file).origin().julian()
+        ? Expressions.alwaysTrue()
+        : Pruning.of(scan, schema, List.of(), true);
   }
 
   private static TableSchema schema(Scan scan) {

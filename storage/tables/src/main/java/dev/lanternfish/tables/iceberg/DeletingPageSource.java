@@ -12,10 +12,10 @@ import dev.lanternfish.tables.parquet.Channel;
 import dev.lanternfish.tables.parquet.FileColumn;
 import dev.lanternfish.tables.parquet.LazyPage;
 import dev.lanternfish.tables.parquet.ParquetFiles;
+import dev.lanternfish.tables.parquet.RowSelection;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.Loss;
-import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.spi.connector.SourcePage;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ final class DeletingPageSource implements PageSource {
       PositionDeletes positionDeletes,
       FileIO files,
       Split split,
-      List<BlockMetadata> rowGroups,
+      List<RowSelection> selected,
       List<Channel> visible,
       Loss loss,
       BiFunction<ScanSource.File, Integer, FileColumn> locate,
@@ -91,7 +91,7 @@ final class DeletingPageSource implements PageSource {
           fields.stream().map(id -> locate.apply(delete.file(), id)).toList(),
           keys.deleted());
     }
-    rows = parquet.read(split.file(), rowGroups, channels, loss);
+    rows = parquet.read(split.file(), selected, channels, loss);
   }
 
   /** A key that was changed could equal another row's, and delete it. */
@@ -142,7 +142,11 @@ final class DeletingPageSource implements PageSource {
       ScanSource.File file, List<FileColumn> columns, Consumer<List<@Nullable Object>> action) {
     List<SqlType> types = columns.stream().map(FileColumn::type).toList();
     try (PageSource pages =
-        parquet.read(file, parquet.footer(file).rowGroups(), List.copyOf(columns), Loss.REFUSED)) {
+        parquet.read(
+            file,
+            RowSelection.all(parquet.footer(file).rowGroups()),
+            List.copyOf(columns),
+            Loss.REFUSED)) {
       for (SourcePage page = pages.next(); page != null; page = pages.next()) {
         Values.rows(types, page.getPage()).forEach(action);
       }

@@ -17,7 +17,7 @@ import dev.lanternfish.tables.parquet.FileColumn;
 import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.Footer;
 import dev.lanternfish.tables.parquet.ParquetFiles;
-import dev.lanternfish.tables.parquet.RowGroupMetrics;
+import dev.lanternfish.tables.parquet.RowSelection;
 import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.Pruning;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -25,7 +25,6 @@ import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.Loss;
-import io.trino.parquet.metadata.BlockMetadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -259,12 +258,6 @@ public final class TableScanner implements Scanner {
     TableMetadata table = table(scan);
     TableSchema schema = TableSchema.of(table);
     List<FileColumn> columns = locate(table, schema, split.file());
-    List<BlockMetadata> rowGroups =
-        RowGroupMetrics.matching(
-            parquet.rowGroups(split),
-            schema.iceberg(),
-            columns,
-            Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table)));
     List<Channel> channels =
         (TableSchema.isOurs(table)
                 ? RowIdentity.channels(
@@ -278,14 +271,17 @@ public final class TableScanner implements Scanner {
                             : channel)
                 .toList();
     Loss loss = ((ScanSource.Table) scan.source()).lossy() ? Loss.ALLOWED : Loss.REFUSED;
+    Expression filter = Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table));
+    List<RowSelection> rows =
+        parquet.select(scan, split, schema.iceberg(), columns, filter, channels);
     return split.deletes().isEmpty()
-        ? parquet.read(split.file(), rowGroups, channels, loss)
+        ? parquet.read(split.file(), rows, channels, loss)
         : new DeletingPageSource(
             parquet,
             positions,
             metadata,
             split,
-            rowGroups,
+            rows,
             channels,
             loss,
             (file, id) -> locate(table, file, id),

@@ -15,9 +15,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places column chunks in a file. Those of narrow columns are held back and written together, so a
@@ -43,8 +47,13 @@ final class FileLayout {
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final ListMultimap<Integer, Chunk> heldByColumn =
       MultimapBuilder.treeKeys().arrayListValues().build();
+  private final List<Indexed> indexed = new ArrayList<>();
   private long heldBytes;
   private long position;
+
+  /** A chunk's entry in the footer, and its indexes, which are written just before that. */
+  private record Indexed(
+      ColumnChunk entry, List<PageLocation> pages, @Nullable ColumnIndex bounds) {}
 
   FileLayout(ChecksummingStream out) {
     this.out = out;
@@ -53,11 +62,14 @@ final class FileLayout {
 
   void add(List<Chunk> chunks, long rows) {
     long size = chunks.stream().mapToLong(Chunk::size).sum();
+    List<ColumnChunk> entries = new ArrayList<>();
+    for (Chunk chunk : chunks) {
+      entries.add(new ColumnChunk(0).setMeta_data(chunk.metadata()));
+      indexed.add(new Indexed(entries.getLast(), chunk.pages(), chunk.bounds()));
+    }
     rowGroups.add(
         new RowGroup(
-                chunks.stream()
-                    .map(chunk -> new ColumnChunk(0).setMeta_data(chunk.metadata()))
-                    .toList(),
+                entries,
                 chunks.stream()
                     .mapToLong(chunk -> chunk.metadata().getTotal_uncompressed_size())
                     .sum(),
@@ -98,6 +110,7 @@ final class FileLayout {
   /** Completes the footer of an empty file of the same schema, and ends the file with it. */
   void finish(FileMetaData footer) throws IOException {
     placeHeld();
+    writeIndexes();
     footer
         .setRow_groups(rowGroups)
         .setNum_rows(rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum());
@@ -108,6 +121,31 @@ final class FileLayout {
     length.setInt(0, encoded.size());
     write(length);
     write(MAGIC);
+  }
+
+  private void writeIndexes() throws IOException {
+    ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+    for (Indexed chunk : indexed) {
+      if (chunk.bounds != null) {
+        int start = encoded.size();
+        Util.writeColumnIndex(chunk.bounds, encoded);
+        chunk
+            .entry
+            .setColumn_index_offset(position + start)
+            .setColumn_index_length(encoded.size() - start);
+      }
+    }
+    for (Indexed chunk : indexed) {
+      int start = encoded.size();
+      chunk.pages.forEach(
+          page -> page.setOffset(page.getOffset() + Chunk.start(chunk.entry.getMeta_data())));
+      Util.writeOffsetIndex(new OffsetIndex(chunk.pages), encoded);
+      chunk
+          .entry
+          .setOffset_index_offset(position + start)
+          .setOffset_index_length(encoded.size() - start);
+    }
+    write(Slices.wrappedBuffer(encoded.toByteArray()));
   }
 
   long retainedBytes() {

@@ -17,6 +17,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
@@ -37,11 +38,14 @@ final class FloatLists {
   private final List<String> path;
   private final List<Slice> pages = new ArrayList<>();
   private final List<Slice> pageValues = new ArrayList<>();
+  private final List<PageLocation> locations = new ArrayList<>();
   private Levels repetitions = new Levels();
   private Levels definitions = new Levels();
   private long pageValueBytes;
   private long endedBytes;
   private long endedLevels;
+  private long rows;
+  private long endedRows;
 
   FloatLists(List<String> path) {
     this.path = path;
@@ -68,6 +72,7 @@ final class FloatLists {
       }
       first += length;
     }
+    rows += block.getPositionCount();
     Slice values = narrow(elements);
     pageValues.add(values);
     pageValueBytes += values.length();
@@ -118,7 +123,9 @@ final class FloatLists {
             endedBytes,
             endedBytes,
             0),
-        pages);
+        pages,
+        locations,
+        null);
   }
 
   private void endPage() throws IOException {
@@ -129,6 +136,8 @@ final class FloatLists {
         new PageHeader(PageType.DATA_PAGE, size, size)
             .setData_page_header(new DataPageHeader(definitions.count, PLAIN, RLE, RLE)),
         header);
+    locations.add(new PageLocation(endedBytes, header.size() + size, endedRows));
+    endedRows = rows;
     pages.add(header.slice());
     pages.addAll(levels);
     pages.addAll(pageValues);

@@ -11,13 +11,37 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of another page, with blocks that are derived from it when first asked for. */
+/** A page whose blocks are loaded when first asked for, and only for the rows then left. */
 public final class LazyPage implements SourcePage {
-  private final SourcePage rows;
+  /** The rows of a page, apart from their values. */
+  interface Rows {
+    int count();
+
+    /** Keeps the rows at the first {@code kept} positions, which ascend. It may keep the array. */
+    void select(int[] positions, int kept);
+  }
+
+  private record RowsOf(SourcePage page) implements Rows {
+    @Override
+    public int count() {
+      return page.getPositionCount();
+    }
+
+    @Override
+    public void select(int[] positions, int kept) {
+      page.selectPositions(positions, 0, kept);
+    }
+  }
+
+  private final Rows rows;
   private final IntFunction<Block> load;
   private final @Nullable Block[] blocks;
 
   public LazyPage(SourcePage rows, int channels, IntFunction<Block> load) {
+    this(new RowsOf(rows), channels, load);
+  }
+
+  LazyPage(Rows rows, int channels, IntFunction<Block> load) {
     this.rows = rows;
     this.load = load;
     this.blocks = new Block[channels];
@@ -25,7 +49,7 @@ public final class LazyPage implements SourcePage {
 
   @Override
   public int getPositionCount() {
-    return rows.getPositionCount();
+    return rows.count();
   }
 
   @Override
@@ -52,8 +76,9 @@ public final class LazyPage implements SourcePage {
 
   @Override
   public void selectPositions(int[] positions, int offset, int size) {
-    rows.selectPositions(positions, offset, size);
+
     int[] kept = offset == 0 ? positions : Arrays.copyOfRange(positions, offset, offset + size);
+    rows.select(kept, size);
     for (int channel = 0; channel < blocks.length; channel++) {
       Block block = blocks[channel];
       blocks[channel] = block == null ? null : Blocks.select(block, kept, size);

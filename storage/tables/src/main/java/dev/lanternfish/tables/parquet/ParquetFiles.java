@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
@@ -25,9 +27,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.expressions.Binder;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionVisitors;
 import org.apache.parquet.ParquetRuntimeException;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.Type;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Opens Parquet files, and remembers their footers, since a file is read a row group at a time. */
 public final class ParquetFiles {
@@ -36,6 +45,8 @@ public final class ParquetFiles {
 
   private static final int SMALL_FILES_BYTES = 8 << 20;
   private static final int VERIFIED_AT_ONCE = 4 << 20;
+
+  private static final int CACHED_INDEX_BYTES = 16 << 20;
 
   private final Locations locations;
   private final RangeCache cache;
@@ -54,6 +65,13 @@ public final class ParquetFiles {
           .maximumWeight(SMALL_FILES_BYTES)
           .expireAfterWrite(Duration.ofMinutes(1))
           .<ScanSource.File, Slice>weigher((_, bytes) -> bytes.length())
+          .build();
+
+  private final Cache<ScanSource.File, PageIndexes> indexes =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_INDEX_BYTES)
+          .<ScanSource.File, PageIndexes>weigher(
+              (file, read) -> file.uri().length() + read.retainedBytes())
           .build();
 
   public ParquetFiles(Locations locations, RangeCache cache) {
@@ -171,14 +189,88 @@ public final class ParquetFiles {
         .toList();
   }
 
-  public PageSource read(
-      ScanSource.File file, List<BlockMetadata> rowGroups, List<Channel> channels) {
-    return new ParquetPageSource(this, file, footer(file), rowGroups, channels);
+  /**
+   * The rows of a split that its scan's filter may keep, going by the bounds of row groups and
+   * pages, and by the draws of a sample.
+   *
+   * @param filter the scan's, in the schema's terms
+   * @param channels the scan's
+   */
+  public List<RowSelection> select(
+      Scan scan,
+      Split split,
+      Schema schema,
+      List<FileColumn> columns,
+      Expression filter,
+      List<Channel> channels) {
+    ScanSource.File file = split.file();
+    List<RowSelection> rows =
+        RowSelection.all(RowGroupMetrics.matching(rowGroups(split), schema, columns, filter));
+    if (filter.op() != Expression.Operation.TRUE && !rows.isEmpty()) {
+      Expression bound = Binder.bind(schema.asStruct(), filter, true);
+      Origin origin = footer(file).origin();
+      rows =
+          narrow(
+              file,
+              rows,
+              some ->
+                  ExpressionVisitors.visit(
+                      bound,
+                      new PagePruning(some.rowGroup(), columns, origin, () -> indexes(file))));
+    }
+    if (DrawnRows.condition(scan).orElse(null) instanceof Expr drawn) {
+      // The draws read only hidden columns, so no other is opened.
+      List<Channel> hidden =
+          IntStream.rangeClosed(0, channels.size())
+              .mapToObj(
+                  i ->
+                      i < channels.size() && scan.columns().get(i) < 0
+                          ? channels.get(i)
+                          : Channel.Hidden.ROW_NUMBER)
+              .toList();
+      rows =
+          narrow(
+              file,
+              rows,
+              some -> {
+                try (PageSource pages = read(file, List.of(some), hidden, Loss.REFUSED)) {
+                  return DrawnRows.find(scan, drawn, pages, some.rowGroup());
+                }
+              });
+    }
+    return rows;
+  }
+
+  private static List<RowSelection> narrow(
+      ScanSource.File file, List<RowSelection> rows, Function<RowSelection, RoaringBitmap> kept) {
+    try {
+      return rows.stream().flatMap(some -> some.narrow(kept.apply(some)).stream()).toList();
+    } catch (RuntimeException e) {
+      throw failure(file, e);
+    }
+  }
+
+  PageIndexes indexes(ScanSource.File file) {
+    PageIndexes read = indexes.getIfPresent(file);
+    if (read == null) {
+      Footer footer = footer(file);
+      try (StoreDataSource source = open(file, footer)) {
+        read = PageIndexes.read(footer, source);
+      }
+      indexes.put(file, read);
+    }
+    return read;
   }
 
   public PageSource read(
-      ScanSource.File file, List<BlockMetadata> rowGroups, List<Channel> channels, Loss loss) {
-    return new ParquetPageSource(this, file, footer(file).with(loss), rowGroups, channels);
+      ScanSource.File file, List<BlockMetadata> rowGroups, List<Channel> channels) {
+    return new ParquetPageSource(this, file, footer(file), RowSelection.all(rowGroups), channels);
+  }
+
+  /** Reads just these rows, in the file's order. {@link RowSelection#at} selects by position. */
+  public PageSource read(
+      ScanSource.File file, List<RowSelection> rows, List<Channel> channels, Loss loss) {
+    return new ParquetPageSource(this, file, footer(file).with(loss), rows, channels);
   }
 
   static SqlException failure(ScanSource.File file, Exception failure) {

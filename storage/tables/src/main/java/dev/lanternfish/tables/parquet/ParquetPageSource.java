@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -7,101 +9,108 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.text.Loss;
-import io.airlift.units.DataSize;
 import io.trino.memory.context.AggregatedMemoryContext;
-import io.trino.parquet.ParquetReaderOptions;
+import io.trino.parquet.Field;
 import io.trino.parquet.ParquetTypeUtils;
+import io.trino.parquet.PrimitiveField;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.metadata.ColumnChunkMetadata;
-import io.trino.parquet.metadata.PrunedBlockMetadata;
-import io.trino.parquet.reader.ParquetReader;
-import io.trino.parquet.reader.RowGroupInfo;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
 import io.trino.spi.connector.SourcePage;
+import io.trino.spi.type.FixedWidthType;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import org.apache.parquet.column.ColumnDescriptor;
+import java.util.function.Supplier;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.joda.time.DateTimeZone;
 import org.jspecify.annotations.Nullable;
 
-/** Reads row groups of one file. */
+/** Reads selected rows of one file. */
 final class ParquetPageSource implements PageSource {
-  private static final long PAGE_BYTES = 1 << 20;
-  private static final int PAGE_ROWS = 8192;
+  /**
+   * A selection of under one row in so many is scattered, and so many of its rows are read at
+   * first.
+   */
+  private static final int SCATTERED = 32;
+
   private static final Set<String> MISSING_CODECS = Set.of("BROTLI");
 
   private final ScanSource.File file;
   private final Footer footer;
   private final List<ColumnIO> read = new ArrayList<>();
-  private final List<io.trino.parquet.Column> fields = new ArrayList<>();
-  private final List<Function<SourcePage, Block>> loaders = new ArrayList<>();
+  private final Set<String> readNames = new HashSet<>();
+  private final List<Field> fields = new ArrayList<>();
+  private final Set<Integer> sharedFields = new HashSet<>();
+  private final List<Function<RowGroupReader.Rows, Block>> loaders = new ArrayList<>();
   private final StoreDataSource source;
-  private final ParquetReader reader;
+  private final Supplier<PageIndexes> indexes;
+  private final IdentityHashMap<ColumnChunkMetadata, ChunkBytes> chunks = new IdentityHashMap<>();
+  private final ArrayDeque<RowSelection> unread;
+  private final PageSizing sizing;
   private final BufferedBytes memory = new BufferedBytes();
+  private final AggregatedMemoryContext fileMemory =
+      AggregatedMemoryContext.newRootAggregatedMemoryContext(memory, 0);
+  private AggregatedMemoryContext rowGroupMemory = fileMemory.newAggregatedMemoryContext();
+
+  /** Reads the first of the unread. */
+  private @Nullable RowGroupReader reader;
 
   ParquetPageSource(
       ParquetFiles files,
       ScanSource.File file,
       Footer footer,
-      List<BlockMetadata> rowGroups,
+      List<RowSelection> rows,
       List<Channel> channels) {
     this.file = file;
     this.footer = footer;
+    unread = new ArrayDeque<>(rows);
     channels.forEach(channel -> loaders.add(loader(channel)));
-    rowGroups.forEach(this::checkCodecs);
-    ParquetReaderOptions options =
-        StoreDataSource.options()
-            .withMaxReadBlockSize(DataSize.ofBytes(PAGE_BYTES))
-            .withMaxReadBlockRowCount(rowsInPage(rowGroups))
-            .build();
+    rows.forEach(selection -> checkCodecs(selection.rowGroup()));
+    sizing =
+        new PageSizing(
+            fields.size(),
+            rows.stream().mapToDouble(selection -> rowBytes(selection.rowGroup())).max().orElse(0),
+            rows.stream().mapToInt(this::firstRows).min().orElse(1));
     source = files.open(file, footer);
+    indexes = () -> files.indexes(file);
     try {
-      Map<List<String>, ColumnDescriptor> descriptors =
-          ParquetTypeUtils.getDescriptors(footer.schema(), footer.schema());
-      List<RowGroupInfo> infos = new ArrayList<>();
-      for (BlockMetadata group : rowGroups) {
-        group.columns().stream().filter(RawLz4::isUsedBy).forEach(source::frameAsHadoopLz4);
-        infos.add(
-            new RowGroupInfo(
-                PrunedBlockMetadata.createPrunedColumnsMetadata(
-                    RawLz4.relabel(group), source.getId(), descriptors),
-                group.fileRowCountOffset(),
-                Optional.empty()));
+      List<ChunkBytes> whole = new ArrayList<>();
+      for (RowSelection selection : rows) {
+        for (ColumnChunkMetadata chunk : readChunks(selection.rowGroup())) {
+          ChunkBytes bytes =
+              new ChunkBytes(source, chunk, fileMemory.newLocalMemoryContext("chunk"));
+          chunks.put(chunk, bytes);
+          if (selection.rows() == null || chunk.getTotalSize() <= ChunkPages.SMALL_BYTES) {
+            whole.add(bytes);
+          }
+        }
       }
-      reader =
-          new ParquetReader(
-              footer.createdBy(),
-              fields,
-              true,
-              infos,
-              source,
-              DateTimeZone.UTC,
-              AggregatedMemoryContext.newRootAggregatedMemoryContext(memory, 0),
-              options,
-              failure -> ParquetFiles.failure(file, failure),
-              Optional.empty(),
-              Optional.empty(),
-              Optional.empty());
-    } catch (IOException | RuntimeException e) {
+      ChunkBytes.joinNeighbours(whole, source.gapBytes());
+    } catch (RuntimeException e) {
       source.close();
       throw ParquetFiles.failure(file, e);
     }
   }
 
+  private List<ColumnChunkMetadata> readChunks(BlockMetadata group) {
+    return group.columns().stream()
+        .filter(chunk -> readNames.contains(chunk.getPath().toArray()[0]))
+        .toList();
+  }
+
   /** The reader would report such a file as corrupt. */
   private void checkCodecs(BlockMetadata group) {
-    for (var chunk :
-        read.stream().flatMap(column -> RowGroupMetrics.chunks(group, column)).toList()) {
+    for (ColumnChunkMetadata chunk : readChunks(group)) {
       String codec = chunk.getCodec().name();
       if (MISSING_CODECS.contains(codec)) {
         throw SqlException.unsupported("the " + codec + " compression of \"" + file.uri() + "\"");
@@ -116,17 +125,17 @@ final class ParquetPageSource implements PageSource {
     }
   }
 
-  private Function<SourcePage, Block> loader(Channel channel) {
+  private Function<RowGroupReader.Rows, Block> loader(Channel channel) {
     return switch (channel) {
       case Channel.Constant(SqlType type, Object value) -> constant(type, value);
       case Channel.Hidden.FILE_PATH -> constant(SqlType.TEXT, file.uri());
-      case Channel.Hidden.ROW_NUMBER -> page -> page.getBlock(fields.size());
+      case Channel.Hidden.ROW_NUMBER -> RowGroupReader.Rows::positions;
       case Channel.Exact(FileColumn column) -> loader(column, footer.origin().with(Loss.REFUSED));
       case FileColumn column -> loader(column, footer.origin());
     };
   }
 
-  private Function<SourcePage, Block> loader(FileColumn column, Origin origin) {
+  private Function<RowGroupReader.Rows, Block> loader(FileColumn column, Origin origin) {
     ColumnIO stored = column.stored();
     if (stored == null) {
       return constant(column.type(), null);
@@ -140,16 +149,15 @@ final class ParquetPageSource implements PageSource {
       throw unreadable(column, stored);
     }
     // A column that is asked for twice is read once.
-    if (!read.contains(stored)) {
+    if (readNames.add(stored.getName())) {
       read.add(stored);
-      fields.add(
-          new io.trino.parquet.Column(
-              stored.getName(),
-              ParquetTypeUtils.constructField(decoding.read(), stored).orElseThrow()));
+      fields.add(ParquetTypeUtils.constructField(decoding.read(), stored).orElseThrow());
+    } else {
+      sharedFields.add(read.indexOf(stored));
     }
     int index = read.indexOf(stored);
-    return page -> {
-      Block block = page.getBlock(index);
+    return rows -> {
+      Block block = sharedFields.contains(index) ? rows.readShared(index) : rows.read(index);
       try {
         return decoding.conversion().apply(block);
       } catch (SqlException e) {
@@ -158,9 +166,10 @@ final class ParquetPageSource implements PageSource {
     };
   }
 
-  private static Function<SourcePage, Block> constant(SqlType type, @Nullable Object value) {
+  private static Function<RowGroupReader.Rows, Block> constant(
+      SqlType type, @Nullable Object value) {
     Block one = Values.block(type, Collections.singletonList(value));
-    return page -> RunLengthEncodedBlock.create(one, page.getPositionCount());
+    return rows -> RunLengthEncodedBlock.create(one, rows.count());
   }
 
   private String name(FileColumn column) {
@@ -181,37 +190,84 @@ final class ParquetPageSource implements PageSource {
                     "reading " + name + ", whose Parquet type has no SQL counterpart,"));
   }
 
-  /** The reader adapts only to columns that it has loaded, and a filter can put that off. */
-  private int rowsInPage(List<BlockMetadata> rowGroups) {
-    long widestRow = 1;
-    for (BlockMetadata group : rowGroups) {
-      long bytes =
-          read.stream()
-              .flatMap(column -> RowGroupMetrics.chunks(group, column))
-              .mapToLong(ColumnChunkMetadata::getTotalUncompressedSize)
-              .sum();
-      widestRow = Math.max(widestRow, bytes / group.rowCount());
+  private double rowBytes(BlockMetadata group) {
+    return readChunks(group).stream()
+            .mapToDouble(ColumnChunkMetadata::getTotalUncompressedSize)
+            .sum()
+        / group.rowCount();
+  }
+
+  /**
+   * Values whose size the footer does not bound are read a few at first, to see how large they are.
+   */
+  private int firstRows(RowSelection selection) {
+    BlockMetadata group = selection.rowGroup();
+    if (fields.stream()
+        .allMatch(
+            field ->
+                field instanceof PrimitiveField leaf
+                    && (leaf.getType() instanceof FixedWidthType
+                        || ColumnCursor.yieldsCodes(leaf, chunk(group, leaf))))) {
+      return PageSizing.MOST_ROWS;
     }
-    return Math.clamp(PAGE_BYTES / widestRow, 1, PAGE_ROWS);
+    return selection.count() * SCATTERED < group.rowCount() ? SCATTERED : 1;
+  }
+
+  /** A row group lists its chunks in the order of the schema's leaves. */
+  private ColumnChunkMetadata chunk(BlockMetadata group, PrimitiveField leaf) {
+    String[] path = leaf.getDescriptor().getPath();
+    List<ColumnChunkMetadata> all = group.columns();
+    for (int i = 0; i < all.size(); i++) {
+      ColumnChunkMetadata chunk = all.get((leaf.getId() + i) % all.size());
+      if (Arrays.equals(chunk.getPath().toArray(), path)) {
+        return chunk;
+      }
+    }
+    throw ParquetFiles.failure(file, new IOException("a row group lacks column " + path[0]));
   }
 
   @Override
   public @Nullable SourcePage next() {
-    try {
-      SourcePage page = reader.nextPage();
-      if (page == null) {
-        return null;
+    while (!unread.isEmpty()) {
+      BlockMetadata group = unread.getFirst().rowGroup();
+      if (reader == null) {
+        reader =
+            new RowGroupReader(
+                unread.getFirst(), fields.size(), column -> cursor(group, column), sizing);
       }
-      SourcePage selected = new SelectedPage(page);
-      return new LazyPage(selected, loaders.size(), channel -> load(selected, channel));
-    } catch (IOException | RuntimeException e) {
-      throw ParquetFiles.failure(file, e);
+      if (reader.next() instanceof RowGroupReader.Rows rows) {
+        return new LazyPage(rows, loaders.size(), channel -> load(rows, channel));
+      }
+      reader = null;
+      unread.removeFirst();
+      readChunks(group).forEach(chunk -> requireNonNull(chunks.remove(chunk)).free());
+      rowGroupMemory.close();
+      rowGroupMemory = fileMemory.newAggregatedMemoryContext();
     }
+    return null;
   }
 
-  private Block load(SourcePage page, int channel) {
+  private ColumnCursor cursor(BlockMetadata group, int column) {
+    return new ColumnCursor(
+        fields.get(column),
+        unread.getFirst(),
+        leaf -> {
+          ColumnChunkMetadata chunk = chunk(group, leaf);
+          return new ChunkPages(
+              chunk,
+              group.rowCount(),
+              fields.get(column) instanceof PrimitiveField,
+              requireNonNull(chunks.get(chunk)),
+              source.gapBytes(),
+              indexes,
+              rowGroupMemory.newLocalMemoryContext("page"));
+        },
+        rowGroupMemory);
+  }
+
+  private Block load(RowGroupReader.Rows rows, int channel) {
     try {
-      return loaders.get(channel).apply(page);
+      return loaders.get(channel).apply(rows);
     } catch (RuntimeException e) {
       throw ParquetFiles.failure(file, e);
     }
