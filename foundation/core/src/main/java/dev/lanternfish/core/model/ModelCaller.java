@@ -5,22 +5,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** One task's way to the models. No method blocks, and any thread may call them. */
 public interface ModelCaller extends AutoCloseable {
-  /**
-   * Asks about one row. The future completes on a network thread, so its listeners only hand over.
-   * It fails with a SqlException if the whole statement must fail. Cancelling it withdraws the
-   * call.
-   *
-   * @param arguments none null, and of the function's parameter types, except that a first argument
-   *     of type text is a Slice of UTF-8 that the callee may keep
-   * @param draw tells apart rows with equal arguments when the temperature is above 0
-   */
-  CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long draw);
+  <R> CallPages<R> open(CallSite site, CallPages.Listener<R> listener);
+
+  /** Asks about one row, as {@link CallPages#add} does. */
+  default CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long draw) {
+    return SingleCall.send(single -> open(site, single), arguments, draw);
+  }
 
   /** Counts rows that needed no ask. */
   void answeredByProxy(CallSite site, int rows);
-
-  /** Races an ask that holds up a result, if hedging and the LIMIT's allowance permit. */
-  void hedge(CompletableFuture<Answer> asked);
 
   /** How many of a site's open asks have no request behind them yet. */
   long unsent(CallSite site);

@@ -1,21 +1,21 @@
 package dev.lanternfish.calls.route;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.lanternfish.calls.wire.Loop;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
-/** Carries calls from the tasks' threads to the loop, in batches. */
+/** Carries pages of calls from the tasks' threads to the loop, in order. */
 final class Inbox {
   /** Keeps a flood of calls from delaying the loop's paced sends. */
-  private static final int CALLS_PER_TURN = 1024;
+  static final int CALLS_PER_TURN = 1024;
 
-  private static final long GATHER = MILLISECONDS.toNanos(1);
+  private record Delivery(int calls, Runnable work) {}
 
   private final Loop loop;
-  private final Queue<PendingCall> calls = new ConcurrentLinkedQueue<>();
+  private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean draining = new AtomicBoolean();
 
   Inbox(Loop loop) {
@@ -23,29 +23,28 @@ final class Inbox {
   }
 
   /** Any thread. */
-  void add(PendingCall call) {
-    calls.add(call);
+  <C> void add(List<C> calls, Consumer<C> onLoop) {
+    deliveries.add(new Delivery(calls.size(), () -> calls.forEach(onLoop)));
     drainSoon();
   }
 
   private void drainSoon() {
-    if (!draining.get() && draining.compareAndSet(false, true)) {
+    if (draining.compareAndSet(false, true)) {
       loop.execute(this::drain);
     }
   }
 
-  /** A driver submits many calls in a row, and would otherwise wake the loop for every few. */
   private void drain() {
-    int taken = 0;
-    for (; taken < CALLS_PER_TURN && calls.poll() instanceof PendingCall call; taken++) {
-      call.origin.take(call);
-    }
-    if (taken > 0) {
-      loop.schedule(this::drain, taken == CALLS_PER_TURN ? 0 : GATHER);
-      return;
+    for (int taken = 0; deliveries.poll() instanceof Delivery next; ) {
+      next.work().run();
+      taken += next.calls();
+      if (taken >= CALLS_PER_TURN) {
+        loop.schedule(this::drain, 0);
+        return;
+      }
     }
     draining.set(false);
-    if (!calls.isEmpty()) {
+    if (!deliveries.isEmpty()) {
       drainSoon();
     }
   }

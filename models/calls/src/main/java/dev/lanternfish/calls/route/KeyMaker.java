@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.Objects;
 
 /** A call site with its arguments besides the text. It turns texts into keys. */
 final class KeyMaker {
@@ -49,6 +50,15 @@ final class KeyMaker {
       hash.update(("user " + statement.asker()).getBytes(UTF_8));
     }
     digest = hash.digest();
+  }
+
+  /** Whether its options are these arguments after the first. */
+  boolean isFor(List<Object> arguments) {
+    boolean same = arguments.size() == options.size() + 1;
+    for (int i = 0; same && i < options.size(); i++) {
+      same = Objects.equals(options.get(i), arguments.get(i + 1));
+    }
+    return same;
   }
 
   /** A random answer belongs to one row of one statement or view, where a replay finds it again. */

@@ -110,7 +110,7 @@ final class Lane implements PendingCall.Place {
         return true;
       }
       PendingCall call = unsent.remove();
-      if (!call.isDone()) {
+      if (!call.ended) {
         bytes += write(call);
       }
     }

@@ -28,7 +28,8 @@ public final class Router {
       Spool spool) {
     this.spool = spool;
     OwnerLinks owners = new OwnerLinks(rpc, membership, loop, flusher, parts);
-    services = new SiteCaller.Services(loop, new Inbox(loop), owners, accounts, new HotAnswers());
+    services =
+        new SiteCaller.Services(loop, flusher, new Inbox(loop), owners, accounts, new HotAnswers());
   }
 
   /** Any thread. */

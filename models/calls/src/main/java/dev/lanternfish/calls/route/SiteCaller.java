@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.route;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.spending.Account;
@@ -8,9 +7,9 @@ import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
-import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
@@ -19,19 +18,17 @@ import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Peer;
-import io.airlift.slice.Slice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One task's calls at one call site, spread over a lane to each owner. */
-final class SiteCaller implements PendingCall.Origin, Lane.Client {
+final class SiteCaller implements Lane.Client {
   /** How long an interactive statement waits for an owner. A job waits for ever. */
   private static final long PATIENCE = SECONDS.toNanos(10);
 
@@ -43,7 +40,12 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
 
   /** What all of a node's callers use. */
   record Services(
-      Loop loop, Inbox inbox, OwnerLinks owners, Accounts accounts, HotAnswers hotAnswers) {}
+      Loop loop,
+      Flusher flusher,
+      Inbox inbox,
+      OwnerLinks owners,
+      Accounts accounts,
+      HotAnswers hotAnswers) {}
 
   /** The task that it belongs to. */
   interface Task {
@@ -61,7 +63,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   private final StatementContext statement;
   private final CallSite site;
   private final Task task;
-  private final Texts texts;
+
   private final Runnable retry = this::retryUnrouted;
   private final Runnable review = this::reviewQueues;
   private final Supplier<Optional<Holdup>> holdup = queues::holdup;
@@ -85,34 +87,36 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   private long lastStalledAt;
   private long gatewaySeenAt;
 
-  SiteCaller(Services services, StatementContext statement, CallSite site, Task task, Texts texts) {
+  SiteCaller(Services services, StatementContext statement, CallSite site, Task task) {
     this.services = services;
     this.statement = statement;
     this.site = site;
     this.task = task;
-    this.texts = texts;
   }
 
   /** Any thread. The options are nearly always those of the row before. */
-  KeyMaker keys(List<Object> options) {
+  KeyMaker keys(List<Object> arguments) {
     KeyMaker keys = latest;
-    if (keys == null || !keys.options.equals(options)) {
-      keys = new KeyMaker(statement, site, List.copyOf(options));
+    if (keys == null || !keys.isFor(arguments)) {
+      keys = new KeyMaker(statement, site, List.copyOf(arguments.subList(1, arguments.size())));
       latest = keys;
     }
     return keys;
   }
 
   /** Any thread. */
-  CompletableFuture<Answer> ask(KeyMaker keys, Slice text, long draw) {
-    CallKey key = keys.key(text, draw);
-    if (services.hotAnswers().find(tally, task.epoch(), key) instanceof Answer hot) {
-      return completedFuture(hot);
-    }
-    PendingCall call = new PendingCall(this, keys, key, texts.keep(text));
-    asked.incrementAndGet();
-    submit(call);
-    return call;
+  @Nullable Answer hotAnswer(CallKey key) {
+    return services.hotAnswers().find(tally, task.epoch(), key);
+  }
+
+  /** Any thread. */
+  void asked(int calls) {
+    asked.addAndGet(calls);
+  }
+
+  void ended(int calls, int paid) {
+    underWay.addAndGet(calls);
+    paidAnswers.addAndGet(paid);
   }
 
   /** Any thread. */
@@ -131,27 +135,9 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   }
 
   @Override
-  public void submit(PendingCall call) {
-    services.inbox().add(call);
-  }
-
-  @Override
-  public void take(PendingCall call) {
-    if (!call.isDone()) {
-      route(call);
-      return;
-    }
-    settle(call);
-    if (call.place != null) {
-      call.place.withdraw(call);
-    }
-  }
-
-  @Override
   public void route(PendingCall call) {
     if (task.failure() instanceof SqlException failure) {
-      settle(call);
-      call.completeExceptionally(failure);
+      call.fail(failure);
       return;
     }
     OwnerLink link = ownerOf(call);
@@ -214,7 +200,7 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     long seenAt = gatewaySeenAt;
     List<PendingCall> calls = unrouted;
     unrouted = new ArrayList<>();
-    calls.stream().filter(call -> !call.isDone()).forEach(this::route);
+    calls.stream().filter(call -> !call.ended).forEach(this::route);
     if (unrouted.isEmpty()) {
       return;
     }
@@ -287,23 +273,20 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
 
   @Override
   public void answered(PendingCall call, Frame.Answered frame) {
-    settle(call);
     endStall();
     boolean paid = frame.source() == Frame.Source.PAID;
     freeInARow = paid ? 0 : freeInARow + 1;
-    if (paid) {
-      paidAnswers.incrementAndGet();
-    }
+
     switch (frame.result()) {
       case Result.Failure(Answer.Reason reason, String message) ->
-          call.complete(new Answer.RowFailure(reason, message));
+          call.answer(new Answer.RowFailure(reason, message), paid);
       case Result.Value(byte[] value) -> {
         Answer answer = new Answer.Value(call.keys.question.shape().decode(value));
         HotAnswers hot = services.hotAnswers();
         if (!paid && value.length <= HotAnswers.MAX_VALUE_BYTES && hot.isRepeat(call.key)) {
           hot.keep(liveTally(), task.epoch(), call.key, answer, frame.source());
         }
-        call.complete(answer);
+        call.answer(answer, paid);
       }
     }
   }
@@ -324,14 +307,6 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     }
     lanes.clear();
     calls.forEach(this::route);
-  }
-
-  private void settle(PendingCall call) {
-    if (!call.settled) {
-      call.settled = true;
-      call.text.release();
-      underWay.incrementAndGet();
-    }
   }
 
   private SiteTally liveTally() {

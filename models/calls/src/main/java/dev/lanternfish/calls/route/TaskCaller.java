@@ -1,29 +1,20 @@
 package dev.lanternfish.calls.route;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
-import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.statement.StatementContext;
-import io.airlift.slice.Slice;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One task's calls. Checking and hashing happen on the task's threads, and the rest on the loop.
- */
+/** One task's calls, at all its sites. */
 final class TaskCaller implements ModelCaller, SiteCaller.Task {
-  private static final int MAX_TEXT_BYTES = 16 << 20;
 
   /** Past this, long texts wait on disk. */
   private static final int TEXT_BYTES_IN_MEMORY = 4 << 20;
@@ -43,61 +34,40 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   }
 
   @Override
-  public CompletableFuture<Answer> ask(CallSite site, List<Object> given, long rowNumber) {
-    List<Object> arguments = site.withoutRowKey(given);
-    long draw = site.keyedByRow() ? Double.doubleToLongBits((Double) given.getLast()) : rowNumber;
+  public <R> CallPages<R> open(CallSite site, CallPages.Listener<R> listener) {
     SiteCaller caller = callerAt(site);
-    try {
-      KeyMaker keys = caller.keys(arguments.subList(1, arguments.size()));
-      Function<Slice, CompletableFuture<Answer>> ask = part -> ask(caller, keys, part, draw);
-      if (site.function() == ModelFunction.AGGREGATE) {
-        return GroupReduction.start((List<?>) arguments.getFirst(), ask);
-      }
-      Slice text = (Slice) arguments.getFirst();
-      return keys.question.splits()
-          ? GroupReduction.start(List.of(text.toStringUtf8()), ask)
-          : ask(caller, keys, text, draw);
-    } catch (SqlException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    var pages =
+        new GroupPages<>(
+            caller,
+            listener,
+            new TextPages<>(caller, services, texts, listener),
+            part -> new TextPages<>(caller, services, texts, part));
+    return site.keyedByRow() ? new KeyedByRow<>(site, pages) : pages;
   }
 
-  private static CompletableFuture<Answer> ask(
-      SiteCaller caller, KeyMaker keys, Slice text, long draw) {
-    if (text.length() > MAX_TEXT_BYTES) {
-      return completedFuture(
-          new Answer.RowFailure(Answer.Reason.INPUT_TOO_LONG, "the input is longer than 16 MB"));
+  /** The last argument is the row's key, which stands in for its draw. */
+  private record KeyedByRow<R>(CallSite site, CallPages<R> pages) implements CallPages<R> {
+    @Override
+    public OpenCall add(R row, List<Object> arguments, long draw) {
+      return pages.add(
+          row,
+          site.withoutRowKey(arguments),
+          Double.doubleToLongBits((Double) arguments.getLast()));
     }
-    if (text.length() == 0 && keys.question.function() == ModelFunction.EMBED) {
-      return completedFuture(
-          new Answer.RowFailure(Answer.Reason.INVALID_INPUT, "an empty text has no embedding"));
+
+    @Override
+    public void send() {
+      pages.send();
     }
-    return caller.ask(keys, text, draw);
   }
 
   private SiteCaller callerAt(CallSite site) {
-    return sites.computeIfAbsent(
-        site.id(), _ -> new SiteCaller(services, statement, site, this, texts));
+    return sites.computeIfAbsent(site.id(), _ -> new SiteCaller(services, statement, site, this));
   }
 
   @Override
   public void answeredByProxy(CallSite site, int rows) {
     callerAt(site).answeredByProxy(rows);
-  }
-
-  @Override
-  public void hedge(CompletableFuture<Answer> asked) {
-    if (asked instanceof PendingCall call) {
-      services
-          .loop()
-          .execute(
-              () -> {
-                if (!call.urgent && call.place != null) {
-                  call.place.hedge(call);
-                }
-                call.urgent = true;
-              });
-    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.Spool;
 import io.airlift.slice.Slice;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,15 @@ public final class Texts {
     return new Text(text.length(), text.isCompact() ? text.byteArray() : text.getBytes(), null);
   }
 
+  /** Releases many with one change of the count, for which threads contend. */
+  public void release(List<Text> many) {
+    long freed = 0;
+    for (Text text : many) {
+      freed += text.drop();
+    }
+    memoryBytes.addAndGet(-freed);
+  }
+
   /** One kept text. Only one thread at a time may read or release it. */
   public final class Text {
     private final int length;
@@ -70,12 +80,17 @@ public final class Texts {
 
     /** May be called more than once. */
     public void release() {
+      memoryBytes.addAndGet(-drop());
+    }
+
+    /** Returns the bytes of memory that this frees. */
+    private int drop() {
       if (spooled != null) {
         spooled.release();
-      } else if (bytes != null) {
-        bytes = null;
-        memoryBytes.addAndGet(-length);
       }
+      int freed = bytes == null ? 0 : length;
+      bytes = null;
+      return freed;
     }
   }
 }

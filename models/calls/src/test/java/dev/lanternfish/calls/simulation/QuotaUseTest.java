@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.model.Quota.TokenCounting;
+import dev.lanternfish.core.model.SingleCall;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -181,7 +182,7 @@ class QuotaUseTest extends Simulated {
     Run job = world.job(rows("row", 30_000)).with(run -> run.hedging = true).start();
     world.time.runUntil(() -> gateway.requestsFor("row 0") == 1, 1);
     gateway.tailShare = 0;
-    job.caller.hedge(job.asks.getFirst());
+    ((SingleCall) job.asks.getFirst()).hedge();
     world.time.run(3);
 
     assertThat(job.asks.getFirst()).isDone();

@@ -1,7 +1,9 @@
 package dev.lanternfish.exec.call;
 
+import com.google.common.primitives.ImmutableIntArray;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.exec.memory.DiskBuffer;
 import dev.lanternfish.expr.key.Hashing;
@@ -10,14 +12,16 @@ import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
 import io.trino.spi.Page;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Copies rows out of their page and makes their calls for one step. */
+/** Makes the calls of a page of rows for one step. Only the rows that must wait are copied. */
 final class Asker {
-  /** The row, its futures and callbacks, and the caller's record of each call. */
+  /** The row, and the caller's record of each call. */
   private static final int OVERHEAD_BYTES = 448;
 
   /** What may wait on disk counts for this little, so that the node's pool bounds the disk too. */
@@ -31,6 +35,15 @@ final class Asker {
   /** Makes a call's cost count for something when the model has no prices. */
   private static final double UNPRICED_TOKEN_COST = 1e-9;
 
+  /**
+   * What became of a page.
+   *
+   * @param growth by how many bytes the waiting rows grew
+   * @param complete the rows that needed no call
+   * @param positions where those are in the page
+   */
+  record Asked(long growth, List<WaitingRow> complete, ImmutableIntArray positions) {}
+
   private final ModelCaller caller;
   private final Backlogs backlogs;
   private final Route route;
@@ -38,6 +51,7 @@ final class Asker {
   private final Spool spool;
   private final DiskBuffer disk;
   private final boolean keepOpenings;
+  private final Map<CompiledQuestion, CallPages<WaitingRow>> pages = new HashMap<>();
   private boolean keepCalls = true;
   private long asked;
 
@@ -63,117 +77,66 @@ final class Asker {
     return asked;
   }
 
-  /** Sends rows to a stop, and returns by how many bytes they grew. */
-  long ask(Route.Stop stop, Page wide, List<WaitingRow> rows, boolean spoolLongRows) {
-    List<CompiledQuestion> questions = stop.questions();
-    List<List<@Nullable List<Object>>> arguments =
-        questions.stream().map(question -> question.argumentsOf(wide)).toList();
+  /** Sends rows to a stop. */
+  Asked ask(Route.Stop stop, Page wide, List<WaitingRow> rows, boolean spoolLongRows) {
+    Column[] columns = new Column[stop.questions().size()];
+    Arrays.setAll(columns, i -> new Column(i, stop.questions().get(i), wide));
+    for (WaitingRow row : rows) {
+      row.stop = stop;
+      row.answers = new Answer[columns.length];
+      row.calls = List.of();
+    }
+    for (Column column : columns) {
+      column.guess(rows);
+    }
     long fixedBytes = OVERHEAD_BYTES + route.answerBytes();
-    long[] rooms = questions.stream().mapToLong(question -> question.room().bytes()).toArray();
-    boolean copied = questions.stream().anyMatch(question -> question.site().original() != null);
-    List<List<Object>> lastAsked =
-        new ArrayList<>(Collections.nCopies(questions.size(), List.of()));
+    boolean copied = stop.questions().stream().anyMatch(each -> each.site().original() != null);
     long growth = 0;
-    boolean[] guessed = new boolean[questions.size()];
-    int[] guesses = new int[questions.size()];
-    long[] tokens = new long[questions.size()];
+    List<WaitingRow> complete = new ArrayList<>();
+    ImmutableIntArray.Builder positions = ImmutableIntArray.builder();
     for (int position = 0; position < rows.size(); position++) {
       WaitingRow row = rows.get(position);
-      row.stop = stop;
-      row.carried = stop.codec().encode(wide, position);
-      if (spoolLongRows && row.carried.length >= Spool.WORTHWHILE_BYTES) {
-        row.spooled = spool.add(Slices.wrappedBuffer(row.carried));
-        row.carried = WaitingRow.NO_COLUMNS;
+      if (row.openCalls == 0) {
+        complete.add(row);
+        positions.add(position);
+        continue;
       }
-      row.calls = keepCalls ? new ArrayList<>(questions.size()) : List.of();
-      byte[][] openings = keepOpenings ? new byte[questions.size()][] : null;
-      row.openings = openings;
-      long[] hashes = copied ? new long[questions.size()] : null;
-      row.hashes = hashes;
-      row.answers = new Answer[questions.size()];
-      long bytes = fixedBytes + row.carried.length;
-      bytes += row.spooled == null ? 0 : row.spooled.length() / DISK_BYTES_PER_BYTE;
-      long diskBytes = row.spooled == null ? 0 : row.spooled.length();
-      int calls = 0;
-      for (int i = 0; i < questions.size(); i++) {
-        if (arguments.get(i).get(position) instanceof List<Object> values) {
-          asked++;
-          row.answers[i] = questions.get(i).guess(values);
-          calls += row.answers[i] == null ? 1 : 0;
-          guessed[i] = row.answers[i] != null;
-          guesses[i] += guessed[i] ? 1 : 0;
-        } else {
-          bytes -= rooms[i];
-        }
+      long bytesBefore = row.bytes;
+      long diskBefore = row.diskBytes;
+      row.bytes = fixedBytes;
+      carry(row, stop.codec().encode(wide, position), spoolLongRows);
+      row.calls = keepCalls ? new ArrayList<>(columns.length) : List.of();
+      row.openings = keepOpenings ? new byte[columns.length][] : null;
+      row.hashes = copied ? new long[columns.length] : null;
+      for (Column column : columns) {
+        column.ask(row, position);
       }
-      inbox.expect(row, calls);
-      for (int i = 0; i < questions.size(); i++) {
-        List<Object> values = arguments.get(i).get(position);
-        if (values != null && !guessed[i]) {
-          if (openings != null) {
-            openings[i] = FailedRow.opening(values.getFirst());
-          }
-          if (hashes != null) {
-            hashes[i] =
-                values.getFirst() instanceof Slice text
-                    ? XxHash64.hash(text)
-                    : values.getFirst().hashCode();
-          }
-          long textBytes = AnswerRoom.sizeOf(values.getFirst());
-          // A group's texts stay in memory. Others are the caller's, which counts those that do.
-          bytes += values.getFirst() instanceof List ? textBytes : textBytes / DISK_BYTES_PER_BYTE;
-          bytes += COPIES_OF_AN_ARGUMENT * newArgumentBytes(values, lastAsked.set(i, values));
-          // A long text may wait on the disks of both its caller and its owner.
-          diskBytes += textBytes < Spool.WORTHWHILE_BYTES ? 0 : 2 * textBytes;
-          tokens[i] += textBytes / BYTES_PER_TOKEN;
-          send(row, i, questions.get(i), values, textBytes);
-        }
-      }
-      growth += bytes - row.bytes;
-      row.bytes = bytes;
-      if (diskBytes != row.diskBytes) {
-        disk.add(diskBytes - row.diskBytes);
-        row.diskBytes = diskBytes;
+      growth += row.bytes - bytesBefore;
+      if (row.diskBytes != diskBefore) {
+        disk.add(row.diskBytes - diskBefore);
       }
     }
-    for (int i = 0; i < guesses.length; i++) {
-      if (guesses[i] > 0) {
-        caller.answeredByProxy(questions.get(i).site(), guesses[i]);
-      }
+    backlogs.send();
+    route
+        .order()
+        .asked(
+            stop.step(),
+            rows.size(),
+            Arrays.stream(columns).mapToDouble(each -> cost(each.question, each.tokens)).sum());
+    return new Asked(growth, complete, positions.build());
+  }
+
+  private void carry(WaitingRow row, byte[] columns, boolean spoolIfLong) {
+    if (spoolIfLong && columns.length >= Spool.WORTHWHILE_BYTES) {
+      row.spooled = spool.add(Slices.wrappedBuffer(columns));
+      row.carried = WaitingRow.NO_COLUMNS;
+      row.bytes += columns.length / DISK_BYTES_PER_BYTE;
+      row.diskBytes = columns.length;
+    } else {
+      row.carried = columns;
+      row.bytes += columns.length;
+      row.diskBytes = 0;
     }
-    double cost =
-        IntStream.range(0, tokens.length).mapToDouble(i -> cost(questions.get(i), tokens[i])).sum();
-    route.order().asked(stop.step(), rows.size(), cost);
-    return growth;
-  }
-
-  /** Rows share their question while its arguments stay the same. */
-  private static long newArgumentBytes(List<Object> values, List<Object> before) {
-    List<Object> options = values.subList(1, values.size());
-    return !before.isEmpty() && options.equals(before.subList(1, before.size()))
-        ? 0
-        : options.stream().mapToLong(AnswerRoom::sizeOf).sum();
-  }
-
-  private void send(
-      WaitingRow row,
-      int index,
-      CompiledQuestion question,
-      List<Object> arguments,
-      long textBytes) {
-    boolean kept = keepCalls;
-    backlogs.add(
-        new Backlog.Call(
-            question.site(),
-            arguments,
-            Hashing.mix(row.key) + question.site().id(),
-            textBytes,
-            call -> {
-              if (kept) {
-                row.calls.add(call);
-              }
-              call.whenComplete((answer, error) -> inbox.deliver(row, index, answer, error));
-            }));
   }
 
   /** No later row will be hedged, so none needs to keep its calls alive. */
@@ -182,7 +145,7 @@ final class Asker {
   }
 
   void hedge(WaitingRow row) {
-    row.calls.stream().filter(call -> !call.isDone()).forEach(caller::hedge);
+    row.calls.forEach(CallPages.OpenCall::hedge);
   }
 
   /** Answers that are shared or stored are free. */
@@ -190,5 +153,88 @@ final class Asker {
     double paidShare =
         Math.min(1, (caller.paidAnswers(question.site()) + 1.0) / (question.answered() + 1));
     return paidShare * (question.site().model().cost(tokens, 0) + tokens * UNPRICED_TOKEN_COST);
+  }
+
+  /** One question's calls for one page. */
+  private final class Column {
+    final CompiledQuestion question;
+    long tokens;
+    private final int index;
+    private final List<@Nullable List<Object>> arguments;
+    private final Backlog backlog;
+    private final CallPages<WaitingRow> calls;
+    private final long answerBytes;
+    private List<Object> lastAsked = List.of();
+
+    Column(int index, CompiledQuestion question, Page wide) {
+      this.index = index;
+      this.question = question;
+      arguments = question.argumentsOf(wide);
+      backlog = backlogs.of(question.site());
+      calls =
+          pages.computeIfAbsent(
+              question, _ -> backlog.open(question.site(), inbox.listener(index)));
+      answerBytes = question.room().bytes();
+    }
+
+    /** Gives rows the proxy's answers, and notes the calls that the others need. */
+    void guess(List<WaitingRow> rows) {
+      int guesses = 0;
+      int needed = 0;
+      for (int position = 0; position < rows.size(); position++) {
+        if (arguments.get(position) instanceof List<Object> values) {
+          if (question.guess(values) instanceof Answer guess) {
+            rows.get(position).answers[index] = guess;
+            guesses++;
+          } else {
+            rows.get(position).openCalls++;
+            needed++;
+          }
+        }
+      }
+      asked += guesses + needed;
+      inbox.expect(needed);
+      if (guesses > 0) {
+        caller.answeredByProxy(question.site(), guesses);
+      }
+    }
+
+    /** Makes the row's call if it needs one, and adds what that holds to the row's bytes. */
+    void ask(WaitingRow row, int position) {
+      List<Object> values = arguments.get(position);
+      if (values == null || row.answers[index] != null) {
+        row.bytes -= answerBytes;
+        return;
+      }
+      Object text = values.getFirst();
+      if (row.openings != null) {
+        row.openings[index] = FailedRow.opening(text);
+      }
+      if (row.hashes != null) {
+        row.hashes[index] = text instanceof Slice bytes ? XxHash64.hash(bytes) : text.hashCode();
+      }
+      long textBytes = AnswerRoom.sizeOf(text);
+      // A group's texts stay in memory. Others are the caller's, which counts those that do.
+      row.bytes += text instanceof Slice ? textBytes / DISK_BYTES_PER_BYTE : textBytes;
+      row.bytes += COPIES_OF_AN_ARGUMENT * newArgumentBytes(values);
+      // A long text may wait on the disks of both its caller and its owner.
+      row.diskBytes += textBytes < Spool.WORTHWHILE_BYTES ? 0 : 2 * textBytes;
+      tokens += textBytes / BYTES_PER_TOKEN;
+      lastAsked = values;
+      long draw = Hashing.mix(row.key) + question.site().id();
+      backlog.add(
+          new Backlog.Call(
+              calls, row, values, draw, textBytes, keepCalls ? row.calls::add : _ -> {}));
+    }
+
+    /** Rows share their question while its arguments stay the same. */
+    private long newArgumentBytes(List<Object> values) {
+      for (int i = 1; i < values.size(); i++) {
+        if (lastAsked.isEmpty() || !Objects.equals(values.get(i), lastAsked.get(i))) {
+          return values.stream().skip(1).mapToLong(AnswerRoom::sizeOf).sum();
+        }
+      }
+      return 0;
+    }
   }
 }

@@ -1,11 +1,14 @@
 package dev.lanternfish.exec.call;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
+import io.airlift.slice.Slice;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -39,11 +42,19 @@ final class Backlog {
    * @param sent is given the ask once it has been made
    */
   record Call(
-      CallSite site,
+      CallPages<WaitingRow> pages,
+      WaitingRow row,
       List<Object> arguments,
       long draw,
       long bytes,
-      Consumer<CompletableFuture<Answer>> sent) {}
+      Consumer<CallPages.OpenCall> sent) {
+    /** With a text of its own, so that it keeps no page alive. */
+    Call detached() {
+      List<Object> own = new ArrayList<>(arguments);
+      own.replaceAll(each -> each instanceof Slice text ? text.copy() : each);
+      return new Call(pages, row, own, draw, bytes, sent);
+    }
+  }
 
   private final ModelCaller caller;
   private final List<CallSite> sites;
@@ -55,6 +66,7 @@ final class Backlog {
   private final double paidMemoryNanos;
 
   private final ArrayDeque<Call> parked = new ArrayDeque<>();
+  private final List<CallPages<WaitingRow>> opened = new ArrayList<>();
   private final LongAdder answered = new LongAdder();
   private long parkedBytes;
   private long asked;
@@ -84,6 +96,26 @@ final class Backlog {
     recentlyPaid = FIRST_SHARE * rowsPerSecond;
   }
 
+  /** Opens the pages for some of its calls at one site. */
+  CallPages<WaitingRow> open(CallSite site, CallPages.Listener<WaitingRow> listener) {
+    opened.add(
+        caller.open(
+            site,
+            new CallPages.Listener<>() {
+              @Override
+              public void answered(List<WaitingRow> rows, List<Answer> answers) {
+                answered.add(rows.size());
+                listener.answered(rows, answers);
+              }
+
+              @Override
+              public void failed(SqlException error) {
+                listener.failed(error);
+              }
+            }));
+    return opened.getLast();
+  }
+
   /** Takes in what the owners have reported, and makes the parked asks that now have room. */
   void update(long now) {
     unsent = 0;
@@ -106,13 +138,14 @@ final class Backlog {
       parkedBytes -= parked.element().bytes;
       ask(parked.remove());
     }
+    send();
   }
 
   void add(Call call) {
     if (parked.isEmpty() && unsent < target()) {
       ask(call);
     } else {
-      parked.add(call);
+      parked.add(call.detached());
       parkedBytes += call.bytes;
     }
   }
@@ -120,9 +153,12 @@ final class Backlog {
   private void ask(Call call) {
     asked++;
     unsent++;
-    CompletableFuture<Answer> answer = caller.ask(call.site, call.arguments, call.draw);
-    answer.thenRun(answered::increment);
-    call.sent.accept(answer);
+    call.sent.accept(call.pages.add(call.row, call.arguments, call.draw));
+  }
+
+  /** Sends the asks that have been made. */
+  void send() {
+    opened.forEach(CallPages::send);
   }
 
   /** How many more asks would be made at once. */

@@ -47,8 +47,12 @@ final class Backlogs {
     all.forEach(backlog -> backlog.update(now));
   }
 
-  void add(Backlog.Call call) {
-    requireNonNull(bySite.get(call.site().id())).add(call);
+  Backlog of(CallSite site) {
+    return requireNonNull(bySite.get(site.id()));
+  }
+
+  void send() {
+    all.forEach(Backlog::send);
   }
 
   /** How many rows may start. */

@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.math.LongMath;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.Answer;
-import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.exec.Operator;
@@ -74,6 +71,7 @@ final class CallOperator implements Operator {
   private final CompletableFuture<Void> ready;
   private final Inbox inbox = new Inbox();
   private final Asker asker;
+  private final ErrorPolicy errors;
   private final Backlogs backlogs;
   private final Spool spool;
   private final DiskBuffer disk;
@@ -120,6 +118,9 @@ final class CallOperator implements Operator {
     maxBytes =
         Math.max(MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE));
     route = new Route(node, context.statement(), environment.proxies());
+    errors =
+        new ErrorPolicy(
+            route, counters, settings.failuresBecomeNull(), !node.keepOrder() && gate == null);
     ready = route.ready();
     ready.whenComplete((_, _) -> inbox.wake());
     trialRows =
@@ -285,55 +286,21 @@ final class CallOperator implements Operator {
     }
     Map<Route.Stop, List<WaitingRow>> byStop = new IdentityHashMap<>();
     for (WaitingRow row : answered) {
-      applyErrorPolicy(row);
       byStop.computeIfAbsent(requireNonNull(row.stop), _ -> new ArrayList<>()).add(row);
     }
-    byStop.forEach(this::judge);
+    byStop.forEach(
+        (stop, all) -> {
+          errors.apply(stop, all);
+          List<WaitingRow> rows =
+              gate != null ? all : all.stream().filter(row -> row.failure == null).toList();
+          if (!rows.isEmpty()) {
+            judge(stop, route.rebuild(stop, rows), rows);
+          }
+        });
     return true;
   }
 
-  private void applyErrorPolicy(WaitingRow row) {
-    int answers = 0;
-    for (int i = 0; i < row.answers.length; i++) {
-      if (row.answers[i] == null) {
-        continue;
-      }
-      answers++;
-      CallSite site = requireNonNull(row.stop).questions().get(i).site();
-      if (!(row.answers[i] instanceof Answer.RowFailure failure)) {
-        counters.gotValue(site.id());
-        continue;
-      }
-      if (failure.reason() == Answer.Reason.DEFERRED) {
-        continue;
-      }
-      if (settings.failuresBecomeNull()) {
-        counters.failed(site, row.hashes == null ? 0 : row.hashes[i], failure.reason());
-        continue;
-      }
-      row.failure =
-          new SqlException(
-              SqlState.EXTERNAL_ROUTINE_EXCEPTION,
-              "%s failed for a row: %s%s (SET model_error_policy = 'null' gives NULL for such rows)"
-                  .formatted(
-                      site.function().sqlName(),
-                      CompiledQuestion.describe(failure),
-                      route.describe(row, i)));
-      if (!node.keepOrder() && gate == null) {
-        throw row.failure;
-      }
-      break;
-    }
-    counters.answered(answers);
-  }
-
-  private void judge(Route.Stop stop, List<WaitingRow> answered) {
-    List<WaitingRow> rows =
-        gate != null ? answered : answered.stream().filter(row -> row.failure == null).toList();
-    if (rows.isEmpty()) {
-      return;
-    }
-    Page wide = route.rebuild(stop, rows);
+  private void judge(Route.Stop stop, Page wide, List<WaitingRow> rows) {
     if (gate != null) {
       passFailures(gate, wide, rows);
     }
@@ -381,8 +348,14 @@ final class CallOperator implements Operator {
       exit.keep(wide, rows);
     } else {
       long askedBefore = asker.asked();
-      waitingBytes += asker.ask(stop, wide, rows, waitingBytes > SPOOL_BEYOND_BYTES);
+      Asker.Asked asked = asker.ask(stop, wide, rows, waitingBytes > SPOOL_BEYOND_BYTES);
+      waitingBytes += asked.growth();
       counters.askedFor(asker.asked() - askedBefore);
+      List<WaitingRow> complete = asked.complete();
+      if (!complete.isEmpty()) {
+        errors.apply(stop, complete);
+        judge(stop, route.rebuild(stop, complete, wide, asked.positions().toArray()), complete);
+      }
     }
   }
 

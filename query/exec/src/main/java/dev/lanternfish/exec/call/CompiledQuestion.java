@@ -70,7 +70,7 @@ final class CompiledQuestion {
     return room;
   }
 
-  /** For each row its arguments, which share no memory with the page, or null for no call. */
+  /** For each row its arguments, or null for no call. A text is a view of the page's memory. */
   List<@Nullable List<Object>> argumentsOf(Page wide) {
     int rows = wide.getPositionCount();
     List<@Nullable List<Object>> byRow = new ArrayList<>(Collections.nCopies(rows, null));
@@ -98,13 +98,15 @@ final class CompiledQuestion {
   private static boolean isBlank(@Nullable Object text) {
     return text instanceof List<?> group
         ? Chunking.areAllBlank(group)
-        : text instanceof Slice bytes && SliceUtf8.leftTrim(bytes).length() == 0;
+        : text instanceof Slice bytes
+            && (bytes.length() == 0 || bytes.getByte(0) <= ' ')
+            && SliceUtf8.leftTrim(bytes).length() == 0;
   }
 
   private @Nullable Object read(int argument, Block block, int position) {
     SqlType type = types.get(argument);
     return argument == 0 && type.layout() == Layout.BYTES && !block.isNull(position)
-        ? type.blockType().getSlice(block, position).copy()
+        ? type.blockType().getSlice(block, position)
         : Values.read(type, block, position);
   }
 

@@ -5,20 +5,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.exec.Signal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /** Where network threads leave answers, and the driver picks up the rows that have all theirs. */
 final class Inbox {
   /**
    * With many calls open, waking the driver for each answer would cost more than the answer. So it
-   * wakes after a pause, or once the complete rows are a fair share of all.
+   * wakes after a pause, or once a fair share of the calls have their answers.
    */
   private static final int BUSY_CALLS = 256;
 
@@ -30,51 +31,57 @@ final class Inbox {
   private static final Executor AFTER_A_TICK =
       CompletableFuture.delayedExecutor(50, MILLISECONDS, Runnable::run);
 
+  /** Only the driver touches the rows, so they stay in its processor's cache. */
+  private record Delivery(int question, Iterator<WaitingRow> rows, Iterator<Answer> answers) {}
+
   private final AtomicBoolean ticking = new AtomicBoolean();
-  private final ArrayDeque<WaitingRow> complete = new ArrayDeque<>();
+  private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
   private final Signal arrived = new Signal();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private int openCalls;
+  private int untaken;
 
-  /** Whether the driver may take the complete rows. If it may not, a pause is running. */
+  /** What the driver has taken, and has yet to give to its rows. Only it touches this. */
+  private final ArrayDeque<Delivery> taken = new ArrayDeque<>();
+
+  /** Whether the driver may take the deliveries. If it may not, a pause is running. */
   private boolean due;
 
   private boolean pausing;
   private boolean hasPaused;
 
-  /** Takes a row that is about to make this many calls, perhaps none. */
-  synchronized void expect(WaitingRow row, int calls) {
-    row.openCalls = calls;
+  /** Rows are about to make so many calls, and each knows how many are its own. */
+  synchronized void expect(int calls) {
     openCalls += calls;
-    if (calls == 0) {
-      complete(row);
-    }
   }
 
-  void deliver(WaitingRow row, int question, @Nullable Answer answer, @Nullable Throwable error) {
-    if (error != null) {
-      failure.completeExceptionally(error);
-      arrived.fire();
-      return;
-    }
-    boolean wake;
-    synchronized (this) {
-      row.answers[question] = answer;
-      openCalls--;
-      wake = --row.openCalls == 0 && complete(row);
-    }
-    if (wake) {
-      arrived.fire();
-    }
+  /** Takes the answers to one of the questions at a stop. */
+  CallPages.Listener<WaitingRow> listener(int question) {
+    return new CallPages.Listener<>() {
+      @Override
+      public void answered(List<WaitingRow> rows, List<Answer> answers) {
+        if (deliver(new Delivery(question, rows.iterator(), answers.iterator()), rows.size())) {
+          arrived.fire();
+        }
+      }
+
+      @Override
+      public void failed(SqlException error) {
+        failure.completeExceptionally(error);
+        arrived.fire();
+      }
+    };
   }
 
-  /** Says whether this row made the complete ones due. */
-  private boolean complete(WaitingRow row) {
-    complete.add(row);
+  /** Says whether this made the answers due. */
+  private synchronized boolean deliver(Delivery delivery, int answers) {
+    deliveries.add(delivery);
+    openCalls -= answers;
+    untaken += answers;
     if (due) {
       return false;
     }
-    due = openCalls < BUSY_CALLS || complete.size() >= openCalls / CALLS_PER_WAITING_ROW;
+    due = openCalls < BUSY_CALLS || untaken >= openCalls / CALLS_PER_WAITING_ROW;
     if (!due) {
       pause();
     }
@@ -92,20 +99,40 @@ final class Inbox {
   private void endPause() {
     synchronized (this) {
       pausing = false;
-      due = !complete.isEmpty();
+      due = !deliveries.isEmpty();
     }
     arrived.fire();
   }
 
-  /** Takes rows that are due up to either bound, and at least one if there is any. */
-  synchronized List<WaitingRow> take(int maxRows, long maxBytes) {
-    List<WaitingRow> rows = new ArrayList<>(due ? Math.min(maxRows, complete.size()) : 0);
-    for (long bytes = 0; due && bytes < maxBytes && rows.size() < maxRows; ) {
-      rows.add(complete.remove());
-      bytes += rows.getLast().fullBytes();
-      due = !complete.isEmpty();
+  /**
+   * Gives the answers that are due to their rows, and returns the complete rows, up to either
+   * bound.
+   */
+  List<WaitingRow> take(int maxRows, long maxBytes) {
+    takeDue();
+    List<WaitingRow> rows = new ArrayList<>();
+    for (long bytes = 0; !taken.isEmpty() && bytes < maxBytes && rows.size() < maxRows; ) {
+      Delivery next = taken.element();
+      WaitingRow row = next.rows().next();
+      row.answers[next.question()] = next.answers().next();
+      if (--row.openCalls == 0) {
+        rows.add(row);
+        bytes += row.fullBytes();
+      }
+      if (!next.rows().hasNext()) {
+        taken.remove();
+      }
     }
     return rows;
+  }
+
+  private synchronized void takeDue() {
+    if (due) {
+      taken.addAll(deliveries);
+      deliveries.clear();
+      untaken = 0;
+      due = false;
+    }
   }
 
   /** Throws what a call failed the whole statement with, if any has. */
@@ -117,7 +144,7 @@ final class Inbox {
 
   /** Done if there are rows to take. */
   synchronized CompletableFuture<Void> ready() {
-    return due ? NOT_BLOCKED : arrived.next();
+    return due || !taken.isEmpty() ? NOT_BLOCKED : arrived.next();
   }
 
   /**

@@ -140,8 +140,22 @@ final class Route {
 
   /** Rows that have all their answers at a stop, as wide rows. Columns left behind are NULL. */
   Page rebuild(Stop stop, List<WaitingRow> rows) {
+    return withAnswers(
+        stop, stop.codec().decode(rows.stream().map(WaitingRow::takeCarried).toList()), rows);
+  }
+
+  /** The same for rows that needed no call, and are still at these positions of their page. */
+  Page rebuild(Stop stop, List<WaitingRow> rows, Page wide, int[] positions) {
+    return withAnswers(
+        stop,
+        stop.carried().stream()
+            .map(column -> wide.getBlock(column).copyPositions(positions, 0, rows.size()))
+            .toArray(Block[]::new),
+        rows);
+  }
+
+  private Page withAnswers(Stop stop, Block[] carried, List<WaitingRow> rows) {
     Block[] wide = allNull(rows.size());
-    Block[] carried = stop.codec().decode(rows.stream().map(WaitingRow::takeCarried).toList());
     for (int i = 0; i < carried.length; i++) {
       wide[stop.carried().get(i)] = carried[i];
     }

@@ -3,13 +3,13 @@ package dev.lanternfish.exec.call;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallPages;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row inside the call operator. Each call's callback holds the row itself, so an answer has no
- * way to reach another.
+ * A row inside the call operator. Each call holds the row itself, so an answer has no way to reach
+ * another.
  */
 final class WaitingRow {
   static final byte[] NO_COLUMNS = {};
@@ -40,7 +40,7 @@ final class WaitingRow {
   long @Nullable [] hashes;
 
   /** Its calls at its stop. */
-  List<CompletableFuture<Answer>> calls = List.of();
+  List<CallPages.OpenCall> calls = List.of();
 
   // Kept by the LimitWindow.
   long startedAt;
@@ -56,7 +56,7 @@ final class WaitingRow {
   /** Fails the statement, if rows leave in order and this one's turn comes. */
   @Nullable SqlException failure;
 
-  // Guarded by the inbox while a call is open.
+  // One for each question at its stop, and how many of those are still to come.
   @Nullable Answer[] answers = NO_ANSWERS;
   int openCalls;
 

@@ -3,6 +3,7 @@ package dev.lanternfish.exec.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
@@ -27,16 +28,17 @@ class BacklogTest {
   private final ModelCaller owners =
       new ModelCaller() {
         @Override
-        public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample) {
-          queue.add(new CompletableFuture<>());
-          return queue.getLast();
+        public <R> CallPages<R> open(CallSite site, CallPages.Listener<R> listener) {
+          return new FuturePages<>(
+              listener,
+              _ -> {
+                queue.add(new CompletableFuture<>());
+                return queue.getLast();
+              });
         }
 
         @Override
         public void answeredByProxy(CallSite site, int rows) {}
-
-        @Override
-        public void hedge(CompletableFuture<Answer> asked) {}
 
         @Override
         public long unsent(CallSite site) {
@@ -65,6 +67,8 @@ class BacklogTest {
   /** It expects an eightieth of the quota. */
   private final Backlog backlog = new Backlog(owners, List.of(SITE), 200, 16);
 
+  private final CallPages<WaitingRow> pages = backlog.open(SITE, new Inbox().listener(0));
+  private final WaitingRow row = new WaitingRow(0);
   private long now;
 
   /** Gives how many asks left the queue. */
@@ -79,8 +83,9 @@ class BacklogTest {
       }
       backlog.update(now += 1_000_000_000 / TURNS_A_SECOND);
       while (backlog.room() > 0) {
-        backlog.add(new Backlog.Call(SITE, List.of(), 0, 0, _ -> {}));
+        backlog.add(new Backlog.Call(pages, row, List.of(), 0, 0, _ -> {}));
       }
+      backlog.send();
     }
     return left;
   }

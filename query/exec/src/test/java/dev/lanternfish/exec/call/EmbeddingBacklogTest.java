@@ -41,19 +41,20 @@ class EmbeddingBacklogTest {
             ModelCaller.class,
             (_, method, _) ->
                 switch (method.getName()) {
-                  case "ask" -> new CompletableFuture<>();
+                  case "open" -> new FuturePages<>(null, _ -> new CompletableFuture<>());
                   case "unsent" -> unsent;
                   default -> 0L;
                 });
     Backlog backlog = new Backlog(caller, List.of(site), 0, SUB_BATCH);
 
+    var pages = backlog.open(site, null);
     long request = 0;
     for (long sent = 1; sent <= number; sent++) {
       unsent = 0;
       backlog.update(Duration.ofSeconds(sent * secondsApart).toNanos());
       request = backlog.room() / SUB_BATCH * SUB_BATCH;
       for (; unsent < request; unsent++) {
-        backlog.add(new Backlog.Call(site, List.of(), 0, 0, _ -> {}));
+        backlog.add(new Backlog.Call(pages, new WaitingRow(0), List.of(), 0, 0, _ -> {}));
       }
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import io.airlift.slice.Slice;
@@ -61,8 +62,11 @@ final class FakeCaller implements ModelCaller {
   }
 
   @Override
-  public synchronized CompletableFuture<Answer> ask(
-      CallSite site, List<Object> arguments, long sample) {
+  public <R> CallPages<R> open(CallSite site, CallPages.Listener<R> listener) {
+    return new FuturePages<>(listener, arguments -> ask(site, arguments));
+  }
+
+  private synchronized CompletableFuture<Answer> ask(CallSite site, List<Object> arguments) {
     String text = ((Slice) arguments.getFirst()).toStringUtf8();
     asked.add(new Asked(site.id(), text.substring(0, Math.min(text.length(), 20))));
     callsBySite.add(site.id());
@@ -93,9 +97,6 @@ final class FakeCaller implements ModelCaller {
 
   @Override
   public void answeredByProxy(CallSite site, int rows) {}
-
-  @Override
-  public void hedge(CompletableFuture<Answer> asked) {}
 
   @Override
   public long unsent(CallSite site) {

@@ -1,0 +1,76 @@
+package dev.lanternfish.calls.route;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallPages;
+import dev.lanternfish.core.model.SingleCall;
+import io.airlift.slice.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Gives a call about a group of texts to a {@link GroupReduction}, and passes any other on. */
+final class GroupPages<R> implements CallPages<R> {
+  private final SiteCaller site;
+  private final Listener<R> listener;
+  private final CallPages<R> plain;
+  private final Function<SingleCall, CallPages<SingleCall>> parts;
+
+  GroupPages(
+      SiteCaller site,
+      Listener<R> listener,
+      CallPages<R> plain,
+      Function<SingleCall, CallPages<SingleCall>> parts) {
+    this.site = site;
+    this.listener = listener;
+    this.plain = plain;
+    this.parts = parts;
+  }
+
+  @Override
+  public OpenCall add(R row, List<Object> arguments, long draw) {
+    try {
+      KeyMaker keys = site.keys(arguments);
+      if (arguments.getFirst() instanceof Slice text) {
+        return keys.question.splits()
+            ? reduce(row, List.of(text.toStringUtf8()), keys.options, draw)
+            : plain.add(row, arguments, draw);
+      }
+      return reduce(row, (List<?>) arguments.getFirst(), keys.options, draw);
+    } catch (SqlException e) {
+      listener.failed(e);
+      return OpenCall.ENDED;
+    }
+  }
+
+  @Override
+  public void send() {
+    plain.send();
+  }
+
+  private OpenCall reduce(R row, List<?> group, List<Object> options, long draw) {
+    CompletableFuture<Answer> result =
+        GroupReduction.start(
+            group,
+            part -> {
+              List<Object> arguments = new ArrayList<>(options);
+              arguments.addFirst(part);
+              return SingleCall.send(parts, arguments, draw);
+            });
+    result.whenComplete(
+        (answer, error) -> {
+          if (error == null) {
+            listener.answered(List.of(row), List.of(answer));
+          } else if (!result.isCancelled()) {
+            listener.failed(SqlException.from(error));
+          }
+        });
+    return new OpenCall() {
+      @Override
+      public void withdraw() {
+        result.cancel(false);
+      }
+    };
+  }
+}
