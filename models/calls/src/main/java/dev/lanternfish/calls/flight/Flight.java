@@ -38,11 +38,6 @@ final class Flight implements Pursuit {
   /** A call that is not sent by then may be waiting out an outage. */
   private static final long SOON_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** The other's request is not hedged for this one's rows, so they do not sit out a straggler. */
-  private static final long LONGEST_WAIT_FOR_ANOTHER_NANOS = TimeUnit.SECONDS.toNanos(20);
-
-  private static final long LOOK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   /**
    * An owner's flights. A view's keys differ from the model's common ones, so its flight cannot be
    * joined by a query's. The later of the two waits for the other, and then finds its answer
@@ -66,33 +61,27 @@ final class Flight implements Pursuit {
     /** Another flight for the same input, on another namespace. */
     @Nullable Flight twinOf(CallKey common, Flight asking) {
       Flight view = ofViews.isEmpty() ? null : ofViews.get(common);
-      Flight other = view != null && view != asking ? view : byKey.get(common);
-      return other == asking ? null : other;
+      if (view != null && view != asking) {
+        return view;
+      }
+      return !asking.over && common.equals(asking.key) ? null : byKey.get(common);
     }
   }
 
-  /** One ask. It hears one of the last two, unless it leaves first. */
-  abstract static class Waiter extends Chain.Element<Waiter> {
-    /**
-     * It is in no queue for a permit: a request has left, perhaps before it came, or it is held.
-     */
-    abstract void departed();
-
-    abstract @Nullable OutcomeTable table();
-
-    abstract void answer(Result result, Frame.Source source);
-
-    /** It must be asked again: with its text, or of another owner. */
-    abstract void giveBack();
+  /** What found that a site's call must be bought. */
+  interface Check {
+    void repeat();
   }
 
-  private final Table table;
-  private final Loop loop;
+  final Table table;
+  final Loop loop;
+  final Replaced replaced = new Replaced();
+
   private final CallKey key;
   private final Room.Share host;
   private final List<Interest> interests = new ArrayList<>(1);
   private final List<Call.Carrier> carriers = new ArrayList<>(1);
-  private final Replaced replaced = new Replaced();
+
   private long heldBytes = BYTES;
   private Texts.@Nullable Text text;
   private Result.@Nullable Value value;
@@ -149,8 +138,38 @@ final class Flight implements Pursuit {
     return key;
   }
 
-  boolean hasText() {
-    return text != null;
+  Texts.@Nullable Text text() {
+    return text;
+  }
+
+  /** Null until it has been bought. */
+  Result.@Nullable Value value() {
+    return value;
+  }
+
+  long lookedUpAt() {
+    return lookedUpAt;
+  }
+
+  boolean isSubmitted() {
+    return submitted;
+  }
+
+  /** A site is about to queue it. A view's flight can then be found by its common key. */
+  void submit(CallKey common) {
+    submitted = true;
+    if (!common.equals(key)) {
+      commonKey = common;
+      table.ofViews.put(common, this);
+    }
+  }
+
+  void willReplace(CacheNamespace namespace, Stored stored) {
+    replaced.note(namespace, stored);
+    if (!over) {
+      host.hold(BYTES + replaced.bytes() - heldBytes);
+      heldBytes = BYTES + replaced.bytes();
+    }
   }
 
   /**
@@ -166,26 +185,14 @@ final class Flight implements Pursuit {
     }
   }
 
-  Interest join(OwnedSite site, Prompt prompt, Waiter waiter) {
+  Interest add(OwnedSite site, Prompt prompt, Check check) {
     checkState(!over, "an ask joined a flight that is over");
-    Interest interest = interestOf(site, prompt);
-    if (interest == null) {
-      interest = new Interest(site, prompt);
-      interests.add(interest);
-      // The waiter goes first, since the store may say at once that the look-up is held.
-      interest.waiters.add(waiter);
-      interest.lookUp(site.queue().backlog());
-      return interest;
-    }
-    interest.waiters.add(waiter);
-    if (interest.state() != Call.State.NEW && interest.state() != Call.State.QUEUED) {
-      waiter.departed();
-    }
-    return interest;
+    interests.add(new Interest(site, prompt, check));
+    return interests.getLast();
   }
 
   /** Rows of one site can name different caps, which the key leaves out. */
-  private @Nullable Interest interestOf(OwnedSite site, Prompt prompt) {
+  @Nullable Interest interestOf(OwnedSite site, Prompt prompt) {
     for (Interest interest : interests) {
       if (interest.site == site && interest.prompt().question().equals(prompt.question())) {
         return interest;
@@ -205,7 +212,7 @@ final class Flight implements Pursuit {
   }
 
   /** With no request open, it lets the next site try, or ends if none wants to. */
-  private void moveOn() {
+  void moveOn() {
     if (over || isUnderWay()) {
       return;
     }
@@ -235,21 +242,43 @@ final class Flight implements Pursuit {
   }
 
   /** One site's part in the flight. */
-  final class Interest extends Call implements Search.Reader {
+  final class Interest extends Call {
     private final OwnedSite site;
+    private final Check check;
     private final Chain<Waiter> waiters = new Chain<>();
     private boolean overtaken;
 
-    /** As its look-up began, which may miss an answer that this one stores meanwhile. */
-    private @Nullable Flight twin;
-
-    private Interest(OwnedSite site, Prompt prompt) {
+    private Interest(OwnedSite site, Prompt prompt, Check check) {
       super(prompt);
+      this.check = check;
       this.site = site;
     }
 
     private Flight flight() {
       return Flight.this;
+    }
+
+    void add(Waiter waiter) {
+      waiters.add(waiter);
+      if (state() != State.NEW && state() != State.QUEUED) {
+        waiter.departed();
+      }
+    }
+
+    void tellDeparted() {
+      waiters.forEach(Waiter::departed);
+    }
+
+    /** Its asks must come again, with their text. */
+    void giveBack() {
+      drop();
+      waiters.forEach(Waiter::giveBack);
+      moveOn();
+    }
+
+    /** That of the latest ask. */
+    @Nullable OutcomeTable table() {
+      return waiters.isEmpty() ? null : waiters.getLast().table();
     }
 
     /** A request that is sent is paid for, so its outcome is awaited while its statement lives. */
@@ -282,137 +311,6 @@ final class Flight implements Pursuit {
 
     void hurry() {
       site.queue().hurry(this);
-    }
-
-    @Override
-    public Precedent precedent() {
-      return site.precedent();
-    }
-
-    @Override
-    public void found(Result result, Frame.Source source) {
-      if (state() == State.NEW) {
-        if (result instanceof Result.Value) {
-          site.queue().foundValue(this);
-        }
-        deliver(result, source);
-        moveOn();
-      }
-    }
-
-    /**
-     * A task keeps few unsent calls. Held ones count as sent, or they would soon be all of those.
-     */
-    @Override
-    public void held() {
-      waiters.forEach(Waiter::departed);
-    }
-
-    @Override
-    public void missed() {
-      if (state() != State.NEW) {
-        return;
-      }
-      if (value != null) {
-        deliver(value, Frame.Source.SHARED);
-      } else if (text == null) {
-        drop();
-        waiters.forEach(Waiter::giveBack);
-        moveOn();
-      } else if (twin != null && twin.value != null) {
-        lookUp(0);
-      } else if (awaitedBuyer() instanceof Flight buyer) {
-        lookAgainAfter(buyer);
-      } else if (!defers(text)) {
-        twin = null;
-        submitted = true;
-        if (!inCommon().equals(key)) {
-          commonKey = inCommon();
-          table.ofViews.put(commonKey, Flight.this);
-        }
-        long now = loop.nanos();
-        site.fed().accept(now);
-        site.queue().submit(this, now);
-        if (state() == State.SENT) {
-          waiters.forEach(Waiter::departed);
-        }
-      }
-    }
-
-    /** Whether a survey takes the call, so that it is not to be sent. */
-    private boolean defers(Texts.Text input) {
-      if (submitted || !(site.survey() instanceof SiteSurvey survey)) {
-        return false;
-      }
-      try {
-        switch (survey.offer(this, key, input)) {
-          case BUY -> {
-            return false;
-          }
-          case WAIT -> loop.schedule(this::missed, LOOK_AGAIN_NANOS);
-          case SET_ASIDE -> found(SiteSurvey.SET_ASIDE, Frame.Source.PAID);
-        }
-      } catch (SqlException diskFailed) {
-        unreadable(diskFailed);
-      }
-      return true;
-    }
-
-    private void lookUp(int queued) {
-      twin = site.takesOthersAnswers() ? table.twinOf(inCommon(), Flight.this) : null;
-      site.answers()
-          .searches
-          .add(new Search(site.answers(), key, prompt().question(), this)::start, queued);
-    }
-
-    private CallKey inCommon() {
-      return CacheNamespace.inCommon(prompt().model(), key);
-    }
-
-    private @Nullable Flight awaitedBuyer() {
-      return submitted || !mayWait() || !site.takesOthersAnswers()
-          ? null
-          : table.buyerOf(inCommon(), Flight.this);
-    }
-
-    private boolean mayWait() {
-      return loop.nanos() - lookedUpAt < LONGEST_WAIT_FOR_ANOTHER_NANOS;
-    }
-
-    private void lookAgainAfter(Flight buyer) {
-      loop.schedule(
-          () -> {
-            if (state() == State.NEW && buyer.isBuying() && mayWait()) {
-              lookAgainAfter(buyer);
-            } else if (state() == State.NEW) {
-              lookUp(site.queue().backlog());
-            }
-          },
-          LOOK_AGAIN_NANOS);
-    }
-
-    @Override
-    public @Nullable OutcomeTable table() {
-      return waiters.isEmpty() ? null : waiters.getLast().table();
-    }
-
-    @Override
-    public void unreadable(SqlException error) {
-      site.fail().accept(error);
-    }
-
-    @Override
-    public void outdated(CacheNamespace namespace, Stored stored) {
-      replaced.note(namespace, stored);
-      if (!over) {
-        host.hold(BYTES + replaced.bytes() - heldBytes);
-        heldBytes = BYTES + replaced.bytes();
-      }
-    }
-
-    @Override
-    public Replaced replaced() {
-      return replaced;
     }
 
     @Override
@@ -450,7 +348,7 @@ final class Flight implements Pursuit {
       overtaken = false;
       lookedUpAt = loop.nanos();
       submitted = interests.stream().anyMatch(interest -> interest.state() != State.NEW);
-      lookUp(0);
+      check.repeat();
     }
 
     @Override
@@ -497,7 +395,7 @@ final class Flight implements Pursuit {
           .whenComplete(
               (space, error) -> {
                 if (error != null) {
-                  unreadable(SqlException.from(error));
+                  site.fail().accept(SqlException.from(error));
                 } else if (space.admits(offered)) {
                   accept(vector);
                 } else {
@@ -555,7 +453,7 @@ final class Flight implements Pursuit {
     }
 
     /** One row caused the request, and the others share it. */
-    private void deliver(Result result, Frame.Source source) {
+    void deliver(Result result, Frame.Source source) {
       drop();
       while (!waiters.isEmpty()) {
         Waiter waiter = waiters.removeFirst();

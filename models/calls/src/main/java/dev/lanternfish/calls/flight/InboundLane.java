@@ -2,13 +2,15 @@ package dev.lanternfish.calls.flight;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.outcomes.EpochEnded;
 import dev.lanternfish.calls.outcomes.OutcomeKey;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
+import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
@@ -16,6 +18,9 @@ import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
+import io.airlift.slice.Slice;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner's end of a lane. It outlives a lapse of the statement's lease, which its site does not.
  */
-final class InboundLane {
+final class InboundLane implements AskPage.Lane {
   static final int ASK_BYTES = 128;
 
   /** A question is kept as it came, and in the forms in which it may be sent. */
@@ -61,7 +66,18 @@ final class InboundLane {
   private final int id;
   private final long epoch;
   private final Reply link;
+  private final Flight.Table flights;
+  private final Loop loop;
+  private final Flusher flusher;
+
+  // An open ask is in a flight, or in a page.
   private final Map<Integer, Ask> asks = new HashMap<>();
+  private final Deque<AskPage> pages = new ArrayDeque<>();
+  private int asksInPages;
+
+  /** Where the question changes from row to row, pages would only be opened and dissolved. */
+  private long asksOfQuestion;
+
   private @Nullable Question question;
   private QuestionMemory questionMemory = new QuestionMemory(0);
   private @Nullable Prompt prompt;
@@ -73,7 +89,10 @@ final class InboundLane {
   private int heldFrames;
   private int heldDepartures;
 
-  InboundLane(Frame.Open open, Reply link) {
+  InboundLane(Frame.Open open, Reply link, Flight.Table flights, Loop loop, Flusher flusher) {
+    this.flights = flights;
+    this.loop = loop;
+    this.flusher = flusher;
     id = open.lane();
     epoch = open.epoch();
     statement = open.statement();
@@ -82,6 +101,8 @@ final class InboundLane {
   }
 
   void use(Question question) {
+    dissolvePages();
+    asksOfQuestion = 0;
     if (this.question != null) {
       questionMemory =
           new QuestionMemory((long) COPIES_OF_A_QUESTION * Json.write(question).length);
@@ -91,7 +112,7 @@ final class InboundLane {
   }
 
   /** What the next ask takes, besides its flight and its text. */
-  long nextAskBytes() {
+  private long nextAskBytes() {
     return ASK_BYTES + (questionMemory.asks == 0 ? questionMemory.bytes : 0);
   }
 
@@ -104,20 +125,95 @@ final class InboundLane {
     this.site = site;
   }
 
-  void ask(int askId, Flight flight) {
-    OwnedSite own = requireNonNull(site);
+  void ask(OwnedSite own, int askId, CallKey key, @Nullable Slice text) {
+    int textBytes = text == null ? 0 : text.length();
+    if (asksOfQuestion++ == 0
+        || !own.searches().mostlyHit()
+        || textBytes > AskPage.LONGEST_TEXT_BYTES
+        || !own.share().admits(ASK_BYTES + textBytes, 0)) {
+      pursue(askId, key, text);
+      return;
+    }
+    if (pages.isEmpty() || !pages.getLast().hasRoom()) {
+      pages.add(
+          new AskPage(
+              this,
+              own,
+              requireNonNull(question),
+              outcomes(own),
+              own.answers().searches.pageSize()));
+      flusher.soon(pages.getLast());
+    }
+    pages.getLast().add(askId, key, text, ASK_BYTES + textBytes);
+    asksInPages++;
+  }
+
+  /** Has the ask join the flight of its key, if there is room. */
+  @Override
+  public void pursue(int askId, CallKey key, @Nullable Slice text) {
+    Flight flight = flights.byKey.get(key);
+    Slice needed = flight != null && flight.text() != null ? null : text;
+    long overhead = nextAskBytes() + (flight == null ? Flight.BYTES : 0);
+    if (!(site instanceof OwnedSite own)
+        || !own.share().admits(overhead, needed == null ? 0 : needed.length())) {
+      giveBack(askId, true);
+      return;
+    }
+    if (flight == null) {
+      flight = new Flight(flights, loop, key, own.share());
+    }
+    try {
+      if (needed != null) {
+        flight.supply(needed);
+      }
+    } catch (SqlException diskFailed) {
+      // The ask comes again, and is kept in memory once there is room.
+      giveBack(askId, true);
+      return;
+    }
     if (prompt == null) {
       prompt = own.queue().prompt(requireNonNull(question));
     }
+    outcomes(own);
+    Ask ask = new Ask(askId, own.share(), OutcomeKey.of(key, prompt.question().size()));
+    asks.put(askId, ask);
+    ask.interest = PurchaseCheck.join(flight, own, prompt, ask);
+  }
+
+  @CanIgnoreReturnValue
+  private @Nullable OutcomeTable outcomes(OwnedSite own) {
     if (outcomes == null || outcomes.isClosed()) {
       outcomes = own.answers().table(epoch);
     }
-    Ask ask = new Ask(askId, own.share(), OutcomeKey.of(flight.key(), prompt.question().size()));
-    asks.put(askId, ask);
-    ask.interest = flight.join(own, prompt, ask);
+    return outcomes;
+  }
+
+  /** The result must be the one in the table of outcomes. */
+  @Override
+  public void answer(int askId, Result result, Frame.Source source, Room.Share share) {
+    link.answer(new Frame.Answered(id, askId, source, result), share);
+    flushLink(++heldFrames, asks.size() + asksInPages);
+  }
+
+  @Override
+  public void ended(AskPage page, int count) {
+    pages.remove(page);
+    asksInPages -= count;
+  }
+
+  /** Gives each ask its own record, for whatever singles one out. */
+  private void dissolvePages() {
+    endPages(this::pursue);
+  }
+
+  private void endPages(AskPage.AskConsumer heir) {
+    while (!pages.isEmpty()) {
+      pages.getFirst().end(heir);
+    }
   }
 
   void withdraw(int askId) {
+    dissolvePages();
     if (asks.get(askId) instanceof Ask ask) {
       ask.leave();
       flushLink(0, asks.size());
@@ -126,6 +222,7 @@ final class InboundLane {
 
   /** Gives the ask back, unless its request is at the gateway and not yet worth hedging. */
   void recall(int askId) {
+    dissolvePages();
     if (!(asks.get(askId) instanceof Ask ask) || ask.entering) {
       return;
     }
@@ -138,6 +235,7 @@ final class InboundLane {
   }
 
   void hurry(int askId) {
+    dissolvePages();
     if (asks.get(askId) instanceof Ask ask && !ask.entering) {
       ask.interest().hurry();
     }
@@ -154,12 +252,13 @@ final class InboundLane {
 
   /** The asker tries again, slowly, in case the statement lives on. */
   void detach() {
-    List<Ask> open = List.copyOf(asks.values());
-    for (Ask ask : open) {
+    boolean hadAsks = asks.size() + asksInPages > 0;
+    endPages((askId, _, _) -> giveBack(askId, true));
+    for (Ask ask : List.copyOf(asks.values())) {
       ask.leave();
       giveBack(ask.id, true);
     }
-    if (!open.isEmpty()) {
+    if (hadAsks) {
       send(new Frame.Lapsed(id));
     }
     site = null;
@@ -167,6 +266,7 @@ final class InboundLane {
   }
 
   void close() {
+    endPages((_, _, _) -> {});
     List.copyOf(asks.values()).forEach(Ask::leave);
   }
 
@@ -194,7 +294,7 @@ final class InboundLane {
     flushLink(++heldFrames, asks.size());
   }
 
-  private final class Ask extends Flight.Waiter {
+  private final class Ask extends Waiter {
     private final int id;
     private final Room.Share share;
     private Flight.@Nullable Interest interest;
@@ -236,11 +336,14 @@ final class InboundLane {
       return outcomes;
     }
 
-    /** This is the only way from a result to a row, so every outcome is entered first. */
+    /** Every outcome is entered before a row gets it. */
     @Override
     void answer(Result result, Frame.Source source) {
-      CompletableFuture<Result> entered =
-          outcomes == null ? completedFuture(result) : outcomes.enter(key, result);
+      if (outcomes == null || outcomes.tryEnter(key, result)) {
+        reply(result, source);
+        return;
+      }
+      CompletableFuture<Result> entered = outcomes.enter(key, result);
       if (entered.state() == Future.State.SUCCESS) {
         reply(entered.resultNow(), source);
         return;
@@ -268,8 +371,7 @@ final class InboundLane {
 
     private void reply(Result result, Frame.Source source) {
       end();
-      link.answer(new Frame.Answered(InboundLane.this.id, id, source, result), share);
-      flushLink(++heldFrames, asks.size());
+      InboundLane.this.answer(id, result, source, share);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.calls.answers.AnswerPage;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Lookup;
 import dev.lanternfish.calls.answers.Stored;
@@ -8,6 +9,7 @@ import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.concurrent.CompletableFuture;
@@ -64,12 +66,21 @@ final class NamespaceAccess {
         : null;
   }
 
+  /** Also null for what is no answer to the question. */
+  Frame.@Nullable Source sourceOf(Stored stored, Question question) {
+    return question.shape().isAnswer(stored.value()) ? sourceOf(stored) : null;
+  }
+
   private boolean isUnexpired(Stored stored) {
     return Math.max(0, startedAtMillis - stored.storedAtMillis()) < model.cacheTtl().toMillis();
   }
 
   void lookUp(Lookup lookup) {
     services.storage().lookUp(namespace, lookup);
+  }
+
+  void lookUp(CallKey[] keys, Consumer<AnswerPage> listener) {
+    services.storage().lookUp(namespace, keys, listener);
   }
 
   void putAnswer(CallKey key, Result.Value value, long atMillis, Replaced replaced) {

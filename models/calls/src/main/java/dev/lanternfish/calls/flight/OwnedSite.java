@@ -19,6 +19,7 @@ record OwnedSite(
     SiteQueue queue,
     SiteTally tally,
     StatementAnswers answers,
+    SearchPages searches,
     Precedent precedent,
     @Nullable SiteSurvey survey,
     Room.Share share,

@@ -114,6 +114,7 @@ final class OwnedStatement implements Account.Spender {
         queue,
         account.tally(site),
         stored,
+        new SearchPages(stored, services.flusher()),
         precedent,
         account.statement().models().deferral().survey() instanceof Deferral.Survey survey
                 && survey.routes().containsKey(site.id())

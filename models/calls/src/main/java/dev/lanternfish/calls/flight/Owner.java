@@ -18,7 +18,6 @@ import dev.lanternfish.calls.wire.Parts;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.core.Spool;
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
@@ -135,7 +134,8 @@ public final class Owner {
       case Frame.Ask(int lane, int id, CallKey key, Slice text) ->
           ask(link.lane(lane), id, key, text);
       case Frame.Peek(int lane, int id, CallKey key) -> ask(link.lane(lane), id, key, null);
-      case Frame.Open open -> link.lanes.put(open.lane(), new InboundLane(open, link));
+      case Frame.Open open ->
+          link.lanes.put(open.lane(), new InboundLane(open, link, flights, loop, flusher));
       case Frame.Options(int lane, Question question) -> link.lane(lane).use(question);
       case Frame.Withdraw(int lane, int id) -> link.lane(lane).withdraw(id);
       case Frame.Recall(int lane, int id) -> link.lane(lane).recall(id);
@@ -159,29 +159,9 @@ public final class Owner {
     if (lane.site() == null) {
       statements.computeIfAbsent(lane.statement, this::admit).attach(lane);
     }
-    if (!(lane.site() instanceof OwnedSite site)) {
-      return;
+    if (lane.site() instanceof OwnedSite site) {
+      lane.ask(site, id, key, text);
     }
-    Flight flight = flights.byKey.get(key);
-    Slice needed = flight != null && flight.hasText() ? null : text;
-    long overhead = lane.nextAskBytes() + (flight == null ? Flight.BYTES : 0);
-    if (!site.share().admits(overhead, needed == null ? 0 : needed.length())) {
-      lane.giveBack(id, true);
-      return;
-    }
-    if (flight == null) {
-      flight = new Flight(flights, loop, key, site.share());
-    }
-    try {
-      if (needed != null) {
-        flight.supply(needed);
-      }
-    } catch (SqlException diskFailed) {
-      // The ask comes again, and is kept in memory once there is room.
-      lane.giveBack(id, true);
-      return;
-    }
-    lane.ask(id, flight);
   }
 
   private OwnedStatement admit(StatementContext context) {

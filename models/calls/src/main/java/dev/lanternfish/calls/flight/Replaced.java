@@ -17,6 +17,10 @@ final class Replaced {
   }
 
   void note(CacheNamespace namespace, Stored stored) {
+    if (byNamespace.isEmpty()) {
+      byNamespace = Map.of(namespace.id(), stored);
+      return;
+    }
     byNamespace = new HashMap<>(byNamespace);
     byNamespace.merge(
         namespace.id(),

@@ -62,6 +62,7 @@ final class Search implements Lookup {
   private NamespaceAccess place;
 
   private int outdatedBytes;
+  private boolean mayHaveFailed = true;
 
   Search(StatementAnswers answers, CallKey key, Question question, Reader reader) {
     this.answers = answers;
@@ -71,8 +72,26 @@ final class Search implements Lookup {
     place = answers.own;
   }
 
+  /** Looks by itself, and waits for whatever the store needs in order to tell. */
   void start() {
     place.lookUp(this);
+  }
+
+  /**
+   * In place of {@link #start}, where a page's look-up has told, and has found no note of a
+   * failure.
+   */
+  void foundWithoutFailure(@Nullable Stored stored) {
+    mayHaveFailed = false;
+    found(stored);
+  }
+
+  CallKey failureKey() {
+    return answers.failureKey(key, question);
+  }
+
+  @Nullable OutcomeTable table() {
+    return reader.table();
   }
 
   @Override
@@ -109,13 +128,13 @@ final class Search implements Lookup {
   }
 
   private Frame.@Nullable Source sourceOf(Stored stored) {
-    return question.shape().isAnswer(stored.value()) ? place.sourceOf(stored) : null;
+    return place.sourceOf(stored, question);
   }
 
   @Override
   public void found(@Nullable Stored stored) {
     if (stored != null && sourceOf(stored) instanceof Frame.Source source) {
-      if (answers.mayFollowOwnFailure(stored)) {
+      if (mayHaveFailed && answers.mayFollowOwnFailure(stored)) {
         answers.findFailure(
             key, question, paid -> paid.ifPresentOrElse(this::share, () -> take(stored, source)));
       } else {
@@ -192,7 +211,8 @@ final class Search implements Lookup {
     } else if (needsCertainty()) {
       // Neither shared nor a hit.
       end(NOT_STORED, Frame.Source.PAID);
-    } else if (reader.table() instanceof OutcomeTable table) {
+    } else if (reader.table() instanceof OutcomeTable table
+        && !table.surelyLacks(OutcomeKey.of(key, question.size()))) {
       table
           .find(OutcomeKey.of(key, question.size()))
           .exceptionally(_ -> Optional.empty())
@@ -204,7 +224,7 @@ final class Search implements Lookup {
   }
 
   private void findFailure(boolean storeAnswers) {
-    if (storeAnswers) {
+    if (storeAnswers && mayHaveFailed) {
       answers.findFailure(key, question, paid -> paid.ifPresentOrElse(this::share, this::miss));
     } else {
       miss();

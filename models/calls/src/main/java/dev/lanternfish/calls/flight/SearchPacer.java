@@ -6,6 +6,8 @@ import java.util.Deque;
 
 /** Starts one statement's searches only as fast as its askers take the stored answers. */
 final class SearchPacer implements Flusher.Flushable {
+  static final int LARGEST_PAGE = 1024;
+
   private static final int FIRST_SEARCHES = 256;
   private static final int MOST_SEARCHES = 16_384;
 
@@ -36,11 +38,32 @@ final class SearchPacer implements Flusher.Flushable {
     }
   }
 
+  /** The same for a page of so many. Nothing is gained by its waiting for company. */
+  void addPage(int searches, Runnable page) {
+    add(
+        () -> {
+          searching += searches - 1;
+          page.run();
+        },
+        0);
+  }
+
+  /** How many a page may hold, so that one more passes the bound by little. */
+  int pageSize() {
+    return Math.clamp(mostSearching / 4, 1, LARGEST_PAGE);
+  }
+
   void ended(int foundBytes) {
-    searching--;
+    ended(1, foundBytes);
+  }
+
+  void ended(int searches, int foundBytes) {
+    searching -= searches;
     largestValue = Math.max(largestValue, foundBytes);
     mostSearching =
-        Math.min(mostSearching + 1, Math.clamp(Room.ANSWER_BYTES / largestValue, 1, MOST_SEARCHES));
+        Math.min(
+            mostSearching + searches,
+            Math.clamp(Room.ANSWER_BYTES / largestValue, 1, MOST_SEARCHES));
     if (!held.isEmpty()) {
       flusher.schedule(this, held.size(), queued);
     }

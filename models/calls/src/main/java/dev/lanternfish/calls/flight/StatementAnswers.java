@@ -156,7 +156,7 @@ final class StatementAnswers {
                 new Call.FailureMark(found != null, () -> own.putNote(mark, QuestionMarks.MARK))));
   }
 
-  private CallKey failureKey(CallKey key, Question question) {
+  CallKey failureKey(CallKey key, Question question) {
     Question.Size size = question.size();
     return key.derive(size.requested() ? run - size.tokens() : run + size.tokens());
   }

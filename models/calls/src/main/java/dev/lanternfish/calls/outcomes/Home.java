@@ -66,14 +66,21 @@ final class Home {
 
   /** Enters the offer if it is the first. Completes with the first, if that is another outcome. */
   CompletableFuture<@Nullable Outcome> enter(Messages.Offer offer) {
-    OutcomeIndex.Location first = index.get(offer.key());
-    Outcome offered = offer.outcome();
+    OutcomeIndex.Location first = enterOrFind(offer.key(), offer.outcome());
+    return first == null ? completedFuture(null) : files.get(first.file()).read(first);
+  }
+
+  /** The same, but only says where that other outcome is. */
+  OutcomeIndex.@Nullable Location enterOrFind(OutcomeKey key, @Nullable Outcome offered) {
+    OutcomeIndex.Location first = index.get(key);
     if (first == null && offered != null) {
-      append(offer.key(), offered);
+      append(key, offered);
     }
-    return first == null || (offered != null && offered.digest() == first.digest())
-        ? completedFuture(null)
-        : files.get(first.file()).read(first);
+    return first != null && offered != null && offered.digest() == first.digest() ? null : first;
+  }
+
+  void prefetch(long high) {
+    index.prefetch(high);
   }
 
   private void append(OutcomeKey key, Outcome outcome) {

@@ -37,20 +37,30 @@ final class OutcomeIndex implements AutoCloseable {
   private final Path directory;
   private final @Nullable Part[] parts = new Part[1 << PART_BITS];
 
+  @SuppressWarnings("unused") // It only keeps the compiler from dropping the reads.
+  private long prefetched;
+
   OutcomeIndex(Path directory) {
     this.directory = directory;
   }
 
   @Nullable Location get(OutcomeKey key) {
-    return parts[partOf(key)] instanceof Part part ? part.get(key) : null;
+    return parts[partOf(key.high())] instanceof Part part ? part.get(key) : null;
+  }
+
+  /** Reads a key's first slot. Nothing waits for the result, so many such reads overlap. */
+  void prefetch(long high) {
+    if (parts[partOf(high)] instanceof Part part) {
+      prefetched ^= part.read(high & (part.slots - 1), 0);
+    }
   }
 
   /** The key must be new. */
   void add(OutcomeKey key, Location location) {
-    Part part = parts[partOf(key)];
+    Part part = parts[partOf(key.high())];
     if (part == null || part.isFull()) {
       part = part == null ? new Part(FIRST_SLOTS) : part.doubled();
-      parts[partOf(key)] = part;
+      parts[partOf(key.high())] = part;
     }
     part.add(
         key.high(),
@@ -72,8 +82,8 @@ final class OutcomeIndex implements AutoCloseable {
     Arrays.fill(parts, null);
   }
 
-  private static int partOf(OutcomeKey key) {
-    return (int) (key.high() >>> (Long.SIZE - PART_BITS));
+  private static int partOf(long high) {
+    return (int) (high >>> (Long.SIZE - PART_BITS));
   }
 
   private static long pack(int upper, int lower) {

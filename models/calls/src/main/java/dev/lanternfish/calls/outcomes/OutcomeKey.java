@@ -10,6 +10,10 @@ public record OutcomeKey(int shard, long high, int low) {
    */
   public static OutcomeKey of(CallKey key, Question.Size cap) {
     long tokens = cap.requested() ? -cap.tokens() : cap.tokens();
-    return new OutcomeKey(key.shard(), key.second(), (int) (key.third() + tokens));
+    return new OutcomeKey(key.shard(), highOf(key), (int) (key.third() + tokens));
+  }
+
+  static long highOf(CallKey key) {
+    return key.second();
   }
 }

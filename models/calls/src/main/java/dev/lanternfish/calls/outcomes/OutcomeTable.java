@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Peer;
@@ -62,6 +63,33 @@ public final class OutcomeTable implements Flusher.Flushable {
   public CompletableFuture<Result> enter(OutcomeKey key, Result result) {
     return offer(new Messages.Offer(key, Outcome.of(result)))
         .thenApply(first -> first == null ? result : first.result());
+  }
+
+  /** True if this is now the call's one outcome. Otherwise only {@link #enter} can say which is. */
+  public boolean tryEnter(OutcomeKey key, Result result) {
+    return readyHome(key.shard()) instanceof Home ready
+        && ready.enterOrFind(key, Outcome.of(result)) == null;
+  }
+
+  /** True if the call has no outcome yet. Otherwise only {@link #find} can say. */
+  public boolean surelyLacks(OutcomeKey key) {
+    return readyHome(key.shard()) instanceof Home ready && ready.enterOrFind(key, null) == null;
+  }
+
+  /** Brings the entries of the first so many keys into the processor's cache, all at once. */
+  public void prefetch(CallKey[] keys, int count) {
+    for (int i = 0; home != null && i < count; i++) {
+      home.prefetch(OutcomeKey.highOf(keys[i]));
+    }
+  }
+
+  private @Nullable Home readyHome(int shard) {
+    return !closed
+            && home != null
+            && home.loadOf(shard) instanceof CompletableFuture<Void> load
+            && load.state() == Future.State.SUCCESS
+        ? home
+        : null;
   }
 
   public CompletableFuture<Optional<Result>> find(OutcomeKey key) {

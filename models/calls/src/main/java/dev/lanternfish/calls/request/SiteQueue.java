@@ -110,11 +110,11 @@ public final class SiteQueue {
     return routes.all().getFirst().probes.sitePrompt();
   }
 
-  /** The call had a stored answer. */
-  public void foundValue(Call call) {
+  /** A call had a stored answer. */
+  public void foundValue(Question asked) {
     failedRows.valueFound();
     for (RouteQueue route : routes.all()) {
-      route.probes.hasAnswer(call.prompt.question());
+      route.probes.hasAnswer(asked);
     }
   }
 
