@@ -24,6 +24,11 @@ public interface Submitter {
     return 1;
   }
 
+  /** The answers behind the rows that a refresh keeps. They count towards that share's whole. */
+  default long keptAnswers() {
+    return 0;
+  }
+
   /**
    * Called when a plan ends with nothing but failures at a call site, and the ledger has let that
    * pass. Throws if an earlier run met some of them, since the ledger has not counted those.

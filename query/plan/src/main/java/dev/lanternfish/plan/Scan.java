@@ -30,14 +30,22 @@ public record Scan(ScanSource source, List<Integer> columns, @Nullable Expr filt
   /** The hidden bigint column that gives a row's position in its {@link #FIRST_FILE}. */
   public static final int FIRST_POSITION = -4;
 
+  /**
+   * With {@link #TRACE_NUMBER}, the hidden columns in which a materialized view notes what each of
+   * its rows was made from. They are NULL in other tables. See journal/refresh-by-rows.md.
+   */
+  public static final int TRACE_FILE = -5;
+
+  public static final int TRACE_NUMBER = -6;
+
   @Override
   public List<SqlType> types() {
     return columns.stream()
         .map(
             column ->
                 switch (column) {
-                  case FILE_PATH, FIRST_FILE -> SqlType.TEXT;
-                  case ROW_POSITION, FIRST_POSITION -> SqlType.BIGINT;
+                  case FILE_PATH, FIRST_FILE, TRACE_FILE -> SqlType.TEXT;
+                  case ROW_POSITION, FIRST_POSITION, TRACE_NUMBER -> SqlType.BIGINT;
                   default -> source.columns().get(column).type();
                 })
         .toList();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.ObjectStore;
@@ -93,10 +94,15 @@ public final class Table {
 
   /** For rows that come with their {@link RowIdentity}, which is NULL for a new row. */
   public WriteTarget rewriteTarget() {
+    return writeTarget(RowIdentity.COLUMNS);
+  }
+
+  /** For rows that end with these of the hidden columns in {@link RowIdentity}. */
+  public WriteTarget writeTarget(List<Column> hidden) {
     WriteTarget plain = writeTarget();
     return new WriteTarget(
         plain.name(),
-        Stream.concat(plain.columns().stream(), RowIdentity.COLUMNS.stream()).toList(),
+        Stream.concat(plain.columns().stream(), hidden.stream()).toList(),
         plain.descriptor());
   }
 

@@ -9,6 +9,7 @@ import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.PipelineBench;
 import dev.lanternfish.bench.job.ProxyBench;
+import dev.lanternfish.bench.job.RefreshBench;
 import dev.lanternfish.bench.job.ShapesBench;
 import dev.lanternfish.bench.job.SharesBench;
 import dev.lanternfish.bench.job.WaitingBench;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
       NightBench.class,
       PipelineBench.class,
       CallsBench.class,
+      RefreshBench.class,
       EmbeddingsBench.class,
       StorageBench.class,
       FeedBench.class,

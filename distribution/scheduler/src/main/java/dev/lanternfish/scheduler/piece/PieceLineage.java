@@ -24,6 +24,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,13 +57,44 @@ public final class PieceLineage {
             .allMatch(PieceLineage::repeats)) {
       return Optional.empty();
     }
+    return Optional.of(hash(plan, fragment -> fragment.id() == write.id(), splits, zone));
+  }
+
+  /**
+   * Equal for two plans that differ in nothing but the rows of one table. Empty if the plan reads
+   * the time.
+   */
+  public static Optional<String> apartFrom(
+      ScanSource table, DistributedPlan plan, Function<Scan, List<Split>> splits, ZoneId zone) {
+    return plan.fragments().stream().anyMatch(TimeReads::occurIn)
+        ? Optional.empty()
+        : Optional.of(
+            hash(
+                plan,
+                fragment -> fragment.scan().filter(scan -> scan.source().equals(table)).isPresent(),
+                splits,
+                zone));
+  }
+
+  /** Whether the plan casts a text, which may be 'today', to a time. */
+  public static boolean mayReadTime(DistributedPlan plan) {
+    return plan.fragments().stream().anyMatch(TimeReads::mayOccurIn);
+  }
+
+  private static String hash(
+      DistributedPlan plan,
+      Predicate<Fragment> splitsMayDiffer,
+      Function<Scan, List<Split>> splits,
+      ZoneId zone) {
     Hasher hash = Hashing.sha256().newHasher().putString(zone.getId(), UTF_8);
-    for (Fragment fragment : fragments) {
+    for (Fragment fragment : plan.fragments()) {
       List<List<Split>> read =
-          fragment.id() == write.id() ? List.of() : fragment.scan().stream().map(splits).toList();
+          splitsMayDiffer.test(fragment)
+              ? List.of()
+              : fragment.scan().stream().map(splits).toList();
       hash.putString(StageKey.of(fragment, read, 0), UTF_8);
     }
-    return Optional.of(hash.hash().toString());
+    return hash.hash().toString();
   }
 
   /** Whether the node surely makes the same rows of the same input. */

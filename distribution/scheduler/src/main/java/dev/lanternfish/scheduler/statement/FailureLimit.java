@@ -12,14 +12,20 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.scheduler.Submitter;
 import java.math.BigDecimal;
 
 /**
  * Fails a statement in which too many answers became NULL.
  *
  * @param rate the share of its answers that may be failures
+ * @param keptAnswers as in {@link Submitter#keptAnswers}
  */
-record FailureLimit(double rate) {
+record FailureLimit(double rate, long keptAnswers) {
+  FailureLimit(Submitter submitter) {
+    this(submitter.maxFailureRate(), submitter.keptAnswers());
+  }
+
   /** Fails as soon as the rows that are left could not bring the share down far enough. */
   void checkSoFar(ScheduledStatement statement, TaskTally tally) {
     if (hasAtMostOneAnswerForEachRowAndSite(statement.plan)) {
@@ -41,13 +47,13 @@ record FailureLimit(double rate) {
     long failed =
         tally.failedAnswers().values().stream().mapToLong(Long::longValue).sum()
             - tally.failedAnswers().getOrDefault(Answer.Reason.NOT_STORED, 0L);
-    if (failed > 0 && (double) failed / answers > rate) {
+    if (failed > 0 && (double) failed / (answers + keptAnswers) > rate) {
       throw new SqlException(
           SqlState.EXTERNAL_ROUTINE_EXCEPTION,
           "%d of %d model calls failed, which is more than max_model_failure_rate = %s allows"
               .formatted(
                   failed,
-                  tally.answers(),
+                  tally.answers() + keptAnswers,
                   BigDecimal.valueOf(rate).stripTrailingZeros().toPlainString()));
     }
   }

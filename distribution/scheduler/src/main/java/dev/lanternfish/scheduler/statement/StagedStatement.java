@@ -109,7 +109,7 @@ final class StagedStatement implements Execution {
   StagedStatement(ScheduledStatement statement, Submitter submitter, @Nullable PieceLog log) {
     this.statement = statement;
     this.submitter = submitter;
-    this.failures = new FailureLimit(submitter.maxFailureRate());
+    this.failures = new FailureLimit(submitter);
     this.log = log;
     List<Fragment> all = statement.plan.fragments();
     if (statement.plan.root().root() instanceof RemoteSource source

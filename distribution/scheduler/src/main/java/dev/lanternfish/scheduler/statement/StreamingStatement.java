@@ -64,7 +64,7 @@ final class StreamingStatement implements Execution {
   StreamingStatement(ScheduledStatement statement, Submitter submitter) {
     this.statement = statement;
     this.submitter = submitter;
-    this.failures = new FailureLimit(submitter.maxFailureRate());
+    this.failures = new FailureLimit(submitter);
     this.cancelled = statement.cancelled;
     this.writes = statement.has(TableWrite.class);
   }

@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -119,16 +118,11 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
 
   @Override
   public Query positionsIn(List<String> files) {
-    Assignment file = Assignment.of("file", file());
-    Variable positions = new Variable("positions", SqlType.arrayOf(SqlType.BIGINT));
-    return new Query(
-        new Rel.Aggregate(
-            new Rel.Filter(stored.rel(), StoredRows.isOneOf(file(), files)),
-            List.of(file),
-            List.of(
-                new Rel.AggregateValue(
-                    positions, "array_agg", List.of(position()), false, null, List.of()))),
-        List.of(file.variable(), positions));
+    return places().inFiles(files).positionsByFile();
+  }
+
+  private RowPlaces places() {
+    return new RowPlaces(stored.rel(), file(), position());
   }
 
   @Override
@@ -146,7 +140,7 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
     if (!inPlace || rewritten.isEmpty()) {
       parts.add(newRows(kept));
     } else if (inserted > 0 || !marked.isEmpty()) {
-      Term placed = Terms.coalesce(List.of(StoredRows.isOneOf(file(), rewritten), Terms.FALSE));
+      Term placed = Terms.coalesce(List.of(RowPlaces.isOneOf(file(), rewritten), Terms.FALSE));
       parts.add(newRows(Terms.and(List.of(kept, Terms.not(placed)))));
     }
     return parts;
@@ -182,46 +176,11 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
             .toList());
   }
 
-  /**
-   * The removed positions are packed 64 to a word. That is few enough to send to every worker, so
-   * the rows that stay are not shuffled, and keep the order that lets scans skip files.
-   */
   private Query untouched(List<String> files) {
     StoredRows old = StoredRows.scan(target, null);
     Query identified = old.inFiles(files);
-    Assignment file = Assignment.of("file", file());
-    Assignment word = Assignment.of("word", word(position()));
-    Variable bits = new Variable("bits", SqlType.BIGINT);
-    Rel removed =
-        new Rel.Aggregate(
-            stored.rel(),
-            List.of(file, word),
-            List.of(
-                new Rel.AggregateValue(
-                    bits, "bit_or", List.of(bit(position())), false, null, List.of())));
-    Term isRemoved =
-        Terms.and(
-            List.of(
-                Terms.compare("=", old.file(), file.variable()),
-                Terms.compare("=", word(old.position()), word.variable()),
-                Terms.compare(
-                    "<>", typing().call("&", bits, bit(old.position())), Terms.bigint(0))));
     return new Query(
-        new Rel.Join(JoinKind.ANTI, identified.rel(), removed, isRemoved),
+        new RowPlaces(identified.rel(), old.file(), old.position()).without(places()),
         Terms.concat(old.values(), identified.outputs()));
-  }
-
-  private Term word(Term position) {
-    return typing().call("/", position, Terms.bigint(Long.SIZE));
-  }
-
-  private Term bit(Term position) {
-    Term index = typing().call("%", position, Terms.bigint(Long.SIZE));
-    return typing()
-        .call("<<", Terms.bigint(1), typing().cast(index, SqlType.INTEGER, CastContext.EXPLICIT));
-  }
-
-  private Typing typing() {
-    return target.environment().typing();
   }
 }

@@ -1,6 +1,5 @@
 package dev.lanternfish.sql.bind;
 
-import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.logical.Query;
@@ -51,12 +50,8 @@ record StoredRows(
     Variable firstFile = new Variable("first_file", SqlType.TEXT);
     Variable firstPosition = new Variable("first_position", SqlType.BIGINT);
     Rel rows = withIdentity((Rel.Scan) all(), firstFile, firstPosition);
-    return new Query(new Rel.Filter(rows, isOneOf(file, files)), List.of(firstFile, firstPosition));
-  }
-
-  static Term isOneOf(Term file, List<String> files) {
-    List<Term> operands = Terms.concat(List.of(file), files.stream().map(Terms::text).toList());
-    return new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN);
+    return new Query(
+        new Rel.Filter(rows, RowPlaces.isOneOf(file, files)), List.of(firstFile, firstPosition));
   }
 
   /** Changing rows by what they hold would reveal it, so that takes the right to read them. */

@@ -323,6 +323,11 @@ public final class TrackedStatement {
     }
   }
 
+  /** Whether an answer became NULL in the plan that it ran last. */
+  public boolean lastPlanHadFailedRows() {
+    return !runs.getLast().stats().get().failedRows().isEmpty();
+  }
+
   /** Makes this statement's notices report another's progress, as WAIT FOR JOB does. */
   public void reportProgressOf(Supplier<Progress> other) {
     awaited = other;

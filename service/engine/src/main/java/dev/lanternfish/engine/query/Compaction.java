@@ -8,8 +8,11 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.algebra.RowOrigins;
+import dev.lanternfish.planner.refresh.ViewRows;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.iceberg.RowIdentity;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,13 +32,28 @@ public final class Compaction {
             .materialized()
             .map(view -> new ViewFiles(scope.services()).read(view.pieces()))
             .orElse(ViewFiles.Pieces.NONE);
-    // A refresh keeps rows by their files, and computes those of a merged file again.
-    if (last.repeatable() || last.pieces().isEmpty()) {
+    if (relation.materialized().isEmpty()) {
       merge(scope, table, untidy);
+    } else if (last.repeatable() || last.pieces().isEmpty()) {
+      // A refresh in pieces keeps rows by their files, and computes those of a merged file again.
+      mergeTraced(scope, table, untidy);
     } else if (!untidy.isEmpty()) {
       scope.remark(
           "the files of \"%s\" stay apart, so that its next refresh keeps any random answers in them"
               .formatted(relation.name()));
+    }
+  }
+
+  private static void mergeTraced(StatementScope scope, Table view, List<String> files) {
+    if (!files.isEmpty()) {
+      var stored = new ViewRows(view.source());
+      var queries = new Queries(scope);
+      PlannedQuery copy =
+          queries.plan(
+              stored.copyOf(stored.places().inFiles(files).rows()),
+              view.writeTarget(RowIdentity.WITH_TRACE),
+              Long.MAX_VALUE);
+      scope.transaction().changeTables().replace(view.name(), files, queries.write(copy, Map.of()));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
@@ -100,10 +101,29 @@ public final class Queries {
 
   private List<List<@Nullable Object>> collect(
       PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
+    return rows(plan, strategies.collect(plan, inputs));
+  }
+
+  /** As {@link #collect}, for {@link Purpose.Kind#BOOKKEEPING}. */
+  List<List<@Nullable Object>> collectAside(Query query) {
+    return runAside(query, null);
+  }
+
+  /** As {@link #write}, for {@link Purpose.Kind#BOOKKEEPING}. */
+  List<WrittenFile> writeAside(Query query, WriteTarget target) {
+    return files(runAside(query, target));
+  }
+
+  private List<List<@Nullable Object>> runAside(Query query, @Nullable WriteTarget target) {
+    PlannedQuery plan = planToRun(query, target, Long.MAX_VALUE);
+    List<Page> pages = new ArrayList<>();
+    executions.start(plan, Map.of(), Purpose.BOOKKEEPING).forEach(pages::add);
+    return rows(plan, pages);
+  }
+
+  private static List<List<@Nullable Object>> rows(PlannedQuery plan, List<Page> pages) {
     List<SqlType> types = plan.plan().root().root().types();
-    return strategies.collect(plan, inputs).stream()
-        .flatMap(page -> Values.rows(types, page).stream())
-        .toList();
+    return pages.stream().flatMap(page -> Values.rows(types, page).stream()).toList();
   }
 
   /**
@@ -117,7 +137,15 @@ public final class Queries {
         query.outputs().size() > table.columns().size()
             ? table.rewriteTarget()
             : table.writeTarget();
-    return collect(planToRun(query, target, Long.MAX_VALUE), inputs).stream()
+    return write(planToRun(query, target, Long.MAX_VALUE), inputs);
+  }
+
+  List<WrittenFile> write(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
+    return files(collect(plan, inputs));
+  }
+
+  private static List<WrittenFile> files(List<List<@Nullable Object>> rows) {
+    return rows.stream()
         .map(
             row ->
                 new WrittenFile(

@@ -9,6 +9,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.prepare.ViewDecisions;
+import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
@@ -30,8 +31,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * One refresh of a materialized view. It runs the view's query in pieces, and keeps the files of
- * the last refresh's pieces whose input has not changed.
+ * One refresh of a materialized view. Unless it can be a {@link RowRefresh}, it runs the view's
+ * query in pieces, and keeps the files of the last refresh's pieces whose input has not changed.
  */
 public final class Refresh implements Submitter, CarryOver {
   private final StatementScope scope;
@@ -50,8 +51,13 @@ public final class Refresh implements Submitter, CarryOver {
   private final Supplier<ViewFiles.Pieces> last;
 
   private final Supplier<ViewDecisions> decisions;
+  private final Supplier<Optional<RowRefresh>> byRows;
+
   private String madeLineage = "";
   private List<Piece> made = List.of();
+
+  /** Whether the view's files are those of {@link #made}. */
+  private volatile boolean inPieces;
 
   /** Binds the view's query, with the privileges of its owner. */
   public Refresh(StatementScope outer, RelationEntry entry) {
@@ -86,31 +92,32 @@ public final class Refresh implements Submitter, CarryOver {
               .formatted(entry.name()));
     }
     scope.requireCopyInto(entry);
+    byRows = Suppliers.memoize(() -> RowRefresh.of(scope, table, bound.query()));
   }
 
   /** Returns how many rows the view then has. */
   public long run(boolean withData) {
-    List<WrittenFile> all = withData ? write() : List.of();
-    Map<String, WrittenFile> byLocation = Maps.uniqueIndex(all, table::locationOf);
-    scope
-        .transaction()
-        .changeTables()
-        .replace(
-            table.name(),
-            Sets.difference(present.get(), byLocation.keySet()),
-            List.copyOf(
-                Maps.filterKeys(byLocation, file -> !present.get().contains(file)).values()));
+    RowRefresh.State state = null;
+    if (withData) {
+      state = write().orElse(null);
+    } else {
+      keepOnly(List.of());
+    }
     List<CallSite> sites = withData ? plan().plan().callSites() : List.of();
     var pieces =
         new ViewFiles.Pieces(
-            madeLineage, made, sites.stream().allMatch(CallSite::repeats), decisions().toKeep());
+            madeLineage,
+            inPieces ? made : List.of(),
+            sites.stream().allMatch(CallSite::repeats),
+            decisions().toKeep(),
+            state);
     var refreshed =
         new RelationEntry.Stored(
             view.refreshed(
                 files.write(pieces),
                 withData,
                 scope.context().asker(),
-                ViewReuse.of(bound.query(), sites)));
+                ViewReuse.of(bound.query(), sites, state != null)));
     scope.changeRelation(
         entry,
         latest -> {
@@ -129,14 +136,44 @@ public final class Refresh implements Submitter, CarryOver {
       scope.change(catalog -> ViewFiles.noteAsker(catalog, view.answers(), user, asker));
     }
     new ColumnRules(scope, bound).passOnTo(entry.qualifiedName());
-    long rows = all.stream().mapToLong(WrittenFile::rows).sum();
+    long rows = scope.transaction().changeTables().table(table.name()).orElseThrow().rows();
     Provenances.record(scope, entry.qualifiedName(), bound.query(), rows);
     return rows;
   }
 
-  private List<WrittenFile> write() {
+  /** Makes these the view's files. It may have some of them already. */
+  private void keepOnly(List<WrittenFile> all) {
+    Map<String, WrittenFile> byLocation = Maps.uniqueIndex(all, table::locationOf);
+    scope
+        .transaction()
+        .changeTables()
+        .replace(
+            table.name(),
+            Sets.difference(present.get(), byLocation.keySet()),
+            List.copyOf(
+                Maps.filterKeys(byLocation, file -> !present.get().contains(file)).values()));
+  }
+
+  private Optional<RowRefresh.State> lastState() {
+    return Optional.ofNullable(last.get().byRows());
+  }
+
+  private Optional<String> lineageOf(DistributedPlan plan) {
+    return PieceLineage.of(plan, scope.services().storage()::splits, scope.context().timeZone());
+  }
+
+  private Optional<RowRefresh.State> write() {
     try {
-      return queries.write(bound.query(), table, Map.of());
+      if (byRows.get().orElse(null) instanceof RowRefresh rows
+          && rows.takeCensus(lastState()).orElse(null) instanceof SourceCensus census) {
+        return rows.run(
+            lastState(),
+            census,
+            plan -> lineageOf(plan).filter(madeLineage::equals).map(_ -> made));
+      }
+      inPieces = true;
+      keepOnly(queries.write(bound.query(), table, Map.of()));
+      return Optional.empty();
     } finally {
       scope.tracked().detach();
       files.unstage(scope.tracked().id());
@@ -144,18 +181,22 @@ public final class Refresh implements Submitter, CarryOver {
   }
 
   public PlannedQuery plan() {
-    return queries.plan(bound.query(), table.writeTarget(), Long.MAX_VALUE);
+    return byRows
+        .get()
+        .map(RowRefresh::wholePlan)
+        .orElseGet(() -> queries.plan(bound.query(), table.writeTarget(), Long.MAX_VALUE));
   }
 
   public List<String> explain() {
     PlannedQuery plan = plan();
-    Optional<String> lineage =
-        PieceLineage.of(
-            plan.plan(), scope.services().storage()::splits, scope.context().timeZone());
+    Optional<String> lineage = lineageOf(plan.plan());
+    RowRefresh rows = byRows.get().orElse(null);
     String how;
-    if (lineage.isEmpty()) {
-      how = "in full, since it is not a scan of a large table with filters and small joins";
-    } else if (earlier(lineage.get()).isEmpty()) {
+    if (rows != null && lastState().filter(rows::continues).isPresent()) {
+      how = "incremental: it computes only new and changed " + rows.unit();
+    } else if (rows == null && lineage.isEmpty()) {
+      how = "in full, since its rows do not each come from one row or one group of a table";
+    } else if (rows != null || earlier(lineage.orElseThrow()).isEmpty()) {
       how = "in full this time, and incremental while the plan and the joined tables stay the same";
     } else {
       how =
@@ -185,6 +226,11 @@ public final class Refresh implements Submitter, CarryOver {
   @Override
   public double maxFailureRate() {
     return scope.caller().maxFailureRate();
+  }
+
+  @Override
+  public long keptAnswers() {
+    return byRows.get().map(RowRefresh::keptAnswers).orElse(0L);
   }
 
   @Override

@@ -59,13 +59,15 @@ public final class ViewFiles {
    * @param repeatable whether computing them again is known to give the same rows, which it does
    *     not with random answers
    * @param decisions as in {@link dev.lanternfish.engine.prepare.ViewDecisions}
+   * @param byRows in place of pieces, what a refresh by rows or groups left
    */
   record Pieces(
       String lineage,
       List<Piece> pieces,
       boolean repeatable,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, JsonNode> decisions) {
-    static final Pieces NONE = new Pieces("", List.of(), true, Map.of());
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, JsonNode> decisions,
+      RowRefresh.@Nullable State byRows) {
+    static final Pieces NONE = new Pieces("", List.of(), true, Map.of(), null);
   }
 
   /**

@@ -19,7 +19,11 @@ import java.util.Set;
 public final class ViewReuse {
   private ViewReuse() {}
 
-  static AnswerReuse of(Query query, List<CallSite> sites) {
+  /**
+   * @param byRows whether the view has had a {@link RowRefresh}, which computes nothing again after
+   *     a merge
+   */
+  static AnswerReuse of(Query query, List<CallSite> sites, boolean byRows) {
     if (sites.isEmpty()) {
       return AnswerReuse.ALWAYS;
     }
@@ -32,7 +36,7 @@ public final class ViewReuse {
                 .filter(node -> Rels.terms(node).stream().anyMatch(Terms::hasCalls))
                 .allMatch(ViewReuse::asksTheSame);
     if (!asksTheSame || !sites.stream().allMatch(CallSite::repeats)) {
-      return AnswerReuse.NOT_PROVED;
+      return byRows ? AnswerReuse.SAME_IDENTITIES : AnswerReuse.NOT_PROVED;
     }
     return sites.stream().anyMatch(site -> site.keyedByRow() || site.agreement() != null)
             || nodes.stream()

@@ -8,6 +8,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.OneTableCatalog;
 import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.query.ScratchTables;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.plan.DistributedPlan;

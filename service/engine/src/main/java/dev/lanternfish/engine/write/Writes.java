@@ -13,6 +13,7 @@ import dev.lanternfish.engine.query.Provenances;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
+import dev.lanternfish.engine.query.ScratchTables;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
@@ -20,6 +21,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.bind.RowPlaces;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -255,16 +257,9 @@ public final class Writes {
   }
 
   private Map<String, int[]> positions(BoundStatement.StoredChanges changes, List<String> files) {
-    Map<String, int[]> positions = new TreeMap<>();
-    if (!files.isEmpty()) {
-      for (var row : queries.collect(changes.positionsIn(files))) {
-        positions.put(
-            (String) requireNonNull(row.get(0)),
-            ((List<?>) requireNonNull(row.get(1)))
-                .stream().mapToInt(position -> Math.toIntExact((Long) position)).toArray());
-      }
-    }
-    return positions;
+    return files.isEmpty()
+        ? Map.of()
+        : RowPlaces.readPositions(queries.collect(changes.positionsIn(files)));
   }
 
   /** Runs the change into a scratch table. Empty if no row changes. */

@@ -29,27 +29,37 @@ import org.apache.iceberg.types.Types.NestedField;
 /**
  * Where our tables keep {@link Scan#FIRST_FILE} and {@link Scan#FIRST_POSITION}. A file of new rows
  * stores neither. One that rewrites rows has both as its last columns, under field ids that no
- * schema has, so other engines pass over them.
+ * schema has, so other engines pass over them. {@link Scan#TRACE_FILE} and {@link
+ * Scan#TRACE_NUMBER} are kept in the same way, after them.
  */
 public final class RowIdentity {
   public static final List<Column> COLUMNS =
       List.of(
           new Column("_first_file", SqlType.TEXT), new Column("_first_position", SqlType.BIGINT));
 
+  public static final List<Column> TRACE_COLUMNS =
+      List.of(new Column("_trace_file", SqlType.TEXT), new Column("_trace_number", SqlType.BIGINT));
+
+  public static final List<Column> WITH_TRACE =
+      Stream.concat(COLUMNS.stream(), TRACE_COLUMNS.stream()).toList();
+
   /** Iceberg reserves the highest 200 ids. */
   private static final int FIRST_FIELD_ID = Integer.MAX_VALUE - 1000;
 
-  private static final List<NestedField> FIELDS =
-      List.of(
-          NestedField.optional(FIRST_FIELD_ID, COLUMNS.get(0).name(), Types.StringType.get()),
-          NestedField.optional(FIRST_FIELD_ID + 1, COLUMNS.get(1).name(), Types.LongType.get()));
-
   private RowIdentity() {}
 
-  /** The schema of a file that rewrites rows. */
-  static TableSchema addTo(TableSchema table) {
+  private static NestedField field(Column hidden) {
+    return NestedField.optional(
+        FIRST_FIELD_ID + WITH_TRACE.indexOf(hidden),
+        hidden.name(),
+        hidden.type().equals(SqlType.TEXT) ? Types.StringType.get() : Types.LongType.get());
+  }
+
+  /** The schema of a file that also has these hidden columns. */
+  static TableSchema addTo(TableSchema table, List<Column> hidden) {
     List<NestedField> fields = new ArrayList<>(table.iceberg().columns());
-    for (NestedField field : FIELDS) {
+    for (Column column : hidden) {
+      NestedField field = field(column);
       String name = field.name();
       while (table.indexOf(name) >= 0) {
         name += "_";
@@ -58,24 +68,34 @@ public final class RowIdentity {
     }
     return new TableSchema(
         new Schema(fields),
-        Stream.concat(table.columns().stream(), TableColumn.of(COLUMNS).stream()).toList());
+        Stream.concat(table.columns().stream(), TableColumn.of(hidden).stream()).toList());
   }
 
   static List<Channel> channels(Scan scan, List<FileColumn> columns, Footer footer, String uri) {
-    FileColumn file = stored(0, footer);
-    return file.stored() == null
-        ? Channel.of(
-            scan, columns, new Channel.Constant(SqlType.TEXT, name(uri)), Channel.Hidden.ROW_NUMBER)
-        : Channel.of(scan, columns, file, stored(1, footer));
+    FileColumn file = stored(COLUMNS.getFirst(), footer);
+    boolean moved = file.stored() != null;
+    return scan.columns().stream()
+        .<Channel>map(
+            position ->
+                switch (position) {
+                  case Scan.FIRST_FILE ->
+                      moved ? file : new Channel.Constant(SqlType.TEXT, name(uri));
+                  case Scan.FIRST_POSITION ->
+                      moved ? stored(COLUMNS.getLast(), footer) : Channel.Hidden.ROW_NUMBER;
+                  case Scan.TRACE_FILE -> stored(TRACE_COLUMNS.getFirst(), footer);
+                  case Scan.TRACE_NUMBER -> stored(TRACE_COLUMNS.getLast(), footer);
+                  default -> Channel.of(position, columns);
+                })
+        .toList();
   }
 
   static boolean isStoredIn(Footer footer) {
-    return stored(0, footer).stored() != null;
+    return stored(COLUMNS.getFirst(), footer).stored() != null;
   }
 
-  private static FileColumn stored(int index, Footer footer) {
-    NestedField field = FIELDS.get(index);
-    return new FileColumn(field, COLUMNS.get(index).type(), footer.byId(field.fieldId()));
+  private static FileColumn stored(Column hidden, Footer footer) {
+    NestedField field = field(hidden);
+    return new FileColumn(field, hidden.type(), footer.byId(field.fieldId()));
   }
 
   /**
@@ -98,9 +118,11 @@ public final class RowIdentity {
       text.writeSlice(names, isNew ? own : text.getSlice(files, row));
       positions[row] = isNew ? position + row : BIGINT.getLong(page.getBlock(channel + 1), row);
     }
-    return page.getColumns(IntStream.range(0, channel).toArray())
-        .appendColumn(names.build())
-        .appendColumn(new LongArrayBlock(positions.length, Optional.empty(), positions));
+    Block[] blocks =
+        IntStream.range(0, page.getChannelCount()).mapToObj(page::getBlock).toArray(Block[]::new);
+    blocks[channel] = names.build();
+    blocks[channel + 1] = new LongArrayBlock(positions.length, Optional.empty(), positions);
+    return new Page(blocks);
   }
 
   /** A file's name is unique, and stays the same when its store is restored elsewhere. */

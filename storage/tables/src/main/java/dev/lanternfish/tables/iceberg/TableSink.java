@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Location;
@@ -60,6 +61,7 @@ public final class TableSink implements PageSink {
   private final Locations locations;
   private final TableMetadata table;
   private final TableSchema schema;
+  private final TableSchema fileSchema;
   private final boolean keepsIdentity;
   private final boolean merges;
   private final FileNames names;
@@ -85,7 +87,10 @@ public final class TableSink implements PageSink {
     this.locations = locations;
     table = metadata.table(descriptor.metadataLocation());
     schema = TableSchema.of(table);
-    keepsIdentity = target.columns().size() > schema.columns().size();
+    List<Column> hidden =
+        target.columns().subList(schema.columns().size(), target.columns().size());
+    fileSchema = hidden.isEmpty() ? schema : RowIdentity.addTo(schema, hidden);
+    keepsIdentity = hidden.containsAll(RowIdentity.COLUMNS);
     names = descriptor.names();
     partitioner = new Partitioner(table.spec(), schema);
   }
@@ -170,10 +175,7 @@ public final class TableSink implements PageSink {
     private ParquetFileWriter write() {
       if (writer == null) {
         Location location = locations.resolve(uri);
-        writer =
-            new ParquetFileWriter(
-                location.store().create(location.key()),
-                keepsIdentity ? RowIdentity.addTo(schema) : schema);
+        writer = new ParquetFileWriter(location.store().create(location.key()), fileSchema);
         unclaimed.add(location);
       }
       waiting.forEach(writer::append);

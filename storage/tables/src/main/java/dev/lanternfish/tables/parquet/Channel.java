@@ -21,21 +21,14 @@ public sealed interface Channel
 
   /** For a file whose rows have never been anywhere else. */
   static List<Channel> of(Scan scan, List<FileColumn> columns) {
-    return of(scan, columns, Hidden.FILE_PATH, Hidden.ROW_NUMBER);
+    return scan.columns().stream().map(position -> of(position, columns)).toList();
   }
 
-  static List<Channel> of(
-      Scan scan, List<FileColumn> columns, Channel firstFile, Channel firstPosition) {
-    return scan.columns().stream()
-        .<Channel>map(
-            position ->
-                switch (position) {
-                  case Scan.FILE_PATH -> Hidden.FILE_PATH;
-                  case Scan.ROW_POSITION -> Hidden.ROW_NUMBER;
-                  case Scan.FIRST_FILE -> firstFile;
-                  case Scan.FIRST_POSITION -> firstPosition;
-                  default -> columns.get(position);
-                })
-        .toList();
+  static Channel of(int position, List<FileColumn> columns) {
+    return switch (position) {
+      case Scan.FILE_PATH, Scan.FIRST_FILE -> Hidden.FILE_PATH;
+      case Scan.ROW_POSITION, Scan.FIRST_POSITION -> Hidden.ROW_NUMBER;
+      default -> columns.get(position);
+    };
   }
 }

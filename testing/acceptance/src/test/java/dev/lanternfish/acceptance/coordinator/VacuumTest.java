@@ -206,8 +206,9 @@ class VacuumTest {
   void itErasesTheListsOfAViewsPiecesWithTheirFiles() throws Exception {
     sql.run("CREATE TABLE customers AS SELECT generate_series(1, 9) AS id");
     for (String view : List.of("erased", "untouched")) {
+      // With a WITH query, it is refreshed in pieces.
       sql.run(
-          "CREATE MATERIALIZED VIEW %s AS SELECT id, ai_complete('c' || id) FROM customers"
+          "CREATE MATERIALIZED VIEW %s AS WITH c AS (TABLE customers) SELECT id, ai_complete('c' || id) FROM c"
               .formatted(view));
     }
     sql.run("DELETE FROM customers WHERE id = 9");

@@ -301,7 +301,7 @@ class MaterializedViewsTest {
 
   @Test
   void otherQueriesAreComputedAgain() throws Exception {
-    String totals = "SELECT id % 3 AS n, max(ai_summarize(body)) FROM tickets GROUP BY 1";
+    String totals = "SELECT max(ai_summarize(body)) FROM tickets GROUP BY id % 3";
     sql.run("CREATE MATERIALIZED VIEW totals AS " + totals + " WITH NO DATA");
     sql.run(
         "CREATE MATERIALIZED VIEW timed (id, a, at) AS SELECT id, ai_summarize(body), now() FROM tickets");

@@ -1,9 +1,8 @@
-package dev.lanternfish.engine.write;
+package dev.lanternfish.engine.query;
 
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.engine.query.Queries;
-import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
@@ -12,12 +11,14 @@ import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Tables that a write needs on its way, among its target's files. Closing rolls them back, but
  * their files can be read until the transaction ends.
  */
-final class ScratchTables implements AutoCloseable {
+public final class ScratchTables implements AutoCloseable {
   /** No schema can have this name. */
   private static final String SCHEMA = "";
 
@@ -26,26 +27,39 @@ final class ScratchTables implements AutoCloseable {
   private final Transaction staged;
   private final Table target;
 
-  ScratchTables(StatementScope scope, Table target) {
+  public ScratchTables(StatementScope scope, Table target) {
     work = scope.transaction();
     before = work.mark();
     staged = work.changeTables();
     this.target = target;
   }
 
-  Table create(String name, List<Column> columns) {
+  public Table create(String name, List<Column> columns) {
     return staged.createScratch(target, new TableName(SCHEMA, name), TableColumn.of(columns));
   }
 
   /** Returns the number of rows. */
-  long append(StatementScope scope, Table table, Query query) {
+  public long append(StatementScope scope, Table table, Query query) {
     List<WrittenFile> files = new Queries(scope).write(query, table, Map.of());
     staged.append(table.name(), files);
     return files.stream().mapToLong(WrittenFile::rows).sum();
   }
 
+  /** Stores the rows of a query that only does bookkeeping. Empty if there are none. */
+  Optional<ScanSource> store(StatementScope scope, String name, Query query) {
+    Table table =
+        create(
+            name,
+            IntStream.range(0, query.outputs().size())
+                .mapToObj(i -> new Column("column" + i, query.outputs().get(i).type()))
+                .toList());
+    List<WrittenFile> files = new Queries(scope).writeAside(query, table.writeTarget());
+    staged.append(table.name(), files);
+    return files.isEmpty() ? Optional.empty() : Optional.of(current(table).source());
+  }
+
   /** The table with all that has been appended. */
-  Table current(Table table) {
+  public Table current(Table table) {
     return staged.table(table.name()).orElseThrow();
   }
 

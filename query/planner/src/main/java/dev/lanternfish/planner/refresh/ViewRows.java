@@ -1,0 +1,76 @@
+package dev.lanternfish.planner.refresh;
+
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.sql.bind.RowPlaces;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One scan of a materialized view's stored rows, with all their hidden columns. */
+public final class ViewRows {
+  private static final List<Integer> HIDDEN =
+      List.of(
+          Scan.FIRST_FILE,
+          Scan.FIRST_POSITION,
+          Scan.TRACE_FILE,
+          Scan.TRACE_NUMBER,
+          Scan.FILE_PATH,
+          Scan.ROW_POSITION);
+
+  private final Rel.Scan scan;
+
+  public ViewRows(ScanSource view) {
+    scan = scan(view, HIDDEN);
+  }
+
+  /** Reads all of a table's columns, and then these. */
+  static Rel.Scan scan(ScanSource table, List<Integer> hidden) {
+    List<Integer> positions =
+        Stream.concat(IntStream.range(0, table.columns().size()).boxed(), hidden.stream()).toList();
+    return new Rel.Scan(
+        table,
+        new Scan(table, positions, null)
+            .types().stream().map(type -> new Variable("stored", type)).toList(),
+        positions);
+  }
+
+  /** Reads a table of two columns: a file and a position. */
+  static RowPlaces placesIn(ScanSource table) {
+    Rel.Scan scan = scan(table, List.of());
+    return new RowPlaces(scan, scan.variables().getFirst(), scan.variables().getLast());
+  }
+
+  Rel all() {
+    return scan;
+  }
+
+  /** Takes a position as {@link Scan#columns} has them. */
+  Term column(int position) {
+    return scan.variables().get(scan.positions().indexOf(position));
+  }
+
+  Term anyIsNull(List<Integer> columns) {
+    return Logic.or(columns.stream().map(this::column).map(Logic::isNull).toList());
+  }
+
+  public RowPlaces places() {
+    return new RowPlaces(scan, column(Scan.FILE_PATH), column(Scan.ROW_POSITION));
+  }
+
+  /** Yields the file and the position of some of these rows. */
+  Query placesOf(Rel rows) {
+    return new Query(rows, List.of(column(Scan.FILE_PATH), column(Scan.ROW_POSITION)));
+  }
+
+  /** Yields some of these rows whole: their columns, their identity and their trace. */
+  public Query copyOf(Rel rows) {
+    return new Query(
+        rows, List.copyOf(scan.variables().subList(0, scan.positions().indexOf(Scan.FILE_PATH))));
+  }
+}

@@ -1,0 +1,225 @@
+package dev.lanternfish.engine.query;
+
+import com.google.common.collect.Sets;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.refresh.SourceChanges;
+import dev.lanternfish.planner.refresh.TracedView;
+import dev.lanternfish.planner.refresh.ViewShapes;
+import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.piece.PieceLineage;
+import dev.lanternfish.scheduler.piece.StageKey;
+import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.iceberg.RowIdentity;
+import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.WrittenFile;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * A refresh of a {@link TracedView}: it deletes the rows that are out of date, and adds those that
+ * are missing.
+ */
+final class RowRefresh {
+  /**
+   * What one such refresh leaves for the next.
+   *
+   * @param lineage stands for all that decides the view's rows, apart from its source's
+   * @param redone the first files whose rows must be computed again
+   * @param retried those whose rows must be if they show a NULL answer
+   */
+  record State(String lineage, SourceCensus census, Set<String> redone, Set<String> retried) {}
+
+  private final StatementScope scope;
+  private final Queries queries;
+  private final Table table;
+  private final TracedView view;
+  private final PlannedQuery wholePlan;
+  private final String lineage;
+  private volatile long keptRows;
+
+  private RowRefresh(
+      StatementScope scope, Table table, TracedView view, PlannedQuery wholePlan, String lineage) {
+    this.scope = scope;
+    this.queries = new Queries(scope);
+    this.table = table;
+    this.view = view;
+    this.wholePlan = wholePlan;
+    this.lineage = lineage;
+  }
+
+  /** Empty unless this is proved to give the rows of a full refresh, for no more calls. */
+  static Optional<RowRefresh> of(StatementScope scope, Table table, Query query) {
+    Storage storage = scope.services().storage();
+    TracedView view =
+        ViewShapes.trace(
+                query,
+                scope.context(),
+                scan -> storage.splits(scan).stream().mapToLong(Split::rows).sum())
+            .orElse(null);
+    if (view == null) {
+      return Optional.empty();
+    }
+    PlannedQuery plan = new Queries(scope).plan(view.all(), target(table), Long.MAX_VALUE);
+    // A proxy is learned from the whole input, and checked against it.
+    if (!plan.plan().callSites().stream()
+        .allMatch(
+            site ->
+                site.agreement() == null
+                    && (view.isGrouped() ? site.model().reuseAnswers() : site.repeats()))) {
+      return Optional.empty();
+    }
+    Scan counted = view.source().pruned();
+    HashCode relevance =
+        Hashing.sha256().hashBytes(Json.write(Arrays.asList(counted.columns(), counted.filter())));
+    return PieceLineage.apartFrom(
+            counted.source(), plan.plan(), storage::splits, scope.context().timeZone())
+        .map(lineage -> new RowRefresh(scope, table, view, plan, lineage + relevance));
+  }
+
+  private static WriteTarget target(Table table) {
+    return table.writeTarget(RowIdentity.TRACE_COLUMNS);
+  }
+
+  PlannedQuery wholePlan() {
+    return wholePlan;
+  }
+
+  boolean continues(State last) {
+    return last.lineage.equals(lineage);
+  }
+
+  String unit() {
+    return view.isGrouped() ? "groups" : "rows";
+  }
+
+  /** See {@link dev.lanternfish.scheduler.Submitter#keptAnswers}. */
+  long keptAnswers() {
+    return keptRows * wholePlan.plan().callSites().size();
+  }
+
+  /** Empty if the source has too many files to follow. */
+  Optional<SourceCensus> takeCensus(Optional<State> last) {
+    UnfilledViews.refuse(scope, wholePlan.plan());
+    return last.filter(this::continues)
+        .map(State::census)
+        .orElse(SourceCensus.EMPTY)
+        .update(view.source(), scope);
+  }
+
+  /**
+   * Stages the view's changes. Empty if the next refresh must be in full.
+   *
+   * @param pieces gives those of a plan that has just run, if it has a {@link PieceLineage}
+   */
+  Optional<State> run(
+      Optional<State> last,
+      SourceCensus census,
+      Function<DistributedPlan, Optional<List<Piece>>> pieces) {
+    Optional<SourceChanges> changes =
+        last.filter(this::continues)
+            .flatMap(state -> census.changesSince(state.census, state.redone, state.retried));
+    Optional<TracedView.Delta> delta = changes.map(this::delta);
+    Optional<StaleRows> stale =
+        delta.flatMap(TracedView.Delta::stale).map(places -> new StaleRows(scope, table, places));
+    keptRows = delta.isEmpty() ? 0 : table.rows() - stale.map(StaleRows::count).orElse(0L);
+
+    PlannedQuery plan =
+        delta
+            .map(found -> queries.plan(found.fresh(), target(table), Long.MAX_VALUE))
+            .orElse(wholePlan);
+    List<WrittenFile> written = queries.write(plan, Map.of());
+    Set<String> computed =
+        changes
+            .filter(_ -> !view.isGrouped())
+            .<Set<String>>map(
+                found -> Sets.union(found.added().firstFiles(), found.retried().firstFiles()))
+            .orElseGet(() -> census.firstFilesIn(census.files().keySet()));
+    Optional<State> next = stateAfter(plan.plan(), pieces.apply(plan.plan()), census, computed);
+
+    if (stale.isPresent()) {
+      stale.get().replaceWith(written);
+    } else {
+      scope
+          .transaction()
+          .changeTables()
+          .replace(table.name(), delta.isEmpty() ? table.files() : List.of(), written);
+    }
+    return next;
+  }
+
+  private TracedView.Delta delta(SourceChanges changes) {
+    try (var scratch = new ScratchTables(scope, table)) {
+      return view.delta(
+          changes, table.source(), (name, query) -> scratch.store(scope, name, query));
+    }
+  }
+
+  /**
+   * Rows hold only for this refresh if a call failed, or a text such as 'today' was cast.
+   *
+   * @param computed first files that have all the rows which the plan read
+   */
+  private Optional<State> stateAfter(
+      DistributedPlan plan,
+      Optional<List<Piece>> pieces,
+      SourceCensus census,
+      Set<String> computed) {
+    Function<Predicate<Piece>, Set<String>> readBy =
+        which ->
+            new TreeSet<>(
+                pieces
+                    .flatMap(all -> filesReadBy(plan, all.stream().filter(which).toList()))
+                    .<Set<String>>map(
+                        files -> Sets.intersection(census.firstFilesIn(files), computed))
+                    .orElse(computed));
+    Set<String> timed =
+        PieceLineage.mayReadTime(plan) ? readBy.apply(Piece::metTimeWord) : Set.of();
+    Set<String> failed =
+        scope.tracked().lastPlanHadFailedRows()
+            ? readBy.apply(piece -> !piece.failedRows().isEmpty())
+            : Set.of();
+    State state =
+        view.answerColumns().isEmpty()
+            ? new State(lineage, census, Sets.union(timed, failed), Set.of())
+            : new State(lineage, census, timed, Sets.difference(failed, timed));
+    return view.isGrouped() && !state.redone.isEmpty() ? Optional.empty() : Optional.of(state);
+  }
+
+  /** The source's data files. Empty if the pieces share out some other input. */
+  private Optional<Set<String>> filesReadBy(DistributedPlan plan, List<Piece> pieces) {
+    Set<Long> units =
+        pieces.stream()
+            .flatMap(piece -> piece.units().stream())
+            .collect(Collectors.toCollection(HashSet::new));
+    Set<String> files = new HashSet<>();
+    for (Fragment fragment : plan.fragments()) {
+      if (fragment.scan().orElse(null) instanceof Scan scan
+          && scan.source().equals(view.source().scan().source())) {
+        for (Split split : scope.services().storage().splits(scan)) {
+          if (units.remove(StageKey.unitId(split))) {
+            files.add(split.file().uri());
+            split.following().forEach(next -> files.add(next.file().uri()));
+          }
+        }
+      }
+    }
+    return units.isEmpty() ? Optional.of(files) : Optional.empty();
+  }
+}
