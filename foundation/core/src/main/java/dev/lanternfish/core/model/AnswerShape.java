@@ -12,6 +12,7 @@ import dev.lanternfish.core.type.Floats;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,10 @@ public sealed interface AnswerShape {
 
   /** Whether an answer is one of a few, so that two can be compared for equality. */
   default boolean hasFewValues() {
-    return this instanceof Label || this instanceof YesNo || this instanceof Score;
+    return this instanceof Label
+        || this instanceof LabelSet
+        || this instanceof YesNo
+        || this instanceof Score;
   }
 
   /** What a chat model writes. */
@@ -137,6 +141,33 @@ public sealed interface AnswerShape {
     public byte @Nullable [] encode(JsonNode answer) {
       String label = Labels.match(labels, answer);
       return label == null ? null : label.getBytes(UTF_8);
+    }
+  }
+
+  /** Any of the labels, stored as a JSON array that has each once, in their given order. */
+  record LabelSet(List<String> labels) implements Written {
+    @Override
+    public ObjectNode schema() {
+      return Schemas.ofType("array").set("items", Schemas.oneOf(labels));
+    }
+
+    @Override
+    public String sketch() {
+      return "[\"a label\", ...]";
+    }
+
+    @Override
+    public byte @Nullable [] encode(JsonNode answer) {
+      List<@Nullable String> given = new ArrayList<>();
+      answer.forEach(element -> given.add(Labels.match(labels, element)));
+      return !answer.isArray() || given.contains(null)
+          ? null
+          : Json.write(labels.stream().filter(given::contains).toList());
+    }
+
+    @Override
+    public Object decode(byte[] stored) {
+      return List.of(Json.read(stored, String[].class));
     }
   }
 

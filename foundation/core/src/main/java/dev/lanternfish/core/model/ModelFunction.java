@@ -28,6 +28,14 @@ public enum ModelFunction {
       TEXT,
       List.of(TEXT, arrayOf(TEXT)),
       ask -> ask.forLabel("Classify the user's text as one of: ", ask.names("labels"))),
+  LABELS(
+      "ai_labels",
+      arrayOf(TEXT),
+      List.of(TEXT, arrayOf(TEXT)),
+      ask ->
+          ask.forLabels(
+              "List all of these labels that apply to the user's text, which may be none: ",
+              ask.names("labels"))),
   FILTER(
       "ai_filter",
       BOOLEAN,

@@ -28,7 +28,7 @@ public enum PromptArgument {
   public boolean appliesTo(ModelFunction function) {
     return switch (this) {
       case INSTRUCTIONS, EXAMPLES, MAX_TOKENS -> function.modelKind() == Model.Kind.CHAT;
-      case DESCRIPTIONS -> function == ModelFunction.CLASSIFY;
+      case DESCRIPTIONS -> function == ModelFunction.CLASSIFY || function == ModelFunction.LABELS;
       case ON_OVERFLOW -> function == ModelFunction.SUMMARIZE;
       case SCHEMA -> function == ModelFunction.EXTRACT;
     };

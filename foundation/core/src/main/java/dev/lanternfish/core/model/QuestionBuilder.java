@@ -8,6 +8,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +23,8 @@ final class QuestionBuilder {
   private static final int MAX_REQUESTED_TOKENS = 128_000;
   private static final int JSON_TOKENS = 16;
   private static final int FIELD_TOKENS = 64;
+  private static final int ELEMENT_TOKENS = 3;
+  private static final int MAX_LIST_TOKENS = 1024;
   private static final int REWRITE_TOKENS = 64;
 
   private final ModelFunction function;
@@ -70,6 +73,19 @@ final class QuestionBuilder {
         lead + json(labels) + descriptions(labels),
         new AnswerShape.Label(labels.stream().distinct().toList()),
         JSON_TOKENS + labels.stream().mapToInt(Utf8::encodedLength).max().orElse(0));
+  }
+
+  Question forLabels(String lead, List<String> labels) {
+    List<String> distinct = labels.stream().distinct().toList();
+    IntSummaryStatistics tokens =
+        distinct.stream()
+            .mapToInt(label -> Utf8.encodedLength(label) + ELEMENT_TOKENS)
+            .summaryStatistics();
+    long room = Math.max(tokens.getMax(), Math.min(tokens.getSum(), MAX_LIST_TOKENS));
+    return forShape(
+        lead + json(labels) + descriptions(labels),
+        new AnswerShape.LabelSet(distinct),
+        JSON_TOKENS + (int) room);
   }
 
   Question forFields(String lead, List<String> fields) {

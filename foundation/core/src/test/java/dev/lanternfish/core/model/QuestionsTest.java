@@ -16,6 +16,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** JSON is written with single quotes here. */
 class QuestionsTest {
+  @Test
+  void severalLabelsComeOnceEachInTheirGivenOrder() {
+    var shape =
+        (AnswerShape.Written)
+            ModelFunction.LABELS.question(List.of(List.of("rude", "late", "lost"))).shape();
+    Function<Object, byte[]> encode = answer -> shape.encode(Json.MAPPER.valueToTree(answer));
+
+    assertThat(shape.decode(encode.apply(List.of("Late.", "rude", "late"))))
+        .isEqualTo(List.of("rude", "late"));
+    assertThat(shape.decode(encode.apply(List.of()))).isEqualTo(List.of());
+    assertThat(Stream.of(List.of("late", "other"), Arrays.asList("late", null), "late").map(encode))
+        .containsOnlyNulls();
+  }
+
   /** Users have paid for answers under these. Change none. */
   @Test
   void identitiesAreFrozen() {

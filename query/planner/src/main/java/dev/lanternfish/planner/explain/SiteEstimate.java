@@ -54,6 +54,7 @@ public record SiteEstimate(
         switch (function) {
           case EMBED -> 0;
           case CLASSIFY, FILTER, SENTIMENT, SCORE -> 5;
+          case LABELS -> 15;
           case TRANSLATE, REDACT -> textTokens;
           case COMPLETE, AGGREGATE, GENERATE -> 150;
           default -> 50;

@@ -109,7 +109,8 @@ public final class SortQuestionLists {
     List<Term> question = CollectedLists.question(call);
     // The model answers with a label or a field's name, and never with its position.
     boolean onlyNames =
-        (call.function() == ModelFunction.CLASSIFY || call.function() == ModelFunction.EXTRACT)
+        Set.of(ModelFunction.CLASSIFY, ModelFunction.LABELS, ModelFunction.EXTRACT)
+                .contains(call.function())
             && lists.in(question.subList(1, question.size())).isEmpty();
     if (((queryReadsAList || !hasOneList(call)) && !onlyNames)
         || !question.stream().allMatch(part -> canCopy(part, new HashSet<>()))) {

@@ -86,6 +86,20 @@ class PromptsTest {
   }
 
   @Test
+  void labelsGivesAnArrayThatCanBeStoredAndUnnested() throws Exception {
+    sql.run(
+        """
+        CREATE TABLE tagged AS SELECT id, ai_labels(nullif(body, 'ticket 1'), ARRAY(SELECT unnest('{late,rude}'::text[]))) AS tags
+        FROM tickets""");
+
+    assertThat(
+            sql.rows(
+                "SELECT tag, pg_typeof(tags) FROM tagged, unnest(tags) tag WHERE id IN (1, 7)"))
+        .containsExactly(List.of(Answers.to("ticket 7").choice(List.of("late", "rude")), "text[]"));
+    assertThat(cluster.gateway().stats().arrivals).isEqualTo(499);
+  }
+
+  @Test
   void anAnswerThatItsColumnCannotHoldFailsItsRowAlone() throws Exception {
     sql.run("SET model_error_policy = 'null'");
     long fitting =
