@@ -2,6 +2,7 @@ package dev.lanternfish.proxy;
 
 import static java.util.Comparator.comparingDouble;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Agreement;
@@ -11,9 +12,11 @@ import io.airlift.slice.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -29,13 +32,17 @@ public final class Learner {
   /** The label of a row whose call failed. */
   public static final int FAILED = -1;
 
-  /** The weights take 256 kB a label on every worker. */
-  public static final int MOST_LABELS = 128;
-
   private static final int PILOT_ROWS = 500;
+  private static final int PILOT_ROWS_PER_LABEL = 10;
 
   /** Where all rows fit in memory, each round adds the least sure, a third as many as the first. */
   private static final int ROUNDS = 5;
+
+  /** Rounds of twice that size follow, while the proxy was far off on the rows of the last. */
+  private static final int MOST_ROUNDS = 12;
+
+  /** Rows with this many times the allowed errors would be left to the model anyway. */
+  private static final int FAR_OFF = 5;
 
   private static final double RETRAIN_AT_GROWTH = 1.25;
   private static final double LEAST_PROMISED_SHARE = 0.01;
@@ -64,7 +71,6 @@ public final class Learner {
   private final int labels;
   private final Agreement agreement;
   private final Headroom headroom;
-  private final Features features = new Features();
 
   public Learner(Teacher teacher, int labels, Agreement agreement, Headroom headroom) {
     this.headroom = headroom;
@@ -111,9 +117,13 @@ public final class Learner {
     training.forEach(text -> trained.add(Proxy.hash(text)));
     LinearModel model = fitted.model;
     if (!candidates.isEmpty()) {
-      for (int round = 0; round < ROUNDS; round++) {
-        List<Slice> unsure = leastSure(model, candidates, trained, first / 3);
-        examples.addAll(examples(unsure, ask(unsure)));
+      boolean stillWrong = true;
+      for (int round = 0; round < ROUNDS || (stillWrong && round < MOST_ROUNDS); round++) {
+        int count = (round < ROUNDS ? 1 : 2) * first / 3;
+        List<Slice> unsure = leastSure(model, candidates, trained, count);
+        List<Example> added = examples(unsure, ask(unsure));
+        stillWrong = errors(model, added) > FAR_OFF * (1 - agreement.allRows()) * added.size();
+        examples.addAll(added);
         model = fit(examples);
       }
     }
@@ -130,6 +140,25 @@ public final class Learner {
             -1);
     int[] rest = Arrays.copyOfRange(answers, first, answers.length);
     return Optional.of(calibrate(untested, calibration, rest, promised));
+  }
+
+  /**
+   * An earlier proxy's weights, with thresholds for rows that are too few to learn from. Empty if
+   * even a sample with no error would prove nothing.
+   *
+   * @param calibration a uniform sample of the rows
+   * @param rows exactly how many there are, if that is known
+   */
+  public Optional<Proxy> reuse(Proxy earlier, List<Slice> calibration, OptionalInt rows) {
+    ErrorBound bound =
+        rows.isPresent() && headroom == Headroom.NONE
+            ? ErrorBound.amongRows(rows.getAsInt())
+            : ErrorBound.BINOMIAL;
+    if (bound.allowed(calibration.size(), 1 - agreement.allRows(), Thresholds.RISK) < 0) {
+      return Optional.empty();
+    }
+    int[] answers = ask(calibration);
+    return Optional.of(calibrate(earlier, calibration, answers, promised(answers), bound));
   }
 
   /**
@@ -210,28 +239,31 @@ public final class Learner {
     return both;
   }
 
+  private static long errors(LinearModel model, List<Example> examples) {
+    return examples.parallelStream()
+        .filter(example -> LinearModel.winner(model.scores(example.slots())) != example.label())
+        .count();
+  }
+
   private LinearModel fit(List<Example> examples) {
     return Training.fit(examples, labels, teacher::checkNotCancelled);
   }
 
-  private List<Example> examples(List<Slice> texts, int[] answers) {
-    List<Example> examples = new ArrayList<>();
-    for (int i = 0; i < texts.size(); i++) {
-      if (answers[i] != FAILED) {
-        examples.add(new Example(features.of(texts.get(i)), answers[i]));
-      }
-    }
+  private static List<Example> examples(List<Slice> texts, int[] answers) {
+    List<Example> examples =
+        new ArrayList<>(Features.map(texts, (i, slots) -> new Example(slots, answers[i])));
+    examples.removeIf(example -> example.label() == FAILED);
     return examples;
   }
 
   /** On unseen rows, the surer half must have under half the errors of the commonest label. */
   private boolean beatsGuessing(List<Example> examples) {
-    int half = Math.min(PILOT_ROWS, examples.size() / 2);
+    int half = Math.min(Math.max(PILOT_ROWS, PILOT_ROWS_PER_LABEL * labels), examples.size() / 2);
     LinearModel pilot = fit(examples.subList(0, half));
     List<Trial> trials =
         examples.subList(half, 2 * half).stream()
-            .map(example -> new Trial(pilot.scores(example.slots()), example.label(), false))
-            .sorted(comparingDouble(trial -> -LinearModel.margin(trial.scores())))
+            .map(example -> Trial.of(pilot.scores(example.slots()), example.label(), false))
+            .sorted(comparingDouble(trial -> -trial.margin()))
             .toList();
     int[] counts = new int[labels];
     trials.forEach(trial -> counts[trial.label()]++);
@@ -242,12 +274,11 @@ public final class Learner {
   /**
    * Marks them as trained. Ties go by hash, since their order would favour the calibration rows.
    */
-  private List<Slice> leastSure(
+  private static List<Slice> leastSure(
       LinearModel model, List<Slice> candidates, Set<Long> trained, int count) {
     double[] margins =
-        candidates.stream()
-            .mapToDouble(text -> LinearModel.margin(model.scores(features.of(text))))
-            .toArray();
+        Doubles.toArray(
+            Features.map(candidates, (_, slots) -> LinearModel.margin(model.scores(slots))));
     long[] hashes = candidates.stream().mapToLong(Proxy::hash).toArray();
     List<Slice> chosen = new ArrayList<>();
     for (int i :
@@ -275,21 +306,30 @@ public final class Learner {
   }
 
   private Proxy calibrate(Proxy weights, List<Slice> texts, int[] answers, BitSet byTraining) {
+    return calibrate(weights, texts, answers, byTraining, ErrorBound.BINOMIAL);
+  }
+
+  private Proxy calibrate(
+      Proxy weights, List<Slice> texts, int[] answers, BitSet byTraining, ErrorBound bound) {
     BitSet promised = (BitSet) byTraining.clone();
     if (headroom == Headroom.FOR_LATER_TESTS) {
       // Those will go by the calibration rows.
       promised.or(promised(answers));
     }
     long[] hashes = texts.stream().mapToLong(Proxy::hash).toArray();
-    List<Trial> trials = new ArrayList<>();
-    for (int i = 0; i < hashes.length; i++) {
-      boolean asked = weights.wasTrainedOn(hashes[i]);
-      trials.add(new Trial(weights.model.scores(features.of(texts.get(i))), answers[i], asked));
-    }
-    Thresholds thresholds = Thresholds.calibrate(trials, labels, agreement, promised, headroom);
-    double unsure =
-        (double) trials.stream().filter(t -> t.asked() || !thresholds.accept(t.scores())).count()
-            / Math.max(1, trials.size());
+    List<Trial> trials =
+        Features.map(
+            texts,
+            (i, slots) ->
+                Trial.of(weights.model.scores(slots), answers[i], weights.wasTrainedOn(hashes[i])));
+    Thresholds thresholds =
+        Thresholds.calibrate(trials, labels, agreement, promised, headroom, bound);
+    // They are scored again, since the scores of many labels would take more room than the texts.
+    List<Boolean> asked =
+        Features.map(
+            texts,
+            (i, slots) -> trials.get(i).asked() || !thresholds.accept(weights.model.scores(slots)));
+    double unsure = (double) Collections.frequency(asked, true) / Math.max(1, trials.size());
     double first = weights.firstUnsureShare < 0 ? unsure : weights.firstUnsureShare;
     return new Proxy(
         weights.model, thresholds, List.of(), weights.trained, hashes, new long[0], unsure, first);

@@ -114,7 +114,7 @@ public final class Proxy {
    * The same proxy, but that it never answers these texts, which have the model's labels already.
    */
   public Proxy leaving(TextSet answered) {
-    return with(thresholds, List.of(new Cohort(answered, Thresholds.closed(model.labels))));
+    return with(thresholds, List.of(new Cohort(answered, Thresholds.closed(model.labels()))));
   }
 
   Proxy stricter(Thresholds more) {
@@ -196,7 +196,7 @@ public final class Proxy {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream out =
         new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(bytes)))) {
-      out.writeInt(model.labels);
+      out.writeInt(model.labels());
       model.writeTo(out);
       write(thresholds, out);
       write(trained, out);
@@ -235,7 +235,7 @@ public final class Proxy {
     try (GZIPInputStream gzip = new GZIPInputStream(new ByteArrayInputStream(encoded))) {
       DataInputStream in = new DataInputStream(new ByteArrayInputStream(gzip.readAllBytes()));
       int labels = in.readInt();
-      LinearModel model = new LinearModel(labels, in.readNBytes(Features.SLOTS * (labels + 1)));
+      LinearModel model = LinearModel.read(labels, in);
       Thresholds thresholds = readThresholds(labels, in);
       Proxy proxy =
           new Proxy(

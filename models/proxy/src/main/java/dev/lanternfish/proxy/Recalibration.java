@@ -3,7 +3,6 @@ package dev.lanternfish.proxy;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.proxy.Thresholds.Trial;
 import io.airlift.slice.Slice;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -59,20 +58,20 @@ record Recalibration(
   }
 
   private Thresholds calibrate(Proxy proxy, List<Trial> trials, Headroom headroom) {
-    return Thresholds.calibrate(trials, proxy.model.labels, agreement, promised, headroom);
+    return Thresholds.calibrate(
+        trials, proxy.model.labels(), agreement, promised, headroom, ErrorBound.BINOMIAL);
   }
 
   private List<Trial> trials(Proxy proxy) {
-    Features features = new Features();
-    List<Trial> trials = new ArrayList<>();
-    for (int i = 0; i < texts.size(); i++) {
-      long hash = Proxy.hash(texts.get(i));
-      double[] scores = proxy.model.scores(features.of(texts.get(i)));
-      // Earlier calibration rows go to the model too, but here they stand for rows that do not.
-      boolean asked = proxy.wasTrainedOn(hash) || !proxy.thresholdsFor(hash).accept(scores);
-      trials.add(new Trial(scores, answers.get(i), asked));
-    }
-    return trials;
+    return Features.map(
+        texts,
+        (i, slots) -> {
+          long hash = Proxy.hash(texts.get(i));
+          double[] scores = proxy.model.scores(slots);
+          // Earlier calibration rows go to the model too, but here they stand for rows that do not.
+          boolean asked = proxy.wasTrainedOn(hash) || !proxy.thresholdsFor(hash).accept(scores);
+          return Trial.of(scores, answers.get(i), asked);
+        });
   }
 
   private static double askedShare(List<Trial> trials) {

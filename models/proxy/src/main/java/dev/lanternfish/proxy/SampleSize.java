@@ -7,7 +7,7 @@ package dev.lanternfish.proxy;
  * @param candidates further rows, of which only the least sure are asked about
  */
 public record SampleSize(int training, int calibration, int audit, int candidates) {
-  /** With fewer rows, the samples would cost about as much as a proxy saves. */
+  /** With fewer rows, learning would cost about as much as a proxy saves. */
   public static final long FEWEST_ROWS = 10_000;
 
   private static final int MOST_TRAINING = 100_000;
@@ -44,8 +44,8 @@ public record SampleSize(int training, int calibration, int audit, int candidate
         0);
   }
 
-  /** The most rows that are asked about. The least sure candidates are under twice the first. */
-  public int mostCalls() {
-    return (candidates > 0 ? 3 : 1) * training + calibration + audit;
+  /** The rows that are asked about, besides the least sure candidates. */
+  public int calls() {
+    return training + calibration + audit;
   }
 }

@@ -6,15 +6,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import org.apache.commons.statistics.distribution.BinomialDistribution;
 
 /**
  * When the proxy may answer. Errors only fall as a threshold rises, so choosing the lowest that
- * passes an exact binomial test needs no correction for the others that were tried.
+ * passes an exact test needs no correction for the others that were tried.
  */
 final class Thresholds {
   /** The chance that a promise is broken, which all of a call's promises share. */
-  private static final double RISK = 0.05;
+  static final double RISK = 0.05;
 
   /** The winner must lead the runner-up by more than this, */
   final double margin;
@@ -28,18 +27,24 @@ final class Thresholds {
    * A row of a uniform sample that had no part in choosing the weights.
    *
    * @param label the model's, or {@link Learner#FAILED}
+   * @param margin the winner's lead over the runner-up
+   * @param lead its lead over the model's label
    * @param asked whether its text goes to the model whatever the scores, so that it cannot be wrong
    */
-  record Trial(double[] scores, int label, boolean asked) {
+  record Trial(int winner, int label, double margin, double lead, boolean asked) {
+    static Trial of(double[] scores, int label, boolean asked) {
+      int winner = LinearModel.winner(scores);
+      double lead = label == Learner.FAILED ? 0 : scores[winner] - scores[label];
+      return new Trial(winner, label, LinearModel.margin(scores), lead, asked);
+    }
+
     boolean isWrong() {
-      return !asked && LinearModel.winner(scores) != label;
+      return !asked && winner != label;
     }
 
     /** The same row, if its answer stands whatever thresholds are chosen. */
     Trial settled() {
-      double[] certain = new double[scores.length];
-      certain[LinearModel.winner(scores)] = Double.POSITIVE_INFINITY;
-      return new Trial(certain, label, asked);
+      return new Trial(winner, label, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY, asked);
     }
   }
 
@@ -51,9 +56,15 @@ final class Thresholds {
 
   /**
    * @param promised the labels that have a promise of their own
+   * @param bound for the promise about all rows
    */
   static Thresholds calibrate(
-      List<Trial> trials, int labels, Agreement agreement, BitSet promised, Headroom headroom) {
+      List<Trial> trials,
+      int labels,
+      Agreement agreement,
+      BitSet promised,
+      Headroom headroom,
+      ErrorBound bound) {
     double risk = promised.isEmpty() ? RISK : RISK / 2;
     double[] leads = new double[labels];
     Arrays.fill(leads, Double.NEGATIVE_INFINITY);
@@ -61,24 +72,18 @@ final class Thresholds {
       List<Trial> own = trials.stream().filter(trial -> trial.label == label).toList();
       leads[label] =
           lowest(
-              own.stream().filter(Trial::isWrong).mapToDouble(trial -> lead(trial.scores, label)),
-              allowedErrors(own.size(), 1 - agreement.eachLabel(), risk / promised.cardinality()),
+              own.stream().filter(Trial::isWrong).mapToDouble(Trial::lead),
+              ErrorBound.BINOMIAL.allowed(
+                  own.size(), 1 - agreement.eachLabel(), risk / promised.cardinality()),
               headroom);
     }
     return new Thresholds(
         lowest(
-            trials.stream().filter(Trial::isWrong).mapToDouble(t -> LinearModel.margin(t.scores)),
-            allowedErrors(trials.size(), 1 - agreement.allRows(), risk),
+            trials.stream().filter(Trial::isWrong).mapToDouble(Trial::margin),
+            bound.allowed(trials.size(), 1 - agreement.allRows(), risk),
             headroom),
         leads,
         promised);
-  }
-
-  /** The most errors in so many trials that still prove the rate, or -1 if none would. */
-  private static int allowedErrors(int trials, double rate, double risk) {
-    BinomialDistribution errors = BinomialDistribution.of(trials, Math.min(1, rate));
-    int count = errors.inverseCumulativeProbability(risk);
-    return errors.cumulativeProbability(count) <= risk ? count : count - 1;
   }
 
   /** The lowest threshold that has no more than the allowed errors above it. */
@@ -90,10 +95,6 @@ final class Thresholds {
     int settled = (int) Arrays.stream(sorted).filter(Double::isInfinite).limit(allowed).count();
     int used = settled + headroom.usable(allowed - settled);
     return sorted.length > used ? sorted[sorted.length - used - 1] : Double.NEGATIVE_INFINITY;
-  }
-
-  private static double lead(double[] scores, int label) {
-    return scores[LinearModel.winner(scores)] - scores[label];
   }
 
   boolean accept(double[] scores) {

@@ -52,25 +52,17 @@ final class Training {
    */
   static LinearModel fit(List<Example> examples, int labels, Runnable checkpoint) {
     Training training = new Training(examples);
-    byte[] table = new byte[Features.SLOTS * (labels + 1)];
-    for (int slot = 0; slot < Features.SLOTS; slot++) {
-      table[slot * (labels + 1)] = training.squares[slot];
+    return LinearModel.of(
+        training.squares, labels, label -> rounded(training.separate(label, checkpoint)));
+  }
+
+  private static byte[] rounded(float[] weights) {
+    byte[] bytes = new byte[weights.length];
+    for (int slot = 0; slot < bytes.length; slot++) {
+      long weight = Math.round(weights[slot] * WEIGHT_SCALE);
+      bytes[slot] = (byte) Math.clamp(weight, -Byte.MAX_VALUE, Byte.MAX_VALUE);
     }
-    IntStream.range(0, labels)
-        .parallel()
-        .forEach(
-            label -> {
-              float[] weights = training.separate(label, checkpoint);
-              for (int slot = 0; slot < weights.length; slot++) {
-                table[slot * (labels + 1) + label + 1] =
-                    (byte)
-                        Math.clamp(
-                            Math.round(weights[slot] * WEIGHT_SCALE),
-                            -Byte.MAX_VALUE,
-                            Byte.MAX_VALUE);
-              }
-            });
-    return new LinearModel(labels, table);
+    return bytes;
   }
 
   /** The weights that tell one label from the rest, each multiplied by its slot's value. */

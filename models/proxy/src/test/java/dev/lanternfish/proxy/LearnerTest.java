@@ -13,10 +13,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Made-up texts whose words lean towards their label, so that some are hard to tell. */
 class LearnerTest {
@@ -177,6 +180,41 @@ class LearnerTest {
 
     assertThat(table.agreement(proxy, -1)).isGreaterThanOrEqualTo(0.98);
     assertThat(table.asked).hasSizeLessThan(table.labels.size() / 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 0.55", "3000, 0.3", "600, 0.55"})
+  void aSmallBatchKeepsThePromiseWithEarlierWeightsAlsoAfterDrift(int rows, double lean) {
+    Proxy earlier = new Table(1, 20_000, 0.55, "w").learn(NINETY_EIGHT, false, null).orElseThrow();
+    Table batch = new Table(2, rows, lean, "w");
+    Learner learner = new Learner(batch, LABELS, NINETY_EIGHT, Headroom.NONE);
+    int checks = SampleSize.of(rows, 32, 1 << 28, true).calibration();
+    int broken = 0;
+    for (int run = 0; run < 200; run++) {
+      Proxy proxy = learner.reuse(earlier, batch.draw(checks), OptionalInt.of(rows)).orElseThrow();
+      broken += batch.agreement(proxy, -1) < 0.98 ? 1 : 0;
+    }
+
+    assertThat(broken).isLessThanOrEqualTo(16);
+    assertThat(learner.reuse(earlier, batch.draw(40), OptionalInt.of(100))).isEmpty();
+  }
+
+  /** The worst case: every row is an error, and no two share a text. */
+  @ParameterizedTest
+  @CsvSource({"500, 126", "3000, 416", "9000, 865"})
+  void theBoundForFewRowsAllowsAsManyErrorsAsItsRiskDoes(int rows, int trials) {
+    int allowed = ErrorBound.amongRows(rows).allowed(trials, 0.02, 0.05);
+    Random random = new Random(rows);
+    int[] broken = new int[2];
+    for (int run = 0; run < 4000; run++) {
+      int[] ranks = random.ints(0, rows).distinct().limit(trials).sorted().toArray();
+      for (int more = 0; more < 2; more++) {
+        broken[more] += ranks[allowed + more] - (allowed + more) > 0.02 * rows ? 1 : 0;
+      }
+    }
+
+    assertThat(broken[0]).isLessThan(230);
+    assertThat(broken[1]).as("with one more").isGreaterThan(170);
   }
 
   @Test

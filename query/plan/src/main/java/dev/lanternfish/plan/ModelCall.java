@@ -50,4 +50,9 @@ public record ModelCall(
   public List<SqlType> types() {
     return outputs.stream().map(wideTypes()::get).toList();
   }
+
+  /** Whether a learned proxy answers some of its asks. */
+  public boolean hasProxy() {
+    return asks().stream().anyMatch(ask -> ask.site().proxy() != null);
+  }
 }

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds the call sites that may ask one question about one text, as the uses of a WITH query or a
@@ -49,7 +50,11 @@ final class OverlappingSites {
         case Rel.Calls asking ->
             asking.steps().stream()
                 .flatMap(step -> step.calls().stream())
-                .forEach(call -> calls.put(call.site().id(), call));
+                .forEach(
+                    call -> {
+                      calls.put(call.site().id(), call);
+                      computed.put(call.answer(), call.arguments().getFirst());
+                    });
         case Rel.Shared shared ->
             Streams.forEachPair(
                 shared.variables().stream(), shared.columns().stream(), computed::put);
@@ -82,21 +87,30 @@ final class OverlappingSites {
     }
     Rel.CallValue first = call(site.site());
     Rel.CallValue second = call(other.site());
-    return question(first).equals(question(second))
-        && !Collections.disjoint(columns(first), columns(second));
+    return mayAskTheSame(first, second) && !Collections.disjoint(columns(first), columns(second));
   }
 
   private Rel.CallValue call(CallSite site) {
     return requireNonNull(calls.get(site.id()));
   }
 
-  private static List<Object> question(Rel.CallValue call) {
+  /** Arguments that are computed may have any value. */
+  private static boolean mayAskTheSame(Rel.CallValue first, Rel.CallValue second) {
+    return kind(first).equals(kind(second))
+        && Streams.zip(
+                first.arguments().stream(), second.arguments().stream(), (a, b) -> Stream.of(a, b))
+            .skip(1)
+            .allMatch(pair -> pair.filter(Term.Literal.class::isInstance).distinct().count() < 2);
+  }
+
+  private static List<Object> kind(Rel.CallValue call) {
     CallSite site = call.site();
-    return Arrays.asList(
-        site.function(),
-        site.model(),
-        site.agreement(),
-        call.arguments().subList(1, call.arguments().size()));
+    return Arrays.asList(site.function(), site.model(), site.agreement(), call.arguments().size());
+  }
+
+  /** Those that its text is made from. */
+  List<String> tablesOf(Rel.CallValue call) {
+    return columns(call).stream().map(Column::table).distinct().sorted().toList();
   }
 
   private Set<Column> columns(Rel.CallValue call) {

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -29,7 +28,7 @@ public final class PlannedQuery {
    */
   private final Function<Function<InputSample, OptionalDouble>, CallReport> report;
 
-  private final Supplier<List<ProxySite>> proxySites;
+  private final Function<ProxySite.LookUp, List<ProxySite>> proxySites;
   private final BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume;
 
   PlannedQuery(
@@ -37,7 +36,7 @@ public final class PlannedQuery {
       PlanText text,
       List<SiteEstimate> sites,
       Function<Function<InputSample, OptionalDouble>, CallReport> report,
-      Supplier<List<ProxySite>> proxySites,
+      Function<ProxySite.LookUp, List<ProxySite>> proxySites,
       BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume) {
     this.proxySites = proxySites;
     this.resume = resume;
@@ -51,9 +50,9 @@ public final class PlannedQuery {
     return plan;
   }
 
-  public List<ProxySite> proxySites() {
+  public List<ProxySite> proxySites(ProxySite.LookUp lookUp) {
     boolean any = plan.callSites().stream().anyMatch(site -> site.agreement() != null);
-    return any ? proxySites.get() : List.of();
+    return any ? proxySites.apply(lookUp) : List.of();
   }
 
   /** Changes the plan as it stood after a phase, and runs the later phases on the result. */

@@ -144,7 +144,6 @@ public final class Planner {
     StatementContext context = pipeline.context();
     Estimator estimator = pipeline.estimator();
     Invariants.check(query, EnumSet.allOf(Phase.class));
-    ProxySites proxySites = new ProxySites(estimator, part -> planPart(part, pipeline));
 
     Annotations annotations = new Annotations();
     List<Fragment> fragments =
@@ -179,7 +178,9 @@ public final class Planner {
                 CallEstimator.estimate(
                     rel, new Estimator(new SampledStatistics(environment, context)), storedShare),
                 UnstoppedSites.notes(rel, estimator)),
-        () -> proxySites.find(rel, stoppableSites(plan, readInPart)),
+        lookUp ->
+            new ProxySites(estimator, part -> planPart(part, pipeline), lookUp)
+                .find(rel, stoppableSites(plan, readInPart)),
         resume);
   }
 

@@ -13,17 +13,21 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.UniformValues;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Finds the calls that a learned proxy may answer. Its promise is about the rows that reach the
@@ -39,13 +43,15 @@ final class ProxySites {
 
   private final Estimator estimator;
   private final Function<Query, PlannedQuery> planner;
+  private final ProxySite.LookUp lookUp;
 
   /**
    * @param planner plans a query that the rules have already rewritten
    */
-  ProxySites(Estimator estimator, Function<Query, PlannedQuery> planner) {
+  ProxySites(Estimator estimator, Function<Query, PlannedQuery> planner, ProxySite.LookUp lookUp) {
     this.estimator = estimator;
     this.planner = planner;
+    this.lookUp = lookUp;
   }
 
   /**
@@ -63,15 +69,14 @@ final class ProxySites {
           if (site.agreement() == null) {
             continue;
           }
-          String obstacle =
-              found.containsKey(site.id())
-                  ? SEVERAL_SETS_OF_ROWS
-                  : obstacle(calls, step, call, stoppable.contains(site.id()));
           found.put(
               site.id(),
-              obstacle == null
-                  ? eligible(calls.input(), call)
-                  : new ProxySite.Ineligible(site, obstacle));
+              found.containsKey(site.id())
+                  ? new ProxySite.Ineligible(site, SEVERAL_SETS_OF_ROWS)
+                  : judge(
+                      inputOf(call, step, calls),
+                      call,
+                      stoppable.contains(site.id()) || Rels.isLimited(calls)));
         }
       }
     }
@@ -79,56 +84,94 @@ final class ProxySites {
     return sites.size() < 2 ? sites : new OverlappingSites(rel).settle(sites);
   }
 
-  private static @Nullable String obstacle(
-      Rel.Calls calls, Rel.CallStep step, Rel.CallValue call, boolean stoppable) {
-    List<Term> inputs = List.of(call.guard(), call.arguments().getFirst());
-    List<Rel> below = SharedQueries.nodes(calls.input());
+  /** The node's input, after those of its steps that decide the call's rows or its arguments. */
+  private static Rel inputOf(Rel.CallValue call, Rel.CallStep step, Rel.Calls calls) {
+    List<Rel.CallStep> before = calls.steps().subList(0, calls.steps().indexOf(step));
+    Rel after = new Rel.Calls(calls.input(), before, calls.limit(), calls.pace());
+    boolean decides =
+        before.stream().anyMatch(other -> other.keep() != null)
+            || inputs(call).anyMatch(term -> Terms.uses(term, Rels.defined(after)));
+    return decides ? after : calls.input();
+  }
+
+  private static Stream<Term> inputs(Rel.CallValue call) {
+    return Stream.concat(Stream.of(call.guard()), call.arguments().stream());
+  }
+
+  private ProxySite judge(Rel input, Rel.CallValue call, boolean stoppable) {
+    EarlierCalls earlier = EarlierCalls.of(input).orElse(null);
+    String obstacle;
     if (!call.site().model().reuseAnswers()) {
-      return "the model gives each row its own sample";
+      obstacle = "the model gives each row its own sample";
+    } else if (stoppable) {
+      obstacle = "a LIMIT or a cursor may stop it early";
+    } else if (earlier == null) {
+      obstacle = "another model call decides its rows through a join, a group or a union";
+    } else if (mayDiffer(input, call, earlier)) {
+      obstacle = "its rows may differ from one reading to the next";
+    } else if (question(call, earlier).orElse(null) instanceof List<Term.Literal> question) {
+      return eligible(input, call, earlier, question);
+    } else {
+      obstacle = "its rows do not share one list of labels or one question";
     }
-    if (!call.arguments().stream().skip(1).allMatch(ProxySites::isConstant)) {
-      return "its labels or question are not constants";
-    }
-    if (stoppable || Rels.isLimited(calls)) {
-      return "a LIMIT or a cursor may stop it early";
-    }
-    if (below.stream().anyMatch(Rel.Calls.class::isInstance)
-        || calls.steps().stream().anyMatch(other -> !other.equals(step) && other.keep() != null)
-        || inputs.stream().anyMatch(term -> Terms.uses(term, Rels.defined(calls)))) {
-      return "another model call decides its rows";
-    }
-    if (inputs.stream().anyMatch(Terms::isVolatile)
-        || !Rels.free(calls.input()).isEmpty()
+    return new ProxySite.Ineligible(call.site(), obstacle);
+  }
+
+  private static boolean mayDiffer(Rel input, Rel.CallValue call, EarlierCalls earlier) {
+    List<Rel> below = SharedQueries.nodes(input);
+    return inputs(call).anyMatch(Terms::isVolatile)
+        || !Rels.free(input).isEmpty()
+        || !earlier.sites().stream().allMatch(site -> site.model().reuseAnswers())
         || below.stream().flatMap(node -> Rels.terms(node).stream()).anyMatch(Terms::isVolatile)
         || below.stream()
             .anyMatch(
                 node ->
                     node instanceof Rel.Limit
                         || (node instanceof Rel.Scan scan
-                            && scan.source() instanceof ScanSource.Coordinator))) {
-      return "its rows may differ from one reading to the next";
+                            && scan.source() instanceof ScanSource.Coordinator));
+  }
+
+  /** The arguments after the text, if all rows have the same and none is NULL. */
+  private Optional<List<Term.Literal>> question(Rel.CallValue call, EarlierCalls earlier) {
+    List<Term> terms = new ArrayList<>(call.arguments().subList(1, call.arguments().size()));
+    for (Rel step : earlier.steps().reversed()) {
+      if (step instanceof Rel.Compute compute) {
+        terms.replaceAll(term -> Terms.substitute(term, Terms.definitions(compute.assignments())));
+      }
     }
-    return null;
+    List<Term> guard = earlier.steps().isEmpty() ? Logic.conjuncts(call.guard()) : List.of();
+    Optional<List<Term.Literal>> values = Optional.empty();
+    if (terms.stream().allMatch(Term.Literal.class::isInstance)) {
+      values = Optional.of(terms.stream().map(Term.Literal.class::cast).toList());
+    } else if (UniformValues.of(earlier.source(), guard).containsAll(Terms.variables(terms))) {
+      Rel first = new Rel.Limit(Rels.filter(earlier.source(), guard), 0, 1);
+      Query query = Planner.withNamedOutputs(new Query(first, terms), null);
+      values = lookUp.firstRow(planner.apply(query), Terms.types(terms));
+    }
+    return values.filter(all -> all.stream().allMatch(literal -> literal.value() != null));
   }
 
-  private static boolean isConstant(Term term) {
-    return term instanceof Term.Literal literal && literal.value() != null;
-  }
-
-  private ProxySite eligible(Rel input, Rel.CallValue call) {
-    Rel reaching = Rels.filter(input, Logic.conjuncts(call.guard()));
+  private ProxySite eligible(
+      Rel input, Rel.CallValue call, EarlierCalls earlier, List<Term.Literal> question) {
+    List<Term> guard = Logic.conjuncts(call.guard());
+    Term text = call.arguments().getFirst();
+    boolean direct = earlier.steps().isEmpty();
+    Rel source = direct ? Rels.filter(input, guard) : earlier.source();
+    UnaryOperator<Rel> onward = rows -> direct ? rows : Rels.filter(earlier.over(rows), guard);
     return new ProxySite.Eligible(
         call.site(),
-        call.arguments().stream().skip(1).map(Term.Literal.class::cast).toList(),
+        question,
         SharedQueries.nodes(input).stream()
             .filter(Rel.Scan.class::isInstance)
             .map(scan -> ((Rel.Scan) scan).source().name())
             .sorted()
             .toList(),
-        texts(reaching, call.arguments().getFirst()),
+        new OverlappingSites(input).tablesOf(call),
+        texts(onward.apply(source), text),
         call.written(),
-        new RowSampler(reaching, call.arguments().getFirst(), planner),
-        estimator.of(input).of(call.arguments().getFirst()).bytes());
+        earlier.sites().stream().map(CallSite::id).toList(),
+        new RowSampler(source, onward, text, planner),
+        estimator.of(input).of(text).bytes());
   }
 
   private List<PlanNode> texts(Rel reaching, Term text) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Plans the queries that look at one text of some rows before their statement runs.
@@ -27,13 +28,17 @@ public final class RowSampler {
 
   private final Function<Query, PlannedQuery> planner;
   private final Rel rows;
+  private final UnaryOperator<Rel> onward;
   private final Assignment text;
   private final Optional<RowOrigins.Traced> traced;
 
   /**
    * @param rows a part of a plan that the passes are done with
+   * @param onward the costly steps from those rows to their texts, which only drawn rows take
    */
-  RowSampler(Rel rows, Term text, Function<Query, PlannedQuery> planner) {
+  RowSampler(
+      Rel rows, UnaryOperator<Rel> onward, Term text, Function<Query, PlannedQuery> planner) {
+    this.onward = onward;
     this.planner = planner;
     this.rows = rows;
     this.text = Assignment.of("text", text);
@@ -46,7 +51,7 @@ public final class RowSampler {
     return traced.isPresent();
   }
 
-  /** Gives the number of rows, those with a NULL text included. */
+  /** Gives the number of rows, with those that have a NULL text or would be dropped onward. */
   public PlannedQuery count() {
     return total(rows, "count", List.of(), SqlType.BIGINT);
   }
@@ -87,7 +92,8 @@ public final class RowSampler {
 
   private Rel withText(Rel input) {
     return new Rel.Filter(
-        new Rel.Compute(input, List.of(text)), Logic.not(Logic.isNull(text.variable())));
+        new Rel.Compute(onward.apply(input), List.of(text)),
+        Logic.not(Logic.isNull(text.variable())));
   }
 
   private Term hash() {

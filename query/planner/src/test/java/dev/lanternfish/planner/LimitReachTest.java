@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.plan.LimitReach;
 import dev.lanternfish.plan.ModelCall;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,17 +30,21 @@ class LimitReachTest {
 
     assertThat(new LimitReach(query.plan()).ofLimits().anyMatch(ModelCall.class::isInstance))
         .isEqualTo(reached);
-    assertThat(query.proxySites())
+    assertThat(query.proxySites((_, _) -> Optional.empty()))
         .singleElement()
         .isInstanceOf(reached ? ProxySite.Ineligible.class : ProxySite.Eligible.class);
   }
 
   @Test
   void aCursorReachesNoFurtherThanALimit() {
-    assertThat(Quillfield.plan("SELECT " + CALL + " FROM tickets", false, 10).proxySites())
+    assertThat(
+            Quillfield.plan("SELECT " + CALL + " FROM tickets", false, 10)
+                .proxySites((_, _) -> Optional.empty()))
         .singleElement()
         .isInstanceOf(ProxySite.Ineligible.class);
-    assertThat(Quillfield.plan("SELECT count(" + CALL + ") FROM tickets", false, 10).proxySites())
+    assertThat(
+            Quillfield.plan("SELECT count(" + CALL + ") FROM tickets", false, 10)
+                .proxySites((_, _) -> Optional.empty()))
         .singleElement()
         .isInstanceOf(ProxySite.Eligible.class);
   }

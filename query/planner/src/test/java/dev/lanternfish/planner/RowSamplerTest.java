@@ -2,6 +2,7 @@ package dev.lanternfish.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,7 @@ class RowSamplerTest {
                     "SELECT ai_sentiment(body, agreement => 0.9) FROM tickets WHERE status <> 'open'",
                     false,
                     Long.MAX_VALUE)
-                .proxySites()
+                .proxySites((_, _) -> Optional.empty())
                 .getFirst();
 
     PlannedQuery sample =

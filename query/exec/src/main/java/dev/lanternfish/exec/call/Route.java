@@ -55,7 +55,8 @@ final class Route {
     zone = statement.timeZone();
     wideTypes = node.wideTypes();
     inputColumns = node.input().types().size();
-    order = new StepOrder(node, statement.models().deferral().fixedOrder());
+    // A proxy's promise is about the rows that reach it in the plan's order.
+    order = new StepOrder(node, statement.models().deferral().fixedOrder() || node.hasProxy());
     nulls = wideTypes.stream().<Block>map(type -> type.blockType().createNullBlock()).toList();
     int column = inputColumns;
     for (ModelCall.Step step : node.steps()) {

@@ -12,10 +12,14 @@ public final class CallSites {
 
   /** In the shared queries too. */
   public static Rel map(Rel rel, UnaryOperator<CallSite> change) {
+    return mapCalls(rel, call -> call.at(change.apply(call.site()), call.rowKey()));
+  }
+
+  public static Rel mapCalls(Rel rel, UnaryOperator<Rel.CallValue> change) {
     return mapHere(SharedQueries.rewrite(rel, shared -> mapHere(shared, change)), change);
   }
 
-  private static Rel mapHere(Rel rel, UnaryOperator<CallSite> change) {
+  private static Rel mapHere(Rel rel, UnaryOperator<Rel.CallValue> change) {
     return Rels.rewrite(
         rel,
         node ->
@@ -28,11 +32,7 @@ public final class CallSites {
                 : node);
   }
 
-  private static Rel.CallStep map(Rel.CallStep step, UnaryOperator<CallSite> change) {
-    return new Rel.CallStep(
-        step.calls().stream()
-            .map(call -> call.at(change.apply(call.site()), call.rowKey()))
-            .toList(),
-        step.keep());
+  private static Rel.CallStep map(Rel.CallStep step, UnaryOperator<Rel.CallValue> change) {
+    return new Rel.CallStep(step.calls().stream().map(change).toList(), step.keep());
   }
 }

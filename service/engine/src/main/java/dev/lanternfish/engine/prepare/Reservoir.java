@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.planner.RowSampler;
 import io.airlift.slice.Slice;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 
 /** A uniform sample of texts: those of the lowest draws, up to a share of the rows and a size. */
@@ -30,9 +32,12 @@ public final class Reservoir {
   }
 
   /** Fills them all in one scan. */
-  public static void fill(List<Reservoir> samples, RowSampler rows, Subplans subplans) {
+  public static void fill(
+      List<Reservoir> samples, RowSampler rows, Subplans subplans, Purpose purpose) {
     subplans.run(
         rows.sample(samples.stream().map(sample -> sample.wanted).toList()),
+        Map.of(),
+        purpose,
         page -> {
           for (int position = 0; position < page.getPositionCount(); position++) {
             Slice text = VARBINARY.getSlice(page.getBlock(0), position);

@@ -99,36 +99,44 @@ final class ProxyLearning {
       store.retireAll(site, asker.get());
     }
     long rows = Sample.count(site, subplans);
-    if (rows < SampleSize.FEWEST_ROWS) {
+    if (rows < SampleSize.FEWEST_ROWS && found == null) {
       report.tooFew(site);
       return Optional.empty();
     }
-    return inTurn(turn -> learn(site, turn, draw(site, seed, rows, turn), found, answered));
+    return inTurn(turn -> learn(site, turn, rows, draw(site, seed, rows, turn), found, answered));
   }
 
   private Optional<ProxyStore.Stored> learn(
       ProxySite.Eligible site,
       SampleTurn turn,
+      long counted,
       Sample sample,
       ProxyStore.@Nullable Stored earlier,
       @Nullable TextSet answered) {
-    if (sample.rows() < SampleSize.FEWEST_ROWS / 2) {
+    boolean few = counted < SampleSize.FEWEST_ROWS || sample.rows() < SampleSize.FEWEST_ROWS / 2;
+    Learner learner = learner(site, turn::watch);
+    Optional<Proxy> weights = Optional.ofNullable(earlier).map(ProxyStore.Stored::proxy);
+    Optional<Proxy> learned =
+        few
+            ? weights.flatMap(
+                proxy -> learner.reuse(proxy, sample.calibration(), sample.exactRows()))
+            : learner.learn(
+                sample.training(), sample.candidates(), sample.calibration(), weights.orElse(null));
+    if (few && learned.isEmpty()) {
       report.tooFew(site);
       return Optional.empty();
     }
     Optional<ProxyStore.Stored> stored =
-        learner(site, turn::watch)
-            .learn(
-                sample.training(),
-                sample.candidates(),
-                sample.calibration(),
-                earlier == null ? null : earlier.proxy())
+        learned
             .map(proxy -> answered == null ? proxy : proxy.leaving(answered))
             .map(proxy -> add(site, proxy.auditing(sample.audit())));
     stored.ifPresentOrElse(
         proxy -> {
           List<Slice> texts = auditTexts(proxy, sample::audit);
           unaudited.add(new Unaudited(site, proxy, () -> texts));
+          if (!few) {
+            store.share(site, asker.get(), proxy);
+          }
         },
         () -> report.asksAll(site, "its answers cannot be learned from the words of the texts"));
     return stored;
@@ -177,7 +185,8 @@ final class ProxyLearning {
 
   /** A job keeps a sample that it could not draw again. */
   private Sample draw(ProxySite.Eligible site, int seed, long rows, SampleTurn turn) {
-    Supplier<Sample> draw = () -> Sample.draw(site, seed, rows, turn.bytes, subplans);
+    Supplier<Sample> draw =
+        () -> Sample.draw(site, seed, rows, turn.bytes, subplans, report.drawing(site));
     return site.rows().repeats()
         ? draw.get()
         : Sample.decode(subplans.once("sample of " + rowsOf(site), () -> draw.get().encode()));

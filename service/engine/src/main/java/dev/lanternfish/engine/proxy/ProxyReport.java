@@ -3,12 +3,15 @@ package dev.lanternfish.engine.proxy;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.engine.activity.ProxyUse;
+import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.planner.ProxySite;
 import dev.lanternfish.proxy.SampleSize;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** What a statement tells of its proxies, in notices and in {@code system.call_sites}. */
 final class ProxyReport {
@@ -24,7 +27,19 @@ final class ProxyReport {
   }
 
   ProxyUse.Holder use(ProxySite site) {
-    return uses.computeIfAbsent(site.site().id(), _ -> new ProxyUse.Holder());
+    return use(site.site().id());
+  }
+
+  private ProxyUse.Holder use(int site) {
+    return uses.computeIfAbsent(site, _ -> new ProxyUse.Holder());
+  }
+
+  /** Counts the calls that decide a sample's rows as their own sites'. */
+  Purpose drawing(ProxySite.Eligible site) {
+    List<Integer> earlier = site.earlierSites();
+    return new Purpose(
+        Purpose.Kind.SAMPLE,
+        earlier.stream().collect(Collectors.toMap(earlier::indexOf, this::use)));
   }
 
   void tooFew(ProxySite site) {

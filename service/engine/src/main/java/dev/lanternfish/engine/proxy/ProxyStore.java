@@ -64,13 +64,23 @@ public final class ProxyStore {
   }
 
   /**
-   * The first proxy for these rows, or else the newest for the same question.
+   * The first proxy for these rows, or else the newest for the same question: on the same tables,
+   * or failing that on just those that the texts come from.
    *
    * @param oldest those stored before this are left out
    * @param began when the statement did. It keeps a proxy that has been retired since.
    */
   Optional<Stored> find(ProxySite.Eligible site, Asker asker, Instant oldest, Instant began) {
-    List<ObjectStore.Listed> all = store.list(folder(site, asker));
+    String folder = folder(site, asker);
+    String own = prefix(site, asker);
+    List<ObjectStore.Listed> all = store.list(folder);
+    String ofTexts = folder(site, asker, site.textTables());
+    return find(
+        all.isEmpty() && !ofTexts.equals(folder) ? store.list(ofTexts) : all, own, oldest, began);
+  }
+
+  private Optional<Stored> find(
+      List<ObjectStore.Listed> all, String own, Instant oldest, Instant began) {
     Instant retired =
         all.stream()
             .filter(each -> each.key().endsWith(AFRESH) && !each.modified().isAfter(began))
@@ -83,7 +93,6 @@ public final class ProxyStore {
             .filter(each -> each.modified().isAfter(oldest) && !each.modified().isBefore(retired))
             .sorted(comparing(ObjectStore.Listed::modified))
             .toList();
-    String own = prefix(site, asker);
     return proxies.stream()
         .filter(each -> each.key().startsWith(own))
         .findFirst()
@@ -128,6 +137,14 @@ public final class ProxyStore {
     String key = prefix(site, asker) + UUID.nameUUIDFromBytes(bytes);
     store.put(key, bytes);
     return new Stored(key, proxy, true, false);
+  }
+
+  /** Lets a statement that reads the same texts beside other tables find these weights. */
+  void share(ProxySite.Eligible site, Asker asker, Stored stored) {
+    if (!site.tables().equals(site.textTables())) {
+      store.put(
+          folder(site, asker, site.textTables()) + "shared-" + stored.id(), stored.proxy.encode());
+    }
   }
 
   /** The answers that the question's proxies were learned from are about to be replaced. */
@@ -178,13 +195,17 @@ public final class ProxyStore {
     return hash(model.name(), model.cacheGeneration());
   }
 
-  private static String folder(ProxySite.Eligible eligible, Asker asker) {
+  private static String folder(ProxySite.Eligible site, Asker asker) {
+    return folder(site, asker, site.tables());
+  }
+
+  private static String folder(ProxySite.Eligible eligible, Asker asker, List<String> tables) {
     CallSite site = eligible.site();
     byte[] question = AnswerIdentity.of(site.model(), eligible.question());
     return ROOT
         + name(site.model())
         + "/"
-        + hash(Proxy.VERSION, asker.user(), eligible.tables(), question)
+        + hash(Proxy.VERSION, asker.user(), tables, question)
         + "/";
   }
 

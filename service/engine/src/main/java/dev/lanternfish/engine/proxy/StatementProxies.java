@@ -10,11 +10,11 @@ import dev.lanternfish.engine.prepare.Strategy;
 import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.ProxySite;
-import dev.lanternfish.proxy.Learner;
 import dev.lanternfish.proxy.Proxy;
 import dev.lanternfish.proxy.SampleSize;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,18 +63,35 @@ public final class StatementProxies implements Strategy {
   /** The plan, with a proxy for each call that can have one. */
   @Override
   public PlannedQuery prepare(PlannedQuery plan) {
-    Map<Integer, String> keys = new HashMap<>();
     Map<List<Object>, Optional<ProxyStore.Stored>> obtained = new HashMap<>();
-    for (ProxySite site : plan.proxySites()) {
+    PlannedQuery prepared = plan;
+    List<ProxySite> sites = sitesOf(plan);
+    for (int i = 0; i < sites.size(); i++) {
+      ProxySite site = sites.get(i);
       if (obstacle(site) instanceof String reason) {
         report.asksAll(site, reason);
-      } else if (obtainOnce((ProxySite.Eligible) site, obtained).orElse(null)
-          instanceof ProxyStore.Stored found) {
-        keys.put(site.site().id(), found.key());
-        announce((ProxySite.Eligible) site, found);
+      } else if (site instanceof ProxySite.Eligible eligible
+          && obtainOnce(eligible, obtained).orElse(null) instanceof ProxyStore.Stored found) {
+        prepared = eligible.assign(prepared, found.key());
+        announce(eligible, found);
+        if (sites.stream().anyMatch(later -> earlierSites(later).contains(site.site().id()))) {
+          // This proxy has a part in deciding their rows.
+          sites = sitesOf(prepared);
+        }
       }
     }
-    return ProxySite.assign(plan, keys);
+    return prepared;
+  }
+
+  /** Each comes after those that decide its rows. */
+  private List<ProxySite> sitesOf(PlannedQuery plan) {
+    return plan.proxySites(subplans::firstRow).stream()
+        .sorted(Comparator.comparingInt(site -> earlierSites(site).size()))
+        .toList();
+  }
+
+  private static List<Integer> earlierSites(ProxySite site) {
+    return site instanceof ProxySite.Eligible eligible ? eligible.earlierSites() : List.of();
   }
 
   /** That of the statement's own plan. */
@@ -103,7 +120,7 @@ public final class StatementProxies implements Strategy {
 
   @Override
   public void explain(PlannedQuery plan) {
-    for (ProxySite site : plan.proxySites()) {
+    for (ProxySite site : sitesOf(plan)) {
       if (obstacle(site) instanceof String reason) {
         report.asksAll(site, reason);
       } else if (learning.find((ProxySite.Eligible) site).orElse(null)
@@ -117,7 +134,7 @@ public final class StatementProxies implements Strategy {
           report.tooFew(site);
         } else {
           report.remark(
-              site, "a proxy will be learned from up to %,d of these calls", size.mostCalls());
+              site, "a proxy will be learned from up to %,d of these calls", size.calls());
         }
       }
     }
@@ -128,12 +145,12 @@ public final class StatementProxies implements Strategy {
       case ProxySite.Ineligible ineligible -> ineligible.reason();
       case ProxySite.Eligible _ when subplans.cache() == ModelSettings.Cache.ONLY ->
           "model_cache is 'only'";
-      case ProxySite.Eligible eligible -> {
-        int labels = Proxy.labels(eligible.question()).size();
-        yield labels < 2 || labels > Learner.MOST_LABELS
-            ? "a proxy takes 2 to " + Learner.MOST_LABELS + " labels"
-            : null;
-      }
+      // A view reads all its texts beforehand, and so would make all the earlier calls.
+      case ProxySite.Eligible eligible
+          when !eligible.earlierSites().isEmpty() && (view.isPresent() || subplans.hasDeadline()) ->
+          "another model call decides its rows, in a materialized view or a job with a deadline";
+      case ProxySite.Eligible eligible ->
+          Proxy.labels(eligible.question()).size() < 2 ? "it has only one label" : null;
     };
   }
 

@@ -84,6 +84,11 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
   }
 
   @Override
+  public boolean hasDeadline() {
+    return !scope.caller().advancePurchase().equals(AdvancePurchase.NONE);
+  }
+
+  @Override
   public void checkNotCancelled() {
     scope.tracked().checkNotCancelled();
   }

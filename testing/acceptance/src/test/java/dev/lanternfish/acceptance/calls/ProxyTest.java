@@ -290,11 +290,12 @@ class ProxyTest {
                 "SELECT " + LABEL + ", count(*) FROM tickets GROUP BY 1 ORDER BY 2 DESC LIMIT 2"))
         .contains("a proxy will be learned");
     assertThat(explain(query + "WHERE id < 500")).contains("fewer than 10,000 rows");
-    assertThat(explain(query + "WHERE ai_filter(body, 'late?')")).contains("another model call");
+    assertThat(explain(query + "WHERE ai_filter(body, 'late?')"))
+        .contains("a proxy will be learned");
     assertThat(explain(query + "WHERE random() < 0.9")).contains("may differ");
     assertThat(
             explain("SELECT ai_classify(body, ARRAY[status, 'b'], agreement => 0.9) FROM tickets"))
-        .contains("not constants");
+        .contains("do not share one list");
     assertThatThrownBy(() -> sql.run("SELECT ai_sentiment('a', agreement => 98)"))
         .hasMessageContaining("at most 1");
     assertThatThrownBy(() -> sql.run("SELECT ai_summarize('a', agreement => 0.9)"))
