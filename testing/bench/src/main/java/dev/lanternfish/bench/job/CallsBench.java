@@ -30,7 +30,6 @@ import picocli.CommandLine.Option;
 public final class CallsBench implements Callable<Integer> {
   private static final int DIMENSIONS = 1536;
   private static final int ROWS_PER_EMBEDDING = 10;
-  private static final int REPLAYS = 3;
 
   static final class Defaults implements IDefaultValueProvider {
     private static final Map<String, String> VALUES =
@@ -49,8 +48,10 @@ public final class CallsBench implements Callable<Integer> {
 
   @Mixin RigOptions options;
 
-  @Option(names = "--rounds", description = "All but the last only warm the JVMs.")
-  int rounds = 2;
+  @Option(
+      names = "--rounds",
+      description = "Of each statement. All but the last only warm the JVMs.")
+  int rounds = 3;
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
@@ -62,40 +63,50 @@ public final class CallsBench implements Callable<Integer> {
       rig.gateway.configure(Map.of("dimensions", DIMENSIONS));
       OvernightJob.addModel(sql, "bulk", options.packRows);
       sql.run("CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'e')");
-      for (int round = 1; round <= rounds; round++) {
-        System.out.printf("%nround %d%n", round);
-        runRound(rig, sql);
+      // Or the table would be merged in the background, at some statement's cost.
+      sql.run("OPTIMIZE tickets");
+      double call = 0;
+      for (int round = 0; round < rounds; round++) {
+        sql.run("CLEAR MODEL CACHE");
+        call = classify(rig, sql, "calls");
       }
+      double stored = 0;
+      for (int round = 0; round < rounds; round++) {
+        stored = classify(rig, sql, "stored answers");
+        checkState(rig.gateway.stats().arrivals == 0, "a stored answer was bought again");
+      }
+      double embedding = 0;
+      for (int round = 0; round < rounds; round++) {
+        sql.run("CLEAR MODEL CACHE");
+        embedding = embed(rig, sql);
+      }
+      System.out.printf(
+          "CPU a row       call %.1f us, stored answer %.2f us, embedding %.1f us%n",
+          call, stored, embedding);
     }
     return 0;
   }
 
-  private void runRound(Rig rig, Sql sql) throws IOException, SQLException {
-    long vectors = options.rows / ROWS_PER_EMBEDDING;
-    double call = measure(rig, sql, "calls", options.rows, rig.job.statement("labels_0"));
-    double stored = 0;
-    for (int i = 1; i <= REPLAYS; i++) {
-      stored += measure(rig, sql, "stored answers", options.rows, rig.job.statement("labels_" + i));
-      checkState(rig.gateway.stats().arrivals == 0, "a stored answer was bought again");
-    }
-    double embedding =
+  private double classify(Rig rig, Sql sql, String label) throws IOException, SQLException {
+    double micros = measure(rig, sql, label, options.rows, rig.job.statement("labels"));
+    DigestCheck.of(rig.job, sql, "labels");
+    sql.run("DROP TABLE labels");
+    return micros;
+  }
+
+  private double embed(Rig rig, Sql sql) throws IOException, SQLException {
+    long rows = options.rows / ROWS_PER_EMBEDDING;
+    double micros =
         measure(
             rig,
             sql,
             "embeddings",
-            vectors,
+            rows,
             "CREATE TABLE vectors AS SELECT id, ai_embed(body) AS v FROM tickets WHERE id < "
-                + vectors);
-    for (int i = 0; i <= REPLAYS; i++) {
-      DigestCheck.of(rig.job, sql, "labels_" + i);
-      sql.run("DROP TABLE labels_" + i);
-    }
-    checkVectors(rig, sql, vectors);
+                + rows);
+    checkVectors(rig, sql, rows);
     sql.run("DROP TABLE vectors");
-    sql.run("CLEAR MODEL CACHE");
-    System.out.printf(
-        "CPU a row       call %.1f us, stored answer %.2f us, embedding %.1f us%n",
-        call, stored / REPLAYS, embedding);
+    return micros;
   }
 
   /** Returns the cluster's microseconds of CPU for each row. */
