@@ -11,6 +11,7 @@ import io.trino.spi.block.BlockEncoding;
 import io.trino.spi.block.BlockEncodingSerde;
 import io.trino.spi.block.ByteArrayBlockEncoding;
 import io.trino.spi.block.DictionaryBlockEncoding;
+import io.trino.spi.block.LongArrayBlock;
 import io.trino.spi.block.LongArrayBlockEncoding;
 import io.trino.spi.block.RunLengthBlockEncoding;
 import io.trino.spi.block.VariableWidthBlockEncoding;
@@ -28,6 +29,10 @@ public final class PageCodec {
           new DictionaryBlockEncoding(),
           new RunLengthBlockEncoding(),
           new ArrayBlockEncoding());
+
+  /** In place of a position among the encodings. */
+  private static final byte FLOATS = -1;
+
   private static final BlockEncodingSerde BLOCKS = new Blocks();
   private static final int HEADER_BYTES_PER_BLOCK = 64;
 
@@ -60,11 +65,16 @@ public final class PageCodec {
   private static final class Blocks implements BlockEncodingSerde {
     @Override
     public Block readBlock(SliceInput in) {
-      return ENCODINGS.get(in.readByte()).readBlock(this, in);
+      byte tag = in.readByte();
+      return tag == FLOATS ? FloatBlocks.read(in) : ENCODINGS.get(tag).readBlock(this, in);
     }
 
     @Override
     public void writeBlock(SliceOutput out, Block block) {
+      if (block instanceof LongArrayBlock longs && FloatBlocks.fits(longs)) {
+        FloatBlocks.write(out.appendByte(FLOATS), longs);
+        return;
+      }
       for (int tag = 0; tag < ENCODINGS.size(); tag++) {
         BlockEncoding encoding = ENCODINGS.get(tag);
         if (encoding.getBlockClass() == block.getClass()) {
