@@ -29,6 +29,9 @@ public final class ScratchFile implements AutoCloseable {
   /** The JDK copies each heap buffer through a native one of the same size, and keeps that. */
   private static final int TRANSFER_BYTES = 128 << 10;
 
+  /** Copying a value of this size costs less than a second system call. */
+  private static final int COPIED_BYTES = 8 << 10;
+
   private static final int CHECKSUM_BYTES = Integer.BYTES;
 
   private final Path directory;
@@ -74,8 +77,19 @@ public final class ScratchFile implements AutoCloseable {
     long start = length;
     long end = start;
     for (Slice value : values) {
-      write(end, value);
-      write(end + value.length(), Slices.wrappedBuffer(checksum(end, value)));
+      byte[] checksum = checksum(end, value);
+      if (value.length() <= COPIED_BYTES) {
+        write(
+            end,
+            Slices.allocate(value.length() + CHECKSUM_BYTES)
+                .getOutput()
+                .appendBytes(value)
+                .appendBytes(checksum)
+                .slice());
+      } else {
+        write(end, value);
+        write(end + value.length(), Slices.wrappedBuffer(checksum));
+      }
       end = next(end, value.length());
     }
     length = end;

@@ -51,7 +51,7 @@ final class Home {
     this.id = id;
     this.services = services;
     storage = services.storage().new Access(id.coordinator());
-    index = new OutcomeIndex(services.scratch());
+    index = new OutcomeIndex(services.scratch(), services.spareIndexBytes());
   }
 
   /** Null if the shard is not this home's. */

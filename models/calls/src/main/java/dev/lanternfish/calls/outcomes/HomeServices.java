@@ -14,6 +14,7 @@ import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Rpc;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What all of a worker's homes and tables use. */
 record HomeServices(
@@ -25,6 +26,7 @@ record HomeServices(
     AnswerStore answers,
     OutcomeStorage storage,
     Texts texts,
+    AtomicLong spareIndexBytes,
     Path scratch) {
   <Q, R> CompletableFuture<R> callCoordinator(String name, Method<Q, R> method, Q request) {
     return membership

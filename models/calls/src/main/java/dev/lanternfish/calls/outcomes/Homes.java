@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A worker's part in all statements' tables of outcomes. It keeps them until their coordinator says
@@ -30,8 +31,11 @@ public final class Homes {
   /** Counted in sweeps and not by the clock, so that a pause of this worker costs no table. */
   private static final int SILENT_SWEEPS_ALLOWED = 10;
 
-  /** For the entries of all homes that are not in the store yet. More wait on disk. */
-  private static final long UNSAVED_BYTES_ON_HEAP = 8 << 20;
+  /**
+   * For the indexes of all homes, and as much for their entries that are not in the store yet. More
+   * go to disk.
+   */
+  private static final long HEAP_BYTES = Math.max(8 << 20, Runtime.getRuntime().maxMemory() / 64);
 
   private final HomeServices services;
   private final Map<String, OfCoordinator> byCoordinator = new HashMap<>();
@@ -48,7 +52,8 @@ public final class Homes {
             node.membership(),
             answers,
             storage,
-            new Texts(spool, UNSAVED_BYTES_ON_HEAP),
+            new Texts(spool, HEAP_BYTES),
+            new AtomicLong(HEAP_BYTES),
             spool.directory());
     node.detours()
         .handle(

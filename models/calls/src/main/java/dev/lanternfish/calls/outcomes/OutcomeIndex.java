@@ -9,19 +9,22 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A hash table from a call to where its outcome is kept. Entries never change or leave. It starts
- * on the heap, and moves to mapped scratch files as it grows. It is in parts that grow one at a
- * time, so that no copy holds the loop for long. For one thread.
+ * on the heap, and moves to mapped scratch files once the worker's share of that is used up. It is
+ * in parts that grow one at a time, so that no copy holds the loop for long. For one thread.
  */
 final class OutcomeIndex implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OutcomeIndex.class);
   private static final int PART_BITS = 4;
   private static final int FIRST_SLOTS = 8;
+
+  /** A file is not worth while for less. */
   private static final long PART_BYTES_ON_HEAP = 32 << 10;
 
   /**
@@ -35,12 +38,17 @@ final class OutcomeIndex implements AutoCloseable {
   record Location(long digest, int file, int offset, int length) {}
 
   private final Path directory;
+  private final AtomicLong spareHeapBytes;
   private final @Nullable Part[] parts = new Part[1 << PART_BITS];
 
   @SuppressWarnings("unused") // It only keeps the compiler from dropping the reads.
   private long prefetched;
 
-  OutcomeIndex(Path directory) {
+  /**
+   * @param spareHeapBytes what all of a worker's indexes may still take
+   */
+  OutcomeIndex(Path directory, AtomicLong spareHeapBytes) {
+    this.spareHeapBytes = spareHeapBytes;
     this.directory = directory;
   }
 
@@ -70,15 +78,12 @@ final class OutcomeIndex implements AutoCloseable {
   }
 
   long heapBytes() {
-    return Arrays.stream(parts)
-        .filter(Objects::nonNull)
-        .mapToLong(part -> part.longs.isMapped() ? 0 : part.longs.byteSize())
-        .sum();
+    return Arrays.stream(parts).filter(Objects::nonNull).mapToLong(Part::heapBytes).sum();
   }
 
   @Override
   public void close() {
-    Arrays.stream(parts).filter(Objects::nonNull).forEach(part -> part.arena.close());
+    Arrays.stream(parts).filter(Objects::nonNull).forEach(Part::close);
     Arrays.fill(parts, null);
   }
 
@@ -109,14 +114,24 @@ final class OutcomeIndex implements AutoCloseable {
      * A worker whose disk fails soon gives up its shards, so the heap has to serve only briefly.
      */
     private MemorySegment allocate(long bytes) {
-      if (bytes > PART_BYTES_ON_HEAP) {
+      if (bytes > Math.max(PART_BYTES_ON_HEAP, spareHeapBytes.get())) {
         try {
           return ScratchFile.mapZeros(directory, bytes, arena);
         } catch (SqlException diskFailed) {
           LOG.warn("a table of outcomes stays in memory: {}", diskFailed.getMessage());
         }
       }
+      spareHeapBytes.addAndGet(-bytes);
       return MemorySegment.ofArray(new long[Math.toIntExact(bytes / Long.BYTES)]);
+    }
+
+    long heapBytes() {
+      return longs.isMapped() ? 0 : longs.byteSize();
+    }
+
+    void close() {
+      spareHeapBytes.addAndGet(heapBytes());
+      arena.close();
     }
 
     boolean isFull() {
@@ -147,7 +162,7 @@ final class OutcomeIndex implements AutoCloseable {
           larger.add(read(slot, 0), read(slot, 1), read(slot, 2), read(slot, 3));
         }
       }
-      arena.close();
+      close();
       return larger;
     }
 

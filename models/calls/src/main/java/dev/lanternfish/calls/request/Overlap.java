@@ -11,6 +11,7 @@ import java.util.Map;
  */
 public final class Overlap {
   private static final int SHORTEST_NUMBER = 3;
+  private static final int FILTER_BITS = 14;
 
   private static final class Word {
     final BitSet inAnswers = new BitSet();
@@ -28,6 +29,8 @@ public final class Overlap {
   /** All are UTF-8. */
   public Overlap(List<byte[]> answers, List<byte[]> texts) {
     Map<Integer, Word> words = new HashMap<>();
+    // Most of the texts' words are in no answer, which one bit can tell.
+    BitSet filter = new BitSet(1 << FILTER_BITS);
     for (int i = 0; i < answers.size(); i++) {
       int answer = i;
       split(
@@ -36,6 +39,7 @@ public final class Overlap {
             Word word = words.computeIfAbsent(hash, _ -> new Word());
             word.inAnswers.set(answer);
             word.number = number;
+            filter.set(filterBit(hash));
           });
     }
     for (int i = 0; i < texts.size(); i++) {
@@ -43,13 +47,17 @@ public final class Overlap {
       split(
           texts.get(i),
           (hash, _) -> {
-            if (words.get(hash) instanceof Word word) {
+            if (filter.get(filterBit(hash)) && words.get(hash) instanceof Word word) {
               word.inTexts.set(text);
             }
           });
     }
     scores = new double[answers.size()][texts.size()];
     words.values().forEach(word -> score(word, texts.size()));
+  }
+
+  private static int filterBit(int hash) {
+    return (hash * 0x9E3779B9) >>> (Integer.SIZE - FILTER_BITS);
   }
 
   double score(int answer, int text) {

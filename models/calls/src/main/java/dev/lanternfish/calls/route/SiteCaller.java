@@ -75,6 +75,7 @@ final class SiteCaller implements Lane.Client {
 
   private volatile @Nullable KeyMaker latest;
   private volatile @Nullable SiteTally tally;
+  private volatile boolean hasHotAnswers;
 
   // Only the loop touches the rest.
   private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
@@ -106,7 +107,7 @@ final class SiteCaller implements Lane.Client {
 
   /** Any thread. */
   @Nullable Answer hotAnswer(CallKey key) {
-    return services.hotAnswers().find(tally, task.epoch(), key);
+    return hasHotAnswers ? services.hotAnswers().find(tally, task.epoch(), key) : null;
   }
 
   /** Any thread. */
@@ -285,6 +286,7 @@ final class SiteCaller implements Lane.Client {
         HotAnswers hot = services.hotAnswers();
         if (!paid && value.length <= HotAnswers.MAX_VALUE_BYTES && hot.isRepeat(call.key)) {
           hot.keep(liveTally(), task.epoch(), call.key, answer, frame.source());
+          hasHotAnswers = true;
         }
         call.answer(answer, paid);
       }

@@ -221,11 +221,12 @@ public final class Sender {
 
   private void pump() {
     followGateway();
+    double part = ownPart.getAsDouble();
     int unflushed = 0;
     lacksPermits = false;
     waiting = false;
     while (queue.peek() instanceof Source source) {
-      Step step = serve(source);
+      Step step = serve(source, part);
       if (step == Step.WAIT) {
         waiting = true;
         break;
@@ -248,7 +249,7 @@ public final class Sender {
         || unwritten.stream().allMatch(Account::maySend);
   }
 
-  private Step serve(Source source) {
+  private Step serve(Source source, double part) {
     Account account = source.account();
     long now = loop.nanos();
     Request request = account.maySend() ? source.next(now, permits.heaviestRequest()) : null;
@@ -301,7 +302,7 @@ public final class Sender {
     lastSentAt = now;
     open++;
     lastWasExclusive = request.isExclusive();
-    double part = ownPart.getAsDouble();
+
     queue.charge(
         source, request.load().share(quota) / part, request.calls() / (HeadStart.CALLS * part));
     meters.sent(request.purpose());

@@ -11,9 +11,11 @@ import org.slf4j.LoggerFactory;
 public final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
   private static final int MESSAGE_BYTES = 64 << 10;
+  private static final int LEAST_BUFFER_BYTES = 4 << 10;
 
   private final Link link;
   private @Nullable ByteBuf message;
+  private int expectedBytes = LEAST_BUFFER_BYTES;
   private boolean broken;
 
   public Outbox(Link link) {
@@ -30,7 +32,7 @@ public final class Outbox {
     }
     try {
       if (message == null) {
-        message = link.allocator().buffer(4096);
+        message = link.allocator().buffer(expectedBytes);
       }
       Frames.write(message, frame);
     } catch (RuntimeException | OutOfMemoryError e) {
@@ -48,6 +50,9 @@ public final class Outbox {
 
   public void flush() {
     if (message != null) {
+      // Growing a buffer copies it, and the next message is likely to be as long.
+      expectedBytes =
+          Math.clamp(message.readableBytes() * 9L / 8, LEAST_BUFFER_BYTES, 2 * MESSAGE_BYTES);
       link.send(message);
       message = null;
     }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,8 +16,18 @@ class OutcomeIndexTest {
   @TempDir private Path directory;
 
   @Test
+  void itStaysWithinItsShareOfTheHeapAndGivesThatBack() {
+    var spare = new AtomicLong(1 << 20);
+    try (var index = new OutcomeIndex(directory, spare)) {
+      fillAndCompare(index);
+      assertThat(index.heapBytes()).isBetween(1L, 1L << 20);
+    }
+    assertThat(spare).hasValue(1 << 20);
+  }
+
+  @Test
   void aLargeIndexLeavesTheHeapAndFindsWhatAMapDoes() {
-    try (var index = new OutcomeIndex(directory)) {
+    try (var index = new OutcomeIndex(directory, new AtomicLong())) {
       fillAndCompare(index);
       assertThat(index.heapBytes()).isZero();
     }
@@ -24,7 +35,8 @@ class OutcomeIndexTest {
 
   @Test
   void anIndexWhoseDiskFailsStaysOnTheHeap() throws IOException {
-    try (var index = new OutcomeIndex(Files.createFile(directory.resolve("no folder")))) {
+    try (var index =
+        new OutcomeIndex(Files.createFile(directory.resolve("no folder")), new AtomicLong())) {
       fillAndCompare(index);
       assertThat(index.heapBytes()).isPositive();
     }

@@ -8,16 +8,23 @@ import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the answers in a completion, trusting nothing in it. */
 final class ChatAnswers {
+  private static final int MOST_KNOWN = 128;
+  private static final int LONGEST_KNOWN = 100;
   private static final String FENCE = "```";
 
   private final AnswerShape.Written shape;
   private final boolean wrapped;
   private final String capName;
+
+  /** A model words each label in the same few ways, and each of those is parsed once. */
+  private final Map<String, Result> known = new HashMap<>();
 
   ChatAnswers(AnswerShape.Written shape, boolean capRequested) {
     this.shape = shape;
@@ -68,6 +75,16 @@ final class ChatAnswers {
   }
 
   private Result single(String content, boolean prose) {
+    if (!shape.hasFewValues() || content.length() > LONGEST_KNOWN) {
+      return parse(content, prose);
+    }
+    if (known.size() == MOST_KNOWN) {
+      known.clear();
+    }
+    return known.computeIfAbsent(content, _ -> parse(content, prose));
+  }
+
+  private Result parse(String content, boolean prose) {
     JsonNode answer = prose ? TextNode.valueOf(content) : json(content);
     byte[] value = shape.encode(wrapped && answer.isObject() ? answer.path("answer") : answer);
     return value == null

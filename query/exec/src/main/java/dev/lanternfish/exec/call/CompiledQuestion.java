@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class CompiledQuestion {
   private final int column;
   private final Selector arguments;
   private final List<SqlType> types;
+  private final @Nullable Object[] lastOptions;
   private final AnswerRoom room;
   private final @Nullable Guesser guesser;
   private long answered;
@@ -44,6 +46,7 @@ final class CompiledQuestion {
     this.column = column;
     this.arguments = new Selector(ask.guard(), ask.arguments(), columns, statement);
     this.types = ask.arguments().stream().map(Expr::type).toList();
+    this.lastOptions = new Object[types.size()];
     this.room = new AnswerRoom(site);
     this.guesser = site.proxy() instanceof String key ? new Guesser(site, proxies.load(key)) : null;
   }
@@ -78,21 +81,31 @@ final class CompiledQuestion {
     int[] positions = guarded.positions();
     Block[] blocks =
         IntStream.range(0, types.size()).mapToObj(guarded.values()::getBlock).toArray(Block[]::new);
-    @Nullable Object[] previous = new Object[blocks.length];
+
     for (int row = 0; row < positions.length; row++) {
       @Nullable Object[] values = new Object[blocks.length];
       boolean complete = true;
       for (int i = 0; i < blocks.length; i++) {
-        boolean repeats = row > 0 && blocks[i] instanceof RunLengthEncodedBlock;
-        values[i] = repeats ? previous[i] : read(i, blocks[i], row);
+        values[i] = i > 0 ? option(i, blocks[i], row) : read(i, blocks[i], row);
         complete &= values[i] != null;
       }
-      previous = values;
+
       if (complete && !(site.function().skipsBlankText() && isBlank(values[0]))) {
         byRow.set(positions[row], Arrays.asList(values));
       }
     }
     return byRow;
+  }
+
+  /** An unchanged option stays the same object, so that it is quick to compare from here on. */
+  private @Nullable Object option(int argument, Block block, int row) {
+    if (row == 0 || !(block instanceof RunLengthEncodedBlock)) {
+      Object value = read(argument, block, row);
+      if (!Objects.equals(value, lastOptions[argument])) {
+        lastOptions[argument] = value;
+      }
+    }
+    return lastOptions[argument];
   }
 
   private static boolean isBlank(@Nullable Object text) {
