@@ -12,7 +12,6 @@ import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
 import dev.lanternfish.tables.load.LoadRecord;
 import io.micrometer.core.instrument.Metrics;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -70,19 +69,12 @@ final class Collector {
   record Swept(CatalogSnapshot catalog, int files, Set<String> unreadable, boolean copiesErased) {}
 
   Swept sweep(long formerHorizon) {
-    List<Replaced<TableEntry>> replaced = new ArrayList<>();
-    List<Replaced<LoadRecord>> replacedLoads = new ArrayList<>();
-    catalog.forEachCommitSince(
-        formerHorizon,
-        newest,
-        commit -> {
-          replaced.addAll(commit.replaced(TableEntry.PREFIX, TableEntry.class));
-          replacedLoads.addAll(commit.replaced(LoadRecord.PREFIX, LoadRecord.class));
-        });
+    FreedVersions freed = FreedVersions.since(formerHorizon, newest, catalog, store);
+    List<Replaced<TableEntry>> replaced = freed.tables();
     TableEntry.all(newest).forEach(this::keep);
     replaced.forEach(this::keepIfRetained);
     Retention.pins(newest).forEach(this::keep);
-    keepLoadRecords(replacedLoads);
+    keepLoadRecords(freed.segments());
     Retention.held(newest).forEach(version -> keep(version.table()));
 
     String mark = FileNames.storeMark(newest);
@@ -158,12 +150,11 @@ final class Collector {
   }
 
   /** A job needs none: it chooses its files at once, and commits to the newest record. */
-  private void keepLoadRecords(List<Replaced<LoadRecord>> replaced) {
+  private void keepLoadRecords(List<Replaced<List<String>>> replaced) {
     LoadRecord.segmentsIn(newest).forEach(segment -> needed.add(segment.key()));
     replaced.stream()
         .filter(old -> old.until() > Retention.horizon(newest))
-        .flatMap(old -> old.value().segments().stream())
-        .forEach(segment -> needed.add(segment.key()));
+        .forEach(old -> needed.addAll(old.value()));
   }
 
   /**
