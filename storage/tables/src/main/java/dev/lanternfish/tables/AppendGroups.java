@@ -2,9 +2,6 @@ package dev.lanternfish.tables;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.collect.Comparators;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.Catalog;
@@ -13,7 +10,6 @@ import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.spi.WrittenFile;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe. See journal/feeding-a-table.md.
  */
 final class AppendGroups {
-  private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
 
   /** A transaction that adds files to one table, and changes no other. */
   static final class Append {
@@ -77,12 +72,11 @@ final class AppendGroups {
     }
   }
 
-  /** The pauses let groups fill, and leave other coordinators time to win an entry. */
   private void drain(TableName table) {
     do {
-      Stopwatch spent = Stopwatch.createStarted();
+
       new Group(table, take(table)).commit();
-      Uninterruptibles.sleepUninterruptibly(Comparators.min(spent.elapsed(), LONGEST_PAUSE));
+
     } while (!retire(table));
   }
 

@@ -287,8 +287,8 @@ public final class Catalog {
 
   private CatalogSnapshot commitUntilWon(List<Request> batch) {
     Patience patience = batch.getFirst().patience;
-    while (true) {
-      CatalogSnapshot base = untilAnswered(patience, this::snapshot);
+    for (boolean lost = false; ; lost = true) {
+      CatalogSnapshot base = untilAnswered(patience, lost ? this::afterLostRace : this::snapshot);
       Change combined = Change.NONE;
       for (Request request : batch) {
         combined = combined.and(request.propose(base.with(combined)));
@@ -322,6 +322,17 @@ public final class Catalog {
                 + " s: other commits kept coming first");
       }
     }
+  }
+
+  /**
+   * Confirming the winner has just read the head. Not reading it again makes the loser's next try
+   * quicker than the winner's next commit, so a busy coordinator cannot shut another out.
+   */
+  private CatalogSnapshot afterLostRace() {
+    CatalogSnapshot known = cached();
+    return reader.isBehindHead(known) || known.version() + 1 == undecided.get()
+        ? snapshot()
+        : known;
   }
 
   /**

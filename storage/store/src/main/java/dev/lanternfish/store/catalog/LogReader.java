@@ -134,6 +134,11 @@ final class LogReader {
     lastRaise.accumulateAndGet(raise, (a, b) -> a.version() >= b.version() ? a : b);
   }
 
+  /** Whether a head that has been read is past a snapshot. */
+  boolean isBehindHead(CatalogSnapshot snapshot) {
+    return requireNonNull(lastRaise.get()).version() > snapshot.version();
+  }
+
   /** The next entry after a snapshot. If the head is past that, the entry will lose its number. */
   Entry entryAfter(CatalogSnapshot base, Change change) {
     Raise last = requireNonNull(lastRaise.get());

@@ -9,6 +9,7 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import java.io.ByteArrayOutputStream;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -126,10 +127,15 @@ public final class MetadataFiles implements FileIO {
 
   @Override
   public OutputFile newOutputFile(String uri) {
+    return newOutputFile(uri, this::write);
+  }
+
+  /** A file whose content goes to a sink when it is closed. */
+  OutputFile newOutputFile(String uri, BiConsumer<String, byte[]> sink) {
     return new OutputFile() {
       @Override
       public PositionOutputStream create() {
-        return new Buffer(uri);
+        return new Buffer(uri, sink);
       }
 
       @Override
@@ -155,10 +161,12 @@ public final class MetadataFiles implements FileIO {
 
   private final class Buffer extends PositionOutputStream {
     private final String uri;
+    private final BiConsumer<String, byte[]> sink;
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private boolean stored;
 
-    Buffer(String uri) {
+    Buffer(String uri, BiConsumer<String, byte[]> sink) {
+      this.sink = sink;
       this.uri = uri;
     }
 
@@ -184,7 +192,7 @@ public final class MetadataFiles implements FileIO {
         if (locations.resolve(uri).promisesChecksums()) {
           MetadataChecksums.mark(content);
         }
-        MetadataFiles.this.write(uri, content);
+        sink.accept(uri, content);
         stored = true;
       }
     }

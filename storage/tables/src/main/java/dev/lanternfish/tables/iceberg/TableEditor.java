@@ -291,7 +291,7 @@ public final class TableEditor {
     update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
     update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
     update.commit();
-    return store(withoutHistory(staging.current()));
+    return store(withoutHistory(staging.current()), staging.pending);
   }
 
   /**
@@ -326,14 +326,20 @@ public final class TableEditor {
   }
 
   private String store(TableMetadata table) {
+    return store(table, new PendingFiles(files));
+  }
+
+  private String store(TableMetadata table, PendingFiles pending) {
     byte[] content = TableMetadataParser.toJson(table).getBytes(UTF_8);
     String uri = names.metadata(table, content);
-    files.write(uri, content);
+    pending.add(uri, content);
+    pending.store();
     return uri;
   }
 
   /** Lets Iceberg commit to memory. */
   private final class Staging implements TableOperations {
+    private final PendingFiles pending = new PendingFiles(files);
     private TableMetadata current;
 
     Staging(TableMetadata current) {
@@ -357,7 +363,7 @@ public final class TableEditor {
 
     @Override
     public FileIO io() {
-      return files;
+      return pending;
     }
 
     @Override
