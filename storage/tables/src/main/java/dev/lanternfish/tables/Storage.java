@@ -37,6 +37,7 @@ import dev.lanternfish.tables.spi.PageSink;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.SplitGroup;
 import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.InputStream;
@@ -102,6 +103,11 @@ public final class Storage implements Scanner, AutoCloseable {
   @Override
   public List<Split> splits(Scan scan) {
     return scanner(scan).splits(scan);
+  }
+
+  @Override
+  public List<SplitGroup> splitLazily(Scan scan) {
+    return scanner(scan).splitLazily(scan);
   }
 
   @Override

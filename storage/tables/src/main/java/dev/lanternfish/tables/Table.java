@@ -137,9 +137,7 @@ public final class Table {
 
   /** See {@link Marking#choose}. */
   public Set<String> filesToMark(Map<String, Long> changedRows) {
-    return Marking.choose(
-        tasks().filter(task -> changedRows.containsKey(task.file().location())).toList(),
-        changedRows);
+    return Marking.choose(files.index().named(metadata, changedRows.keySet()), changedRows);
   }
 
   /** Those of a write's files that are too many for their partitions. */

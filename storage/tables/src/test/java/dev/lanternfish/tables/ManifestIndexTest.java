@@ -6,11 +6,14 @@ import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableScanner;
+import dev.lanternfish.tables.spi.SplitGroup;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
@@ -55,6 +58,36 @@ class ManifestIndexTest {
     assertThat(table.metadata().currentSnapshot().allManifests(files)).hasSizeLessThan(12);
     assertThat(warehouse.storage.statistics(Warehouse.scanAll(table.source(), null)).rows())
         .isEqualTo(3001);
+  }
+
+  @Test
+  void aLazyListingHasEverySplitAndFilesAreFoundByName() {
+    warehouse.create("id", column("id", SqlType.BIGINT));
+    for (long first = 0; first < 600; first += 200) {
+      warehouse.insert(LongStream.range(first, first + 200).mapToObj(id -> row(id)).toList());
+    }
+    Table table = warehouse.table();
+    Scan scan = Warehouse.scanAll(table.source(), null);
+    Set<String> named = Set.of(table.files().get(3), table.files().get(599));
+
+    List<SplitGroup> groups = warehouse.storage.splitLazily(scan);
+
+    assertThat(groups).extracting(SplitGroup::rows).containsExactly(200L, 200L, 200L);
+    assertThat(groups.stream().flatMap(group -> group.splits().get().stream()))
+        .containsExactlyElementsOf(warehouse.storage.splits(scan));
+    assertThat(
+            locations(warehouse.storage.metadata().index().named(table.metadata(), named).stream()))
+        .hasSameElementsAs(named);
+  }
+
+  @Test
+  void mergingDecodesOnlyManifestsWithFilesThatShareAPartition() {
+    warehouse.create("id", column("id", SqlType.BIGINT));
+    LongStream.of(1, 2, 3, 3).forEach(id -> warehouse.insert(List.of(row(id))));
+
+    var files = warehouse.storage.metadata().index().smallOrMarked(warehouse.table().metadata());
+
+    assertThat(files).hasSize(2).allSatisfy(task -> assertThat(task.file().lowerBounds()).isNull());
   }
 
   private static List<String> locations(Stream<FileScanTask> tasks) {

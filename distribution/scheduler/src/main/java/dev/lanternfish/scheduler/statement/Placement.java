@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.statement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
@@ -15,6 +16,7 @@ import dev.lanternfish.scheduler.task.RootTies;
 import dev.lanternfish.tables.spi.Split;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An assignment on a node, as its coordinator follows it. */
@@ -22,6 +24,11 @@ final class Placement {
   /** Answers its tasks' requests for splits. */
   interface Splits {
     @Nullable Split next(Placement placement, SplitRequest request);
+
+    /** Whether {@link #next} may wait for the store. Once false, it stays so. */
+    default boolean mayBlock(SplitRequest request) {
+      return false;
+    }
 
     /** May drop the splits that a dynamic filter rules out. It may block. */
     default void narrow(TaskMethods.Narrowing request) {}
@@ -133,8 +140,22 @@ final class Placement {
     return task.waitingRows() > 0;
   }
 
-  @Nullable Split nextSplit(SplitRequest request) {
-    return splits.next(this, request);
+  CompletableFuture<TaskMethods.NextSplit> nextSplit(SplitRequest request) {
+    Supplier<TaskMethods.NextSplit> next =
+        () -> new TaskMethods.NextSplit(splits.next(this, request));
+    if (!splits.mayBlock(request)) {
+      return CompletableFuture.completedFuture(next.get());
+    }
+    var reply = new CompletableFuture<TaskMethods.NextSplit>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            reply.complete(next.get());
+          } catch (RuntimeException | Error e) {
+            reply.completeExceptionally(SqlException.from(e));
+          }
+        });
+    return reply;
   }
 
   void narrow(TaskMethods.Narrowing request) {

@@ -16,6 +16,7 @@ import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.task.RootTies;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.SplitGroup;
 import io.trino.spi.Page;
 import java.util.Collection;
 import java.util.Comparator;
@@ -173,8 +174,30 @@ final class PlanAttempt implements Placement.Splits {
   }
 
   @Override
-  public synchronized @Nullable Split next(Placement placement, SplitRequest request) {
-    int fragment = request.fragment();
+  public synchronized boolean mayBlock(SplitRequest request) {
+    return stages.get(request.fragment()).splits.hasUnlisted();
+  }
+
+  /** Lists further splits outside the lock, since that may read the store. */
+  @Override
+  public @Nullable Split next(Placement placement, SplitRequest request) {
+    SplitQueue queue = stages.get(request.fragment()).splits;
+    while (true) {
+      SplitGroup due;
+      synchronized (this) {
+        due = queue.dueGroup();
+        if (due == null || stopped) {
+          return deal(placement, request.fragment());
+        }
+      }
+      List<Split> listed = due.splits().get();
+      synchronized (this) {
+        queue.add(due, listed);
+      }
+    }
+  }
+
+  private @Nullable Split deal(Placement placement, int fragment) {
     if (stopped) {
       throw new PeerLostException(placement.node, "its tasks were given up");
     }

@@ -23,6 +23,7 @@ import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.task.LimitHistory;
 import dev.lanternfish.scheduler.task.NodeServices;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.SplitGroup;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +72,7 @@ final class ScheduledStatement {
   private volatile CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
 
   private final Map<Integer, List<Split>> splits = new HashMap<>();
+  private final Map<Integer, List<SplitGroup>> splitGroups = new HashMap<>();
   private final AtomicBoolean callsClosed = new AtomicBoolean();
   private volatile @Nullable StatementCalls calls;
   private volatile StatementOutcomes.Epoch epoch = StatementOutcomes.Epoch.none();
@@ -106,12 +108,10 @@ final class ScheduledStatement {
   /** Finds its splits, grants its lease, and starts its books. Blocks. */
   void open() {
     cancelled.thenRun(history::clear);
-    splitRows =
-        plan.fragments().stream()
-            .flatMap(fragment -> splits(fragment).stream())
-            .mapToLong(Split::rows)
-            .sum();
-    splitCount = splits.values().stream().mapToInt(List::size).sum();
+    List<SplitGroup> groups =
+        plan.fragments().stream().flatMap(fragment -> splitGroups(fragment).stream()).toList();
+    splitRows = groups.stream().mapToLong(SplitGroup::rows).sum();
+    splitCount = groups.stream().mapToInt(SplitGroup::size).sum();
     fewRows = Reserves.returnsFewRows(this);
     if (usesWorkers() || callsModels()) {
       StatementLeases.Grant grant = node.cluster().leases().grant(context.id(), submitter::isFresh);
@@ -176,6 +176,10 @@ final class ScheduledStatement {
   }
 
   /** An estimate of the rows of all its scans, or 0 before it is opened. */
+  int splitCount() {
+    return splitCount;
+  }
+
   long splitRows() {
     return splitRows;
   }
@@ -208,6 +212,17 @@ final class ScheduledStatement {
                 .filter(scan -> !(scan.source() instanceof ScanSource.Coordinator))
                 .map(node.storage()::splits)
                 .orElse(List.of()));
+  }
+
+  /** Blocks the first time. Only a scan that may stop early has several. */
+  List<SplitGroup> splitGroups(Fragment fragment) {
+    return splitGroups.computeIfAbsent(
+        fragment.id(),
+        _ ->
+            TaskLayout.kind(this, fragment) == Stage.Kind.SPARING
+                    && !splits.containsKey(fragment.id())
+                ? node.storage().splitLazily(fragment.scan().orElseThrow())
+                : List.of(SplitGroup.of(splits(fragment))));
   }
 
   boolean callsModels() {

@@ -1,7 +1,5 @@
 package dev.lanternfish.scheduler.statement;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lanternfish.core.statement.StatementContext;
@@ -51,7 +49,7 @@ public final class Scheduler implements StatementRunner {
               if (placement == null) {
                 throw new PeerLostException(from, "its tasks were given up");
               }
-              return completedFuture(new TaskMethods.NextSplit(placement.nextSplit(request)));
+              return placement.nextSplit(request);
             });
     host.node()
         .rpc()

@@ -1,11 +1,13 @@
 package dev.lanternfish.scheduler.statement;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.SplitGroup;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,10 @@ final class SplitQueue {
   private static final long BYTES_PER_WORKER = 64 << 20;
 
   private final Map<String, ArrayDeque<Split>> byHome = new HashMap<>();
+  private final ArrayDeque<SplitGroup> unlisted = new ArrayDeque<>();
+  private Predicate<Split> isWanted = _ -> true;
+
+  /** Of those that are listed. */
   private int size;
 
   /** With one home, the splits keep their order for every reader. */
@@ -47,6 +54,31 @@ final class SplitQueue {
           homeOfFile.computeIfAbsent(
               split.file().uri(), uri -> homes.get(highest(names, hash(uri))).name());
       byHome.computeIfAbsent(home, _ -> new ArrayDeque<>()).add(split);
+    }
+  }
+
+  /** Lists only the first group, which may block. */
+  static SplitQueue inOrder(List<SplitGroup> groups, Peer home) {
+    var queue = new SplitQueue(groups.getFirst().splits().get(), List.of(home));
+    queue.unlisted.addAll(groups.subList(1, groups.size()));
+    return queue;
+  }
+
+  boolean hasUnlisted() {
+    return !unlisted.isEmpty();
+  }
+
+  /** The group that must be {@link #add added} before the next {@link #poll}, if any. */
+  @Nullable SplitGroup dueGroup() {
+    return size == 0 ? unlisted.peek() : null;
+  }
+
+  /** Does nothing if another reader has added the group first. */
+  void add(SplitGroup group, List<Split> splits) {
+    if (unlisted.remove(group)) {
+      ArrayDeque<Split> only = byHome.values().iterator().next();
+      splits.stream().filter(isWanted).forEach(only::add);
+      size = only.size();
     }
   }
 
@@ -84,6 +116,7 @@ final class SplitQueue {
   }
 
   @Nullable Split poll(Peer reader) {
+    checkState(dueGroup() == null, "the next splits have not been listed");
     if (size == 0) {
       return null;
     }
@@ -101,7 +134,8 @@ final class SplitQueue {
   /** Drops the splits that read none of the files that these do. */
   void keepFilesOf(List<Split> wanted) {
     Set<String> files = wanted.stream().flatMap(SplitQueue::files).collect(Collectors.toSet());
-    byHome.values().forEach(own -> own.removeIf(split -> files(split).noneMatch(files::contains)));
+    isWanted = isWanted.and(split -> files(split).anyMatch(files::contains));
+    byHome.values().forEach(own -> own.removeIf(isWanted.negate()));
     size = byHome.values().stream().mapToInt(ArrayDeque::size).sum();
   }
 
@@ -113,16 +147,18 @@ final class SplitQueue {
     return Stream.concat(Stream.of(split), split.following().stream());
   }
 
+  /** An estimate, while some are not listed. */
   int size() {
-    return size;
+    return size + unlisted.stream().mapToInt(SplitGroup::size).sum();
   }
 
   boolean isEmpty() {
-    return size == 0;
+    return size == 0 && unlisted.isEmpty();
   }
 
   void clear() {
     byHome.clear();
+    unlisted.clear();
     size = 0;
   }
 }

@@ -164,6 +164,8 @@ final class StagedStatement implements Execution {
 
   private Iterator<byte[]> run() {
     statement.checkCancelled();
+    // Pieces are cut from all the splits, so none is listed lazily.
+    statement.plan.fragments().forEach(statement::splits);
     statement.open();
     reserve = Reserves.of(statement, submitter);
     buckets =

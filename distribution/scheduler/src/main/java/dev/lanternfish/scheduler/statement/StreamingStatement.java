@@ -15,7 +15,7 @@ import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
-import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.SplitGroup;
 import io.trino.spi.Page;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -323,7 +323,7 @@ final class StreamingStatement implements Execution {
   /** Above an exchange the number of rows is unknown, so the planner's estimate stands in. */
   private double progressOfCalls(Fragment fragment, TaskTally tally, double scanned) {
     if (fragment.scan().isPresent()) {
-      long rows = statement.splits(fragment).stream().mapToLong(Split::rows).sum();
+      long rows = statement.splitGroups(fragment).stream().mapToLong(SplitGroup::rows).sum();
       return CallProgress.of(fragment).measure(rows, 0, 0, tally.funnel(fragment.id()));
     }
     long asked =

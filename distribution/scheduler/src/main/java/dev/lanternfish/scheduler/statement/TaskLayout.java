@@ -12,6 +12,7 @@ import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.plan.TopK;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.SplitGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -57,10 +58,8 @@ final class TaskLayout {
     this.statement = statement;
     this.fragments = statement.plan.fragments();
     this.workers = workers;
-    List<Split> splits =
-        fragments.stream().flatMap(each -> statement.splits(each).stream()).toList();
-    planSplits = splits.size();
-    planRows = splits.stream().mapToLong(Split::rows).sum();
+    planSplits = statement.splitCount();
+    planRows = statement.splitRows();
   }
 
   /**
@@ -72,21 +71,21 @@ final class TaskLayout {
     TaskLayout layout = new TaskLayout(statement, workers, narrow);
     List<Fragment> fragments = statement.plan.fragments();
     List<Stage> stages =
-        fragments.stream().map(each -> layout.stage(each, layout.kind(each))).toList();
+        fragments.stream().map(each -> layout.stage(each, kind(statement, each))).toList();
     for (Stage reader : stages) {
       reader.fragment.remoteSources().forEach(source -> layout.connect(source, reader, stages));
     }
     return stages;
   }
 
-  private Stage.Kind kind(Fragment fragment) {
+  static Stage.Kind kind(ScheduledStatement statement, Fragment fragment) {
     if (fragment.placement() != Fragment.Placement.WORKERS
         || fragment.scan().isEmpty()
         || fragment.has(RemoteSource.class)
         || statement.plan.isShared(fragment)) {
       return Stage.Kind.FIXED;
     }
-    for (Fragment reader : fragments) {
+    for (Fragment reader : statement.plan.fragments()) {
       boolean reads =
           reader.remoteSources().stream()
               .anyMatch(
@@ -105,6 +104,9 @@ final class TaskLayout {
   }
 
   private Stage stage(Fragment fragment, Stage.Kind kind) {
+    if (kind == Stage.Kind.SPARING) {
+      return sparingStage(fragment);
+    }
     List<Split> splits = statement.splits(fragment);
     if (fragment.placement() == Fragment.Placement.COORDINATOR) {
       List<Peer> self = List.of(statement.node.rpc().self());
@@ -118,15 +120,34 @@ final class TaskLayout {
         fragment.placement() == Fragment.Placement.SINGLE
             ? 1
             : Math.min(able.size(), tasks(fragment, splits.size()));
-    long rows = planSplits == 0 ? MODEST_PARALLELISM * ROWS_PER_DRIVER * tasks : planRows;
+
     List<Peer> nodes = new ArrayList<>(able);
     Collections.rotate(nodes, fragment.id());
     return new Stage(
         fragment,
         kind,
-        size(fragment, tasks, rows, splits.size(), splits),
+        size(fragment, tasks, rows(tasks), splits.size(), splits),
         nodes.subList(0, kind == Stage.Kind.FIXED ? tasks : 1),
-        new SplitQueue(splits, kind == Stage.Kind.SPARING ? nodes.subList(0, 1) : able));
+        new SplitQueue(splits, able));
+  }
+
+  /** It begins on one worker, and takes its splits in order. */
+  private Stage sparingStage(Fragment fragment) {
+    List<SplitGroup> groups = statement.splitGroups(fragment);
+    Peer first = workers.get(Math.floorMod(-fragment.id(), workers.size()));
+    SplitQueue splits = SplitQueue.inOrder(groups, first);
+    int tasks = tasks(fragment, splits.size());
+    long memory = groups.stream().mapToLong(SplitGroup::memoryBytes).max().orElse(0);
+    return new Stage(
+        fragment,
+        Stage.Kind.SPARING,
+        size(fragment, tasks, rows(tasks), splits.size(), memory),
+        List.of(first),
+        splits);
+  }
+
+  private long rows(int tasks) {
+    return planSplits == 0 ? MODEST_PARALLELISM * ROWS_PER_DRIVER * tasks : planRows;
   }
 
   /**
@@ -137,6 +158,11 @@ final class TaskLayout {
    */
   static TaskSpec.Size size(
       Fragment fragment, int tasks, long rows, int units, List<Split> splits) {
+    return size(fragment, tasks, rows, units, SplitGroup.of(splits).memoryBytes());
+  }
+
+  private static TaskSpec.Size size(
+      Fragment fragment, int tasks, long rows, int units, long splitBytes) {
     return new TaskSpec.Size(
         tasks,
         Math.clamp(rows / tasks / ROWS_PER_DRIVER, 1, MAX_DRIVERS),
@@ -144,7 +170,7 @@ final class TaskLayout {
             Math.ceilDiv(units, tasks),
             1,
             fragment.has(ModelCall.class) ? MAX_SCAN_DRIVERS_BEFORE_CALLS : MAX_DRIVERS),
-        splits.stream().mapToLong(Split::memoryBytes).max().orElse(0));
+        splitBytes);
   }
 
   private int tasks(Fragment fragment, int splits) {

@@ -2,9 +2,11 @@ package dev.lanternfish.scheduler.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.SplitGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -43,6 +45,42 @@ class SplitQueueTest {
     }
     assertThat(readers).hasSameSizeAs(splits);
     return readers;
+  }
+
+  @Test
+  void groupsAreListedInOrderAsReadersGetToThem() {
+    List<List<Split>> listed = new ArrayList<>();
+    List<SplitGroup> groups =
+        Lists.partition(splits, 1000).stream()
+            .map(
+                part ->
+                    new SplitGroup(
+                        part.size(),
+                        0,
+                        0,
+                        () -> {
+                          listed.add(part);
+                          return part;
+                        }))
+            .toList();
+    Peer reader = workers(1).getFirst();
+    List<Split> wanted = List.of(splits.get(5), splits.get(2500), splits.get(2501));
+
+    SplitQueue queue = SplitQueue.inOrder(groups, reader);
+    queue.keepFilesOf(wanted);
+
+    for (Split split : wanted) {
+      while (queue.dueGroup() instanceof SplitGroup due) {
+        List<Split> part = due.splits().get();
+        // Two readers may have waited for one group.
+        queue.add(due, part);
+        queue.add(due, part);
+      }
+      assertThat(queue.poll(reader)).isEqualTo(split);
+      assertThat(listed.getLast()).contains(split);
+      assertThat(queue.isEmpty()).isFalse();
+    }
+    assertThat(queue.size()).isEqualTo(1000);
   }
 
   @Test

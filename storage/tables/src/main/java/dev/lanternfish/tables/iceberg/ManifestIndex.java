@@ -2,16 +2,21 @@ package dev.lanternfish.tables.iceberg;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import dev.lanternfish.store.Requests;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseFileScanTask;
-import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
@@ -40,23 +45,40 @@ public final class ManifestIndex {
   /** What one column of one file takes of the heap. */
   private static final int COLUMN_BYTES = 400;
 
+  private static final int DELETE_FILE_COLUMNS = 4;
   private static final long CACHED_COLUMNS = Runtime.getRuntime().maxMemory() / 12 / COLUMN_BYTES;
 
   /** Partitions and bounds are read in a schema's types. */
-  private record Key(String manifest, Types.StructType schema) {}
+  private record Key(String manifest, Types.StructType schema) {
+    /** What a data file weighs, with its location and partition. */
+    int columns() {
+      return 2 + schema.fields().size();
+    }
+  }
 
-  private record Parsed(List<ContentFile<?>> files, int columns) {}
+  /** A manifest that a filter does not rule out, and those of its files that it does not. */
+  record Candidate(ManifestSummary summary, Supplier<Stream<FileScanTask>> files) {}
 
   private final MetadataFiles metadata;
-  private final Cache<Key, Parsed> parsed =
+  private final Cache<Key, List<DataFile>> dataFiles =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_COLUMNS)
-          .<Key, Parsed>weigher((_, each) -> each.files.size() * (2 + each.columns))
+          .<Key, List<DataFile>>weigher((key, files) -> files.size() * key.columns())
           .build();
+
+  /** By the data file that they name. */
+  private final Cache<Key, ListMultimap<String, DeleteFile>> deleteFiles =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_COLUMNS / 2)
+          .<Key, ListMultimap<String, DeleteFile>>weigher(
+              (_, files) -> files.size() * DELETE_FILE_COLUMNS)
+          .build();
+
   private final Cache<Key, ManifestSummary> summaries =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_COLUMNS / 4)
-          .<Key, ManifestSummary>weigher((key, _) -> 2 + key.schema.fields().size())
+          .<Key, ManifestSummary>weigher(
+              (key, summary) -> key.columns() + summary.files() * 2 * Integer.BYTES / COLUMN_BYTES)
           .build();
 
   ManifestIndex(MetadataFiles metadata) {
@@ -67,6 +89,25 @@ public final class ManifestIndex {
    * The files that partitions and bounds do not rule out. A manifest is decoded when it is reached.
    */
   public Stream<FileScanTask> matching(TableMetadata table, Expression filter) {
+    return candidates(table, filter).stream().flatMap(manifest -> manifest.files.get());
+  }
+
+  /** The same, among some files. */
+  public Stream<FileScanTask> matching(
+      TableMetadata table, Expression filter, Set<String> locations) {
+    Predicate<ManifestSummary> mayList = ManifestSummary.mayList(locations);
+    return candidates(table, filter).stream()
+        .filter(manifest -> mayList.test(manifest.summary))
+        .flatMap(manifest -> manifest.files.get())
+        .filter(task -> locations.contains(task.file().location()));
+  }
+
+  /** Those of these data files that the table has. */
+  public List<FileScanTask> named(TableMetadata table, Set<String> locations) {
+    return matching(table, Expressions.alwaysTrue(), locations).toList();
+  }
+
+  List<Candidate> candidates(TableMetadata table, Expression filter) {
     PartitionSpec spec = table.spec();
     ManifestEvaluator partitionRanges = ManifestEvaluator.forRowFilter(filter, spec, true);
     var partitions =
@@ -74,46 +115,70 @@ public final class ManifestIndex {
     var bounds = new InclusiveMetricsEvaluator(table.schema(), filter);
     List<ManifestFile> manifests =
         manifests(table, ManifestContent.DATA).stream().filter(partitionRanges::eval).toList();
-    fetch(table, manifests);
-    return tasks(
-        table,
-        manifests.stream().filter(manifest -> bounds.eval(summary(table, manifest).whole())),
-        file -> partitions.eval(file.partition()) && bounds.eval(file));
+    Predicate<DataFile> wanted = file -> partitions.eval(file.partition()) && bounds.eval(file);
+    Function<DataFile, FileScanTask> task = withDeletes(table);
+    fetch(table, manifests, summaries);
+
+    List<Candidate> candidates = new ArrayList<>();
+    for (ManifestFile manifest : manifests) {
+      ManifestSummary summary = summary(table, manifest);
+      if (bounds.eval(summary.whole())) {
+        candidates.add(
+            new Candidate(summary, () -> files(table, manifest).stream().filter(wanted).map(task)));
+      }
+    }
+    return candidates;
   }
 
-  /** The files that are under a size, or have marked rows. */
-  public List<FileScanTask> smallOrMarked(TableMetadata table, long bytes) {
-    boolean anyMarked = !manifests(table, ManifestContent.DELETES).isEmpty();
-    List<ManifestFile> manifests = manifests(table, ManifestContent.DATA);
-    fetch(table, manifests);
-    return tasks(
-            table,
-            manifests.stream()
-                .filter(manifest -> anyMarked || summary(table, manifest).smallestBytes() < bytes),
-            _ -> true)
-        .filter(task -> task.length() < bytes || !task.deletes().isEmpty())
+  /**
+   * The files that have marked rows, or are small and may share a partition with another. They come
+   * without their bounds, which for all of a table's files would not fit in memory.
+   */
+  public List<FileScanTask> smallOrMarked(TableMetadata table) {
+    List<Candidate> manifests = candidates(table, Expressions.alwaysTrue());
+    Multiset<Integer> small = HashMultiset.create();
+    manifests.forEach(each -> small.addAll(each.summary.smallPartitions().asList()));
+    Predicate<ManifestSummary> mayBeMerged =
+        summary -> summary.smallPartitions().stream().anyMatch(hash -> small.count(hash) > 1);
+    Predicate<ManifestSummary> mayBeMarked =
+        ManifestSummary.mayList(
+            deletes(table).stream()
+                .flatMap(each -> each.keySet().stream())
+                .collect(Collectors.toSet()));
+    var slim = tasksOf(table);
+    return manifests.stream()
+        .filter(each -> mayBeMerged.or(mayBeMarked).test(each.summary))
+        .flatMap(each -> each.files.get())
+        .filter(task -> task.length() < MergePolicy.SMALL_BYTES || !task.deletes().isEmpty())
+        .map(task -> slim.apply(task.file().copyWithoutStats(), task.deletes()))
         .toList();
   }
 
-  List<ManifestSummary> summaries(TableMetadata table) {
-    List<ManifestFile> manifests = manifests(table, ManifestContent.DATA);
-    fetch(table, manifests);
-    return manifests.stream().map(manifest -> summary(table, manifest)).toList();
+  private Function<DataFile, FileScanTask> withDeletes(TableMetadata table) {
+    List<ListMultimap<String, DeleteFile>> deletes = deletes(table);
+    var task = tasksOf(table);
+    return file -> {
+      List<DeleteFile> own = new ArrayList<>();
+      deletes.forEach(manifest -> own.addAll(manifest.get(file.location())));
+      return task.apply(file, own);
+    };
   }
 
-  private Stream<FileScanTask> tasks(
-      TableMetadata table, Stream<ManifestFile> manifests, Predicate<DataFile> wanted) {
-    List<ManifestFile> ofDeletes = manifests(table, ManifestContent.DELETES);
-    fetch(table, ofDeletes);
-    Map<String, List<DeleteFile>> deletes =
-        ofDeletes.stream()
-            .flatMap(manifest -> files(table, manifest, DeleteFile.class))
-            .collect(Collectors.groupingBy(DeleteFile::referencedDataFile));
-    var task = tasksOf(table);
-    return manifests
-        .flatMap(manifest -> files(table, manifest, DataFile.class))
-        .filter(wanted)
-        .map(file -> task.apply(file, deletes.getOrDefault(file.location(), List.of())));
+  /** The delete files of each manifest. */
+  private List<ListMultimap<String, DeleteFile>> deletes(TableMetadata table) {
+    List<ManifestFile> manifests = manifests(table, ManifestContent.DELETES);
+    fetch(table, manifests, deleteFiles);
+    return manifests.stream()
+        .map(
+            manifest ->
+                cached(
+                    deleteFiles,
+                    key(table, manifest),
+                    () ->
+                        Multimaps.index(
+                            read(table, manifest, DeleteFile.class),
+                            DeleteFile::referencedDataFile)))
+        .toList();
   }
 
   /** Joins a data file of the table and its delete files. */
@@ -138,33 +203,26 @@ public final class ManifestIndex {
   }
 
   /** Brings the bytes of those that have not been seen into the cache, side by side. */
-  private void fetch(TableMetadata table, List<ManifestFile> manifests) {
+  private void fetch(TableMetadata table, List<ManifestFile> manifests, Cache<Key, ?> seen) {
     Requests.forEach(
         manifests.stream()
             .map(manifest -> key(table, manifest))
-            .filter(key -> !summaries.asMap().containsKey(key) && !parsed.asMap().containsKey(key))
+            .filter(key -> !seen.asMap().containsKey(key))
             .toList(),
         key -> metadata.newInputFile(key.manifest));
   }
 
   private ManifestSummary summary(TableMetadata table, ManifestFile manifest) {
     return cached(
-        summaries,
-        key(table, manifest),
-        () -> ManifestSummary.of(table.schema(), files(table, manifest, DataFile.class).toList()));
+        summaries, key(table, manifest), () -> ManifestSummary.of(table, files(table, manifest)));
   }
 
-  private <F> Stream<F> files(TableMetadata table, ManifestFile manifest, Class<F> kind) {
-    return cached(
-            parsed,
-            key(table, manifest),
-            () ->
-                new Parsed(
-                    new TableFiles(metadata, table).contents(manifest),
-                    table.schema().columns().size()))
-        .files
-        .stream()
-        .map(kind::cast);
+  private List<DataFile> files(TableMetadata table, ManifestFile manifest) {
+    return cached(dataFiles, key(table, manifest), () -> read(table, manifest, DataFile.class));
+  }
+
+  private <F> List<F> read(TableMetadata table, ManifestFile manifest, Class<F> kind) {
+    return new TableFiles(metadata, table).contents(manifest).stream().map(kind::cast).toList();
   }
 
   /** Loads outside the cache's lock, so that a slow read holds up no other. */

@@ -1,40 +1,49 @@
 package dev.lanternfish.tables.iceberg;
 
+import com.google.common.primitives.ImmutableIntArray;
 import dev.lanternfish.plan.ScanSource;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What a manifest's data files have in common.
  *
  * @param whole has the rows, counts and bounds of them all, as if they were one file
  * @param largest the file with most rows
+ * @param smallPartitions for each file that is small enough to be merged, its partition's hash code
+ * @param nameHashes the hash code of each file's location
  */
-record ManifestSummary(DataFile whole, ScanSource.File largest, long smallestBytes) {
+record ManifestSummary(
+    DataFile whole,
+    ScanSource.File largest,
+    ImmutableIntArray smallPartitions,
+    ImmutableIntArray nameHashes) {
   /** Takes one file at least. */
-  static ManifestSummary of(Schema schema, List<DataFile> files) {
+  static ManifestSummary of(TableMetadata table, List<DataFile> files) {
     Map<Integer, Long> values = new HashMap<>();
     Map<Integer, Long> nulls = new HashMap<>();
     Map<Integer, ByteBuffer> lowers = new HashMap<>();
     Map<Integer, ByteBuffer> uppers = new HashMap<>();
-    for (NestedField field : schema.columns()) {
+    for (NestedField field : table.schema().columns()) {
       int id = field.fieldId();
       combine(files, DataFile::valueCounts, id, Long::sum).ifPresent(sum -> values.put(id, sum));
       combine(files, DataFile::nullValueCounts, id, Long::sum).ifPresent(sum -> nulls.put(id, sum));
@@ -57,17 +66,31 @@ record ManifestSummary(DataFile whole, ScanSource.File largest, long smallestByt
     }
 
     DataFile largest = Collections.max(files, Comparator.comparingLong(DataFile::recordCount));
-    LongSummaryStatistics bytes =
-        files.stream().mapToLong(DataFile::fileSizeInBytes).summaryStatistics();
+    long bytes = files.stream().mapToLong(DataFile::fileSizeInBytes).sum();
     long rows = files.stream().mapToLong(DataFile::recordCount).sum();
     return new ManifestSummary(
         DataFiles.builder(PartitionSpec.unpartitioned())
             .withPath(largest.location())
-            .withFileSizeInBytes(bytes.getSum())
+            .withFileSizeInBytes(bytes)
             .withMetrics(new Metrics(rows, null, values, nulls, null, lowers, uppers))
             .build(),
         TableScanner.file(largest),
-        bytes.getMin());
+        ImmutableIntArray.copyOf(
+            files.stream()
+                .filter(file -> file.fileSizeInBytes() < MergePolicy.SMALL_BYTES)
+                .mapToInt(file -> SmallFiles.partitionOf(table.spec(), file).hashCode())),
+        ImmutableIntArray.copyOf(files.stream().mapToInt(file -> file.location().hashCode())));
+  }
+
+  int files() {
+    return nameHashes.length();
+  }
+
+  /** Passes each manifest that lists one of these files, and rarely another. */
+  static Predicate<ManifestSummary> mayList(Set<String> locations) {
+    RoaringBitmap hashes =
+        RoaringBitmap.bitmapOfUnordered(locations.stream().mapToInt(String::hashCode).toArray());
+    return summary -> summary.nameHashes.stream().anyMatch(hashes::contains);
   }
 
   /** Empty unless every file has the metric. */

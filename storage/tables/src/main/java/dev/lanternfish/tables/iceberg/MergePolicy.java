@@ -17,7 +17,7 @@ import org.apache.iceberg.TableMetadata;
 /** Chooses the files that are merged unasked. See journal/automatic-merges.md. */
 public final class MergePolicy {
   /** A file with a full row group is read as fast as a larger one. */
-  private static final long SMALL_BYTES = 8 << 20;
+  static final long SMALL_BYTES = 8 << 20;
 
   /** Rewriting this much costs no more than the commit. */
   private static final long TINY_BYTES = 1 << 20;
@@ -54,7 +54,7 @@ public final class MergePolicy {
     if (table.schema().columns().size() > MOST_COLUMNS) {
       return List.of();
     }
-    List<FileScanTask> tasks = index.smallOrMarked(table, SMALL_BYTES);
+    List<FileScanTask> tasks = index.smallOrMarked(table);
     ListMultimap<Tier, FileScanTask> tiers =
         MultimapBuilder.treeKeys(
                 Comparator.comparingInt(Tier::level).thenComparing(Tier::partition))

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -111,13 +110,7 @@ public record RowFinder(MetadataFiles metadata, ParquetFiles parquet, TableScann
 
   /** Those of these data files that the table has, with their delete files. */
   List<FileScanTask> tasks(TableMetadata table, Set<String> files) {
-    return files.isEmpty()
-        ? List.of()
-        : metadata
-            .index()
-            .matching(table, Expressions.alwaysTrue())
-            .filter(task -> files.contains(task.file().location()))
-            .toList();
+    return metadata.index().named(table, files);
   }
 
   /** The candidates that share a partition with one of some files. A row never leaves its own. */

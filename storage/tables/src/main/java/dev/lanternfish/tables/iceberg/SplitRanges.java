@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.iceberg;
 
+import com.google.common.primitives.ImmutableLongArray;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,28 +22,35 @@ final class SplitRanges {
   private static final int MOST_ROW_GROUPS = 16;
   private static final long MOST_READ_BYTES = 8 << 20;
 
-  private final List<Integer> readFields;
+  /** All that it needs to know of a file, which is far less than its manifest says. */
+  record Layout(ImmutableLongArray rowGroupEnds, long readBytes) {
+    static Layout of(DataFile file, List<Integer> readFields) {
+      return new Layout(
+          ImmutableLongArray.copyOf(SplitRanges.rowGroupEnds(file)),
+          SplitRanges.readBytes(file, readFields));
+    }
+  }
+
   private final long rowGroupsPerSplit;
 
-  SplitRanges(List<DataFile> files, List<Integer> readFields) {
-    this.readFields = readFields;
-    long rowGroups = files.stream().mapToLong(file -> rowGroupEnds(file).length).sum();
+  SplitRanges(List<Layout> files) {
+    long rowGroups = files.stream().mapToLong(file -> file.rowGroupEnds.length()).sum();
     rowGroupsPerSplit = Math.clamp(rowGroups / ENOUGH_SPLITS, 1, MOST_ROW_GROUPS);
   }
 
   /** Where each of the file's splits ends. The last ends with the file. */
-  long[] ends(DataFile file) {
-    long[] ends = rowGroupEnds(file);
+  long[] ends(Layout file) {
+    long[] ends = file.rowGroupEnds.toArray();
     long step =
         Math.clamp(
-            MOST_READ_BYTES * ends.length / Math.max(1, readBytes(file)), 1, rowGroupsPerSplit);
+            MOST_READ_BYTES * ends.length / Math.max(1, file.readBytes), 1, rowGroupsPerSplit);
     return IntStream.range(0, ends.length)
         .filter(i -> (i + 1) % step == 0 || i == ends.length - 1)
         .mapToLong(i -> ends[i])
         .toArray();
   }
 
-  private long readBytes(DataFile file) {
+  private static long readBytes(DataFile file, List<Integer> readFields) {
     Map<Integer, Long> sizes = file.columnSizes();
     return sizes == null || !sizes.keySet().containsAll(readFields)
         ? file.fileSizeInBytes()

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
@@ -139,15 +140,7 @@ public final class TableEditor {
       Set<String> removed,
       Map<String, int[]> deleted,
       List<WrittenFile> added) {
-    List<FileScanTask> found =
-        files
-            .index()
-            .matching(table, Expressions.alwaysTrue())
-            .filter(
-                task ->
-                    removed.contains(task.file().location())
-                        || deleted.containsKey(task.file().location()))
-            .toList();
+    List<FileScanTask> found = files.index().named(table, Sets.union(removed, deleted.keySet()));
     if (found.size() != removed.size() + deleted.size()) {
       return Optional.empty();
     }

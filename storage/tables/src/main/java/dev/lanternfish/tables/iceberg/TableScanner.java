@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -24,6 +25,7 @@ import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.SplitGroup;
 import dev.lanternfish.tables.text.Loss;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +36,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,10 +67,21 @@ public final class TableScanner implements Scanner {
       Set.of(Type.TypeID.VARIANT, Type.TypeID.GEOMETRY, Type.TypeID.GEOGRAPHY);
 
   private static final int MANY_FILES = 500;
+  private static final int MANY_MANIFESTS = 12;
+  private static final int JUDGED_MANIFESTS = 3;
+  private static final double NEARLY_ALL = 0.8;
   private static final int SPLIT_BYTES = 300;
 
   /** So few are usually read by the node that lists their splits. */
   private static final int FEW_ROWS = 10_000;
+
+  /** A data file without its bounds, which for all of a table's files would not fit in memory. */
+  private record Uncut(
+      ScanSource.File file,
+      long rows,
+      SplitRanges.Layout layout,
+      List<Split.DeleteFile> deletes,
+      List<Integer> partitionFields) {}
 
   private final Cache<Scan, List<Split>> wholeTables =
       Caffeine.newBuilder()
@@ -114,14 +126,17 @@ public final class TableScanner implements Scanner {
     }
   }
 
-  private List<FileScanTask> plan(Scan scan) {
+  private Stream<FileScanTask> plan(Scan scan) {
     TableMetadata table = table(scan);
-    Predicate<String> named = Pruning.files(scan);
-    return (isStored(scan)
-            ? metadata.index().matching(table, pruning(scan))
-            : snapshots.matching(table, pruning(scan)).stream())
-        .filter(task -> named.test(task.file().location()))
-        .toList();
+    Set<String> named = Pruning.files(scan).orElse(null);
+    if (!isStored(scan)) {
+      return snapshots.matching(table, pruning(scan)).stream()
+          .filter(task -> named == null || named.contains(task.file().location()));
+    }
+    ManifestIndex index = metadata.index();
+    return named == null
+        ? index.matching(table, pruning(scan))
+        : index.matching(table, pruning(scan), named);
   }
 
   private Expression pruning(Scan scan) {
@@ -145,10 +160,46 @@ public final class TableScanner implements Scanner {
         && !Pruning.namesFiles(scan);
   }
 
+  /** Those that the filter leaves, unless the table is not ours or the scan names its files. */
+  private List<ManifestIndex.Candidate> manifests(Scan scan) {
+    return isStored(scan) && !Pruning.namesFiles(scan)
+        ? metadata.index().candidates(table(scan), pruning(scan))
+        : List.of();
+  }
+
+  /**
+   * Whether the manifests' summaries can stand in for the scan's files, judging by a few of them.
+   */
+  private boolean readsNearlyAll(Scan scan, List<ManifestIndex.Candidate> all) {
+    return readsAllOfManyFiles(scan)
+        || (all.size() > MANY_MANIFESTS
+            && IntStream.rangeClosed(1, JUDGED_MANIFESTS)
+                .mapToObj(i -> all.get(i * all.size() / (JUDGED_MANIFESTS + 1)))
+                .allMatch(
+                    each -> each.files().get().count() >= NEARLY_ALL * each.summary().files()));
+  }
+
+  @Override
+  public List<SplitGroup> splitLazily(Scan scan) {
+    List<ManifestIndex.Candidate> manifests = manifests(scan);
+    return manifests.size() <= 1 || !readsNearlyAll(scan, manifests)
+        ? Scanner.super.splitLazily(scan)
+        : manifests.stream().map(manifest -> unlisted(scan, manifest)).toList();
+  }
+
+  private SplitGroup unlisted(Scan scan, ManifestIndex.Candidate manifest) {
+    ManifestSummary summary = manifest.summary();
+    return new SplitGroup(
+        summary.files(),
+        summary.whole().recordCount(),
+        Split.whole(summary.largest(), 0).memoryBytes(),
+        Suppliers.memoize(() -> listSplits(scan, manifest.files().get())));
+  }
+
   @Override
   public List<Split> splits(Scan scan) {
     if (!readsAllOfManyFiles(scan)) {
-      List<Split> splits = listSplits(scan);
+      List<Split> splits = listSplits(scan, plan(scan));
       if (splits.stream().mapToLong(Split::rows).sum() <= FEW_ROWS) {
         parquet.prefetchSmall(Lists.transform(splits, Split::file));
       }
@@ -157,23 +208,22 @@ public final class TableScanner implements Scanner {
     Scan unfiltered = new Scan(scan.source(), scan.columns(), null);
     List<Split> splits = wholeTables.getIfPresent(unfiltered);
     if (splits == null) {
-      splits = List.copyOf(listSplits(unfiltered));
+      splits = List.copyOf(listSplits(unfiltered, plan(unfiltered)));
       wholeTables.put(unfiltered, splits);
     }
     return splits;
   }
 
-  private List<Split> listSplits(Scan scan) {
+  private List<Split> listSplits(Scan scan, Stream<FileScanTask> files) {
     List<Split> splits = new ArrayList<>();
-    List<FileScanTask> tasks = plan(scan);
+    Stream<FileScanTask> tasks = files;
     PartitionSpec spec = table(scan).spec();
     if (spec.isPartitioned() && Pruning.namesFiles(scan)) {
       // Their rows are about to be written again, which gives a file for each partition and reader.
       Map<Boolean, List<FileScanTask>> chained =
-          tasks.stream()
-              .collect(
-                  Collectors.partitioningBy(
-                      task -> SmallFiles.isSmall(task.file()) && task.deletes().isEmpty()));
+          tasks.collect(
+              Collectors.partitioningBy(
+                  task -> SmallFiles.isSmall(task.file()) && task.deletes().isEmpty()));
       for (List<DataFile> group :
           SmallFiles.groups(
               spec, Lists.transform(requireNonNull(chained.get(true)), FileScanTask::file))) {
@@ -181,28 +231,41 @@ public final class TableScanner implements Scanner {
             Split.chain(
                 Lists.transform(group, data -> Split.whole(file(data), data.recordCount()))));
       }
-      tasks = requireNonNull(chained.get(false));
+      tasks = requireNonNull(chained.get(false)).stream();
     }
     TableSchema schema = TableSchema.of(table(scan));
     boolean ours = TableSchema.isOurs(table(scan));
-    SplitRanges ranges =
-        new SplitRanges(
-            tasks.stream().map(FileScanTask::file).toList(),
-            scan.columns().stream()
-                .filter(column -> column >= 0)
-                .map(column -> schema.field(column).fieldId())
-                .toList());
-    for (FileScanTask task : tasks) {
-      ScanSource.File file = file(task.file());
-      List<Split.DeleteFile> deletes = deletes(task);
-      List<Integer> partitionFields = ours ? List.of() : partitionFields(task);
+    List<Integer> readFields =
+        scan.columns().stream()
+            .filter(column -> column >= 0)
+            .map(column -> schema.field(column).fieldId())
+            .toList();
+    List<Uncut> uncut =
+        tasks
+            .map(
+                task ->
+                    new Uncut(
+                        file(task.file()),
+                        task.file().recordCount(),
+                        SplitRanges.Layout.of(task.file(), readFields),
+                        deletes(task),
+                        ours ? List.of() : partitionFields(task)))
+            .toList();
+    var ranges = new SplitRanges(Lists.transform(uncut, Uncut::layout));
+    for (Uncut each : uncut) {
       // The ranges cover the whole file, so each row group is read once whatever the offsets say.
       long start = 0;
-      for (long end : ranges.ends(task.file())) {
-        long rows =
-            Math.max(
-                1, Math.round((double) task.file().recordCount() * (end - start) / file.bytes()));
-        splits.add(new Split(file, start, end - start, rows, deletes, List.of(), partitionFields));
+      for (long end : ranges.ends(each.layout)) {
+        long rows = Math.max(1, Math.round((double) each.rows * (end - start) / each.file.bytes()));
+        splits.add(
+            new Split(
+                each.file,
+                start,
+                end - start,
+                rows,
+                each.deletes,
+                List.of(),
+                each.partitionFields));
         start = end;
       }
     }
@@ -315,8 +378,8 @@ public final class TableScanner implements Scanner {
     TableMetadata table = table(scan);
     Function<ScanSource.File, List<FileColumn>> locate =
         file -> locate(table, TableSchema.of(table), file);
-    if (readsAllOfManyFiles(scan)) {
-      List<ManifestSummary> summaries = metadata.index().summaries(table);
+    List<ManifestSummary> summaries = summaries(scan);
+    if (!summaries.isEmpty()) {
       return estimator.estimate(
           scan,
           Lists.transform(summaries, ManifestSummary::whole),
@@ -326,7 +389,7 @@ public final class TableScanner implements Scanner {
           locate);
     }
 
-    List<DataFile> files = plan(scan).stream().map(FileScanTask::file).toList();
+    List<DataFile> files = plan(scan).map(FileScanTask::file).toList();
     if (files.isEmpty()) {
       return new TableStatistics(0, Map.of());
     }
@@ -335,6 +398,21 @@ public final class TableScanner implements Scanner {
             .map(file -> new FileEstimator.Candidate(file(file), file.recordCount()))
             .toList();
     return estimator.estimate(scan, files, candidates, locate);
+  }
+
+  /** Of the files that the scan reads, by manifest. Empty if they are few enough to list. */
+  private List<ManifestSummary> summaries(Scan scan) {
+    List<ManifestIndex.Candidate> manifests = manifests(scan);
+    if (readsNearlyAll(scan, manifests)) {
+      return Lists.transform(manifests, ManifestIndex.Candidate::summary);
+    }
+    return manifests.size() <= MANY_MANIFESTS
+        ? List.of()
+        : manifests.stream()
+            .map(each -> each.files().get().map(FileScanTask::file).toList())
+            .filter(files -> !files.isEmpty())
+            .map(files -> ManifestSummary.of(table(scan), files))
+            .toList();
   }
 
   private TableMetadata table(Scan scan) {

@@ -3,6 +3,7 @@ package dev.lanternfish.tables.schema;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.core.type.Kind;
@@ -17,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
-import java.util.function.Predicate;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expression.Operation;
@@ -69,30 +69,35 @@ public final class Pruning {
 
   /** Whether the filter names the files to read, as that of a rewrite does. */
   public static boolean namesFiles(Scan scan) {
-    return !files(scan).test("");
+    return files(scan).isPresent();
   }
 
-  /** Which data files the filter admits by its conditions on the hidden file column. */
-  public static Predicate<String> files(Scan scan) {
-    Expr filter = scan.filter();
-    return filter == null ? _ -> true : files(filter, scan.columns().indexOf(Scan.FILE_PATH));
+  /** The data files that the filter admits, if it has conditions on the hidden file column. */
+  public static Optional<Set<String>> files(Scan scan) {
+    return Optional.ofNullable(scan.filter())
+        .flatMap(filter -> files(filter, scan.columns().indexOf(Scan.FILE_PATH)));
   }
 
-  private static Predicate<String> files(Expr filter, int channel) {
+  private static Optional<Set<String>> files(Expr filter, int channel) {
     List<Expr> arguments = filter.arguments();
     if (is(filter, Form.AND)) {
-      List<Predicate<String>> tests = arguments.stream().map(each -> files(each, channel)).toList();
-      return path -> tests.stream().allMatch(test -> test.test(path));
+      return arguments.stream()
+          .flatMap(each -> files(each, channel).stream())
+          .reduce(Sets::intersection);
     }
     if ((is(filter, Form.IN) || (filter instanceof Expr.Call call && call.function().equals("=")))
         && arguments.getFirst() instanceof Expr.ColumnRef column
         && column.index() == channel
         && arguments.stream().skip(1).allMatch(Expr.Constant.class::isInstance)) {
-      Set<Object> named = new HashSet<>();
-      arguments.stream().skip(1).forEach(file -> named.add(((Expr.Constant) file).value()));
-      return named::contains;
+      Set<String> named = new HashSet<>();
+      for (Expr file : arguments.subList(1, arguments.size())) {
+        if (((Expr.Constant) file).value() instanceof String path) {
+          named.add(path);
+        }
+      }
+      return Optional.of(named);
     }
-    return _ -> true;
+    return Optional.empty();
   }
 
   private Expression convert(Expr filter) {

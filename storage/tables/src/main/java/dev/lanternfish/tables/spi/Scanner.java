@@ -9,6 +9,11 @@ public interface Scanner {
   /** Divides a scan, leaving out what its filter rules out. */
   List<Split> splits(Scan scan);
 
+  /** Divides a scan that may stop early, without listing the splits that it may never get to. */
+  default List<SplitGroup> splitLazily(Scan scan) {
+    return List.of(SplitGroup.of(splits(scan)));
+  }
+
   /** Reads the scan's columns of one of its splits. */
   PageSource open(Scan scan, Split split);
 

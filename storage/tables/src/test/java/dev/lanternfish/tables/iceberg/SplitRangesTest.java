@@ -39,6 +39,7 @@ class SplitRangesTest {
   }
 
   private static long[] ends(int files, List<Integer> fields) {
-    return new SplitRanges(Collections.nCopies(files, FILE), fields).ends(FILE);
+    var file = SplitRanges.Layout.of(FILE, fields);
+    return new SplitRanges(Collections.nCopies(files, file)).ends(file);
   }
 }

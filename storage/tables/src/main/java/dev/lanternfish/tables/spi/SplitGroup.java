@@ -1,0 +1,21 @@
+package dev.lanternfish.tables.spi;
+
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Consecutive splits of a scan, which may be listed only when a reader gets to them. Until then,
+ * the numbers are estimates.
+ *
+ * @param memoryBytes the most that {@link Split#memoryBytes} gives for one of them
+ * @param splits blocks the first time, unless it is the scan's only group
+ */
+public record SplitGroup(int size, long rows, long memoryBytes, Supplier<List<Split>> splits) {
+  public static SplitGroup of(List<Split> splits) {
+    return new SplitGroup(
+        splits.size(),
+        splits.stream().mapToLong(Split::rows).sum(),
+        splits.stream().mapToLong(Split::memoryBytes).max().orElse(0),
+        () -> splits);
+  }
+}
