@@ -110,7 +110,7 @@ final class AppendGroups {
 
     /** Gives every member its outcome. */
     void commit() {
-      try {
+      try (var _ = TableWork.GROUP_COMMIT.begin()) {
         prepare();
         CatalogSnapshot after = catalog.commit(this::propose);
         for (Append member : members) {

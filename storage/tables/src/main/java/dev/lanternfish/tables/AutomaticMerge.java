@@ -36,15 +36,17 @@ public final class AutomaticMerge {
         return false;
       }
 
-      FileMerger merger = tables.storage().merger();
-      transaction.replace(
-          name,
-          groups.stream().flatMap(List::stream).map(task -> task.file().location()).toList(),
-          groups.stream()
-              .map(group -> merger.merge(table.source(), table.rewriteTarget(), group))
-              .toList());
-      transaction.require(check);
-      transaction.commitMerge(name);
+      try (var _ = TableWork.MERGE.begin()) {
+        FileMerger merger = tables.storage().merger();
+        transaction.replace(
+            name,
+            groups.stream().flatMap(List::stream).map(task -> task.file().location()).toList(),
+            groups.stream()
+                .map(group -> merger.merge(table.source(), table.rewriteTarget(), group))
+                .toList());
+        transaction.require(check);
+        transaction.commitMerge(name);
+      }
       return true;
     }
   }

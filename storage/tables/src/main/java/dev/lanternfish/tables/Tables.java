@@ -234,9 +234,12 @@ public final class Tables {
               return change;
             });
     OptionalLong former = requireNonNull(formerHorizon.get());
-    return former.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Collector(catalog, storage, after).sweep(former.getAsLong()));
+    if (former.isEmpty()) {
+      return Optional.empty();
+    }
+    try (var _ = TableWork.COLLECTION.begin()) {
+      return Optional.of(new Collector(catalog, storage, after).sweep(former.getAsLong()));
+    }
   }
 
   public OptionalLong oldestOpenVersion() {

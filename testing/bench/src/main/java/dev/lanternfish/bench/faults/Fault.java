@@ -16,6 +16,10 @@ public enum Fault {
   KILL_LEADER,
   PAUSE_LEADER,
   KILL_LEADER_AND_WORKER,
+  /** A coordinator is killed as soon as it is seen at that work, as in the next two. */
+  KILL_IN_COMMIT,
+  KILL_IN_MERGE,
+  KILL_IN_COLLECTION,
   PAUSE_ALL,
   KILL_ALL,
   WIPE_ALL,

@@ -11,6 +11,7 @@ import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.fakemodel.FakeModelClient;
+import dev.lanternfish.tables.TableWork;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -68,6 +69,7 @@ public final class LocalFaults implements FaultCheck.Faults {
         kill(victims);
         Thread.sleep(random.nextInt(3000));
       }
+      case KILL_IN_COMMIT, KILL_IN_MERGE, KILL_IN_COLLECTION -> victims.getFirst().kill();
       case WIPE_WORKER, WIPE_ALL -> {
         kill(victims);
         for (LocalNode node : victims) {
@@ -173,6 +175,9 @@ public final class LocalFaults implements FaultCheck.Faults {
           List.of(coordinator);
       case KILL_LEADER, PAUSE_LEADER, CUT_LEADER, ISOLATE_LEADER -> List.of(leader());
       case KILL_LEADER_AND_WORKER -> List.of(leader(), worker);
+      case KILL_IN_COMMIT -> caughtIn(TableWork.GROUP_COMMIT);
+      case KILL_IN_MERGE -> caughtIn(TableWork.MERGE);
+      case KILL_IN_COLLECTION -> caughtIn(TableWork.COLLECTION);
       case PAUSE_ALL, KILL_ALL, WIPE_ALL -> cluster.nodes();
       case SPLIT_NODES ->
           concat(
@@ -181,6 +186,14 @@ public final class LocalFaults implements FaultCheck.Faults {
       case FLICKER_GATEWAY -> cluster.nodes(Role.WORKER);
       case GATEWAY_OUTAGE, FLAKY_GATEWAY, RESTART_STORE_NODE, PAUSE_STORE -> List.of();
     };
+  }
+
+  private List<LocalNode> caughtIn(TableWork work) throws IOException, InterruptedException {
+    return List.of(
+        Ambush.await(
+            work,
+            cluster.nodes(Role.COORDINATOR),
+            node -> testbed.network() instanceof Network lan ? lan.address(node) : "127.0.0.1"));
   }
 
   private LocalNode any(Role role) throws IOException {
