@@ -16,15 +16,32 @@ class ScatteredRowsTest {
   private static final String SCATTERED =
       "SELECT id, date '2026-01-01' + (id % " + DAYS + ")::int AS day FROM source";
 
-  @AutoClose private final TestCluster cluster = TestCluster.start(3, 1);
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(3, 1);
 
   private static double files(Sql sql, String table) throws SQLException {
     return sql.number("SELECT files FROM system.relations WHERE name = '" + table + "'");
   }
 
   @Test
+  void aLimitOverSeveralManifestsGetsToEveryFileOnce() throws Exception {
+    try (Sql sql = CLUSTER.connect()) {
+      sql.run("CREATE TABLE listed (id int, part int) WITH (partitioning = 'part')");
+      for (int first = 0; first < 520; first += 130) {
+        sql.run(
+            "INSERT INTO listed SELECT i, i FROM generate_series(%d, %d) i"
+                .formatted(first, first + 129));
+      }
+
+      assertThat(sql.rows("SELECT id FROM listed LIMIT 1000")).hasSize(520).doesNotHaveDuplicates();
+      assertThat(sql.rows("SELECT id FROM listed WHERE id % 130 = 7 LIMIT 4"))
+          .hasSize(4)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void rowsScatteredOverManyPartitionsMakeFewFilesForEach() throws Exception {
-    try (Sql sql = cluster.connect()) {
+    try (Sql sql = CLUSTER.connect()) {
       sql.run("CREATE TABLE source AS SELECT generate_series(1, 3000000)::bigint AS id");
       sql.run("CREATE TABLE daily WITH (partitioning = 'day') AS " + SCATTERED);
       assertThat(files(sql, "daily")).isBetween(1.0 * DAYS, 2.2 * DAYS);
