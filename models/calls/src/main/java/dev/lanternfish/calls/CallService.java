@@ -9,6 +9,7 @@ import dev.lanternfish.calls.batch.BatchSteps;
 import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.calls.batch.Delivery;
 import dev.lanternfish.calls.batch.OwnerDeliveries;
+import dev.lanternfish.calls.batch.RepeatRemoval;
 import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpace;
@@ -152,6 +153,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
                     rpc.call(from, BatchTask.MAY_SEND, task.tag())
                         .exceptionally(_ -> false)
                         .join()));
+    rpc.handleBlocking(RepeatRemoval.RUN, (_, removal) -> removal.run(store));
     rpc.handle(Shortfalls.FINISH, (_, survey) -> onLoop(() -> shortfalls.finish(survey)));
     rpc.handle(
         Delivery.KEEP, (_, delivery) -> onLoop(() -> requireNonNull(path.owner).keep(delivery)));

@@ -134,9 +134,8 @@ public final class Coordinator implements Backend, AutoCloseable {
     batches =
         new BatchDriver(
             catalog,
-            new JobBatches(limits),
+            new JobBatches(),
             new BatchWorkers(rpc, cluster.membership()),
-            limits::add,
             InstantSource.system());
     coordinators.answer(BatchTask.MAY_SEND, batches::maySend);
     jobMeters = new JobMeters(jobs);

@@ -100,7 +100,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
     if (copies[request] == 1
         && task.keepAnswers()
         && outcome instanceof Outcome.Answered answered) {
-      take(line, answered, Arrays.equals(again.post().body(), line.bodyBytes()));
+      take(line, answered, Arrays.equals(again.post().body(), line.bodyFor(model)));
     }
   }
 

@@ -25,6 +25,16 @@ public record BatchFile(
     return (int) worstCase.calls();
   }
 
+  public BatchFile withId(String other) {
+    return new BatchFile(
+        other, key, site, operation, inputs, queueTokens, inputTokens, outputCaps, worstCase);
+  }
+
+  /** Without its requests. */
+  public BatchFile emptied() {
+    return new BatchFile(id, key, site, operation, 0, 0, 0, 0, Amount.ZERO);
+  }
+
   /** With the other's requests too. */
   BatchFile plus(BatchFile other) {
     return new BatchFile(

@@ -2,9 +2,17 @@ package dev.lanternfish.calls.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
+import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.http.Post;
+import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
@@ -13,19 +21,80 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
-/** One request in a {@link BatchFile}, with all that it takes to read its reply. */
-record BatchLine(Question question, List<CallKey> keys, List<String> texts, int cap, String body) {
+/**
+ * One request in a {@link BatchFile}, with all that it takes to read its reply.
+ *
+ * @param remoteName what the body calls the model
+ */
+record BatchLine(
+    Question question,
+    List<CallKey> keys,
+    List<String> texts,
+    int cap,
+    String operation,
+    String remoteName,
+    String body) {
+  static BatchLine of(Prompt prompt, List<CallKey> keys, List<byte[]> texts) {
+    int cap = prompt.fullCap(keys.size(), texts.stream().mapToLong(text -> text.length).sum());
+    Post post = prompt.encode(texts, cap, Tier.BATCH).post();
+    return new BatchLine(
+        prompt.question(),
+        keys,
+        texts.stream().map(text -> new String(text, UTF_8)).toList(),
+        cap,
+        post.operation(),
+        prompt.model().remoteName(),
+        new String(post.body(), UTF_8));
+  }
+
+  /** The request for its other inputs, if it has any. */
+  Optional<BatchLine> without(Set<CallKey> unwanted, Prompt prompt) {
+    List<Integer> kept =
+        IntStream.range(0, keys.size())
+            .filter(i -> !unwanted.contains(keys.get(i)))
+            .boxed()
+            .toList();
+    if (kept.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        kept.size() == keys.size()
+            ? this
+            : of(
+                prompt,
+                kept.stream().map(keys::get).toList(),
+                kept.stream().map(textBytes()::get).toList()));
+  }
+
+  TokenLoad load(Prompt prompt) {
+    long bytes = texts.stream().mapToLong(Utf8::encodedLength).sum();
+    long tokens = prompt.inputTokens(keys.size(), bytes);
+    return new TokenLoad(tokens, tokens, prompt.mostInputTokens(keys.size(), bytes), cap, cap);
+  }
+
   List<byte[]> textBytes() {
     return texts.stream().map(text -> text.getBytes(UTF_8)).toList();
   }
 
-  byte[] bodyBytes() {
-    return body.getBytes(UTF_8);
+  /** Each gateway of a pool may have its own name for the model. */
+  byte[] bodyFor(Model model) {
+    if (model.remoteName().equals(remoteName)) {
+      return body.getBytes(UTF_8);
+    }
+    try {
+      return Json.write(
+          Json.MAPPER.readValue(body, ObjectNode.class).put("model", model.remoteName()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A file is a series of compressed, sealed blocks of lines, each after its length. */

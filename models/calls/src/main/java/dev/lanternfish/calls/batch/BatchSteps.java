@@ -50,7 +50,10 @@ public record BatchSteps(
                   task.tag(),
                   file.operation(),
                   action ->
-                      BatchLine.read(store, file, (line, _) -> action.accept(line.bodyBytes())),
+                      BatchLine.read(
+                          store,
+                          file,
+                          (line, _) -> action.accept(line.bodyFor(task.purchase().model()))),
                   maySend));
       case FIND ->
           Report.of(api.find(task.tag(), file.requests(), task.triedAt(), task.knownIds()));

@@ -1,12 +1,12 @@
 package dev.lanternfish.calls.batch;
 
+import com.google.common.base.Utf8;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +26,11 @@ final class BatchWriter {
   /** So many batches fit in the provider's queue, so that one which stalls leaves room. */
   private static final int BATCHES_PER_QUEUE = 8;
 
+  /** Providers limit the batches of an hour, so a small budget is not cut finer than this. */
+  private static final int LEAST_REQUESTS_FOR_A_BUDGET = 50;
+
+  private record Uploads(ObjectStore.Upload lines, ObjectStore.Upload keys) {}
+
   private final ObjectStore store;
   private final Deferral.Survey survey;
   private final int site;
@@ -33,7 +38,7 @@ final class BatchWriter {
   private final List<BatchFile> files = new ArrayList<>();
   private final List<BatchLine> block = new ArrayList<>();
   private long blockBytes;
-  private ObjectStore.@Nullable Upload out;
+  private @Nullable Uploads out;
 
   BatchWriter(ObjectStore store, Deferral.Survey survey, int site, Model model) {
     this.store = store;
@@ -42,8 +47,9 @@ final class BatchWriter {
     this.model = model;
   }
 
-  void add(BatchLine line, Post post, TokenLoad load) {
-    String operation = post.operation();
+  void add(BatchLine line, TokenLoad load) {
+    String operation = line.operation();
+    int bodyBytes = Utf8.encodedLength(line.body());
     var alone =
         new BatchFile(
             "",
@@ -51,7 +57,7 @@ final class BatchWriter {
             site,
             operation,
             line.keys().size(),
-            Math.ceilDiv(post.body().length, BYTES_PER_TOKEN),
+            Math.ceilDiv(bodyBytes, BYTES_PER_TOKEN),
             load.nominalInput(),
             load.cap(),
             load.worstCase(model, 0));
@@ -65,11 +71,13 @@ final class BatchWriter {
       String id = UUID.randomUUID().toString();
       files.add(
           new BatchFile(id, survey.filePrefix() + id, site, operation, 0, 0, 0, 0, Amount.ZERO));
-      out = store.create(files.getLast().key());
+      out =
+          new Uploads(
+              store.create(files.getLast().key()), BatchKeys.create(store, files.getLast()));
     }
     files.add(files.removeLast().plus(alone));
     block.add(line);
-    blockBytes += post.body().length;
+    blockBytes += bodyBytes;
     if (blockBytes >= BLOCK_BYTES) {
       endBlock(out);
     }
@@ -83,7 +91,8 @@ final class BatchWriter {
   /** Discards an unfinished file. */
   void close() {
     if (out != null) {
-      out.close();
+      out.lines.close();
+      out.keys.close();
       out = null;
     }
   }
@@ -95,11 +104,13 @@ final class BatchWriter {
         && file.queueTokens() * BYTES_PER_TOKEN <= MOST_BODY_BYTES
         && terms.queueHolds(file.queueTokens() * BATCHES_PER_QUEUE)
         && (model.kind() == Model.Kind.CHAT || file.inputs() <= MOST_EMBEDDING_INPUTS)
-        && file.worstCase().fits(new Amount(budget.calls(), budget.tokens(), budget.cost()));
+        && (file.requests() <= LEAST_REQUESTS_FOR_A_BUDGET
+            || file.worstCase().fits(new Amount(budget.calls(), budget.tokens(), budget.cost())));
   }
 
-  private void endBlock(ObjectStore.Upload to) {
-    BatchLine.write(block, to);
+  private void endBlock(Uploads to) {
+    BatchLine.write(block, to.lines);
+    BatchKeys.write(block.stream().flatMap(line -> line.keys().stream()).toList(), to.keys);
     block.clear();
     blockBytes = 0;
   }
@@ -107,7 +118,8 @@ final class BatchWriter {
   private void endFile() {
     if (out != null) {
       endBlock(out);
-      out.finish();
+      out.lines.finish();
+      out.keys.finish();
       close();
     }
   }

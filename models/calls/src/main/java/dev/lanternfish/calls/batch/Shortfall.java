@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -8,14 +7,14 @@ import dev.lanternfish.calls.request.RequestForm;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.Deferral;
-import dev.lanternfish.core.model.Tier;
-import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -45,6 +44,7 @@ public final class Shortfall {
   private final Deferral.Survey survey;
   private final SeenKeys seen = new SeenKeys();
   private final Map<Integer, Draft> drafts = new HashMap<>();
+  private final Map<String, Set<Integer>> shards = new HashMap<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
 
   // Only this executor touches the rest.
@@ -69,6 +69,9 @@ public final class Shortfall {
 
   public void add(int site, RequestForm form, CallKey key, byte[] text) {
     seen.add(key);
+    shards
+        .computeIfAbsent(form.prompt().model().pool().id(), _ -> new HashSet<>())
+        .add(key.shard());
     if (drafts.get(site) instanceof Draft last
         && (last.bytes + text.length > form.mostBytes()
             || !last.prompt.question().equals(form.prompt().question()))) {
@@ -83,16 +86,16 @@ public final class Shortfall {
     }
   }
 
-  CompletableFuture<BatchFile[]> finish() {
+  CompletableFuture<Listing> finish() {
     List.copyOf(drafts.keySet()).forEach(this::endDraft);
     return CompletableFuture.supplyAsync(
         () -> {
           if (failure != null) {
             throw failure;
           }
-          return writers.values().stream()
-              .flatMap(writer -> writer.finish().stream())
-              .toArray(BatchFile[]::new);
+          return new Listing(
+              writers.values().stream().flatMap(writer -> writer.finish().stream()).toList(),
+              shards);
         },
         writing);
   }
@@ -104,31 +107,21 @@ public final class Shortfall {
   private void endDraft(int site) {
     Draft draft = requireNonNull(drafts.remove(site));
     Prompt prompt = draft.prompt;
-    int rows = draft.keys.size();
-    int cap = prompt.fullCap(rows, draft.bytes);
-    long tokens = prompt.inputTokens(rows, draft.bytes);
-    var load = new TokenLoad(tokens, tokens, prompt.mostInputTokens(rows, draft.bytes), cap, cap);
-    Post post = prompt.encode(draft.texts, cap, Tier.BATCH).post();
-    var line =
-        new BatchLine(
-            prompt.question(),
-            draft.keys,
-            draft.texts.stream().map(text -> new String(text, UTF_8)).toList(),
-            cap,
-            new String(post.body(), UTF_8));
-    unwrittenBytes.addAndGet(post.body().length);
+    BatchLine line = BatchLine.of(prompt, draft.keys, draft.texts);
+    TokenLoad load = line.load(prompt);
+    unwrittenBytes.addAndGet(line.body().length());
     writing.execute(
         () -> {
           try {
             if (failure == null) {
               writers
                   .computeIfAbsent(site, _ -> new BatchWriter(store, survey, site, prompt.model()))
-                  .add(line, post, load);
+                  .add(line, load);
             }
           } catch (RuntimeException e) {
             failure = e;
           }
-          unwrittenBytes.addAndGet(-post.body().length);
+          unwrittenBytes.addAndGet(-line.body().length());
         });
   }
 }

@@ -9,14 +9,16 @@ import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** A worker's open surveys. It lives on the loop. */
 public final class Shortfalls {
   /** Ends the survey with this id, and gives the files that the worker has written for it. */
-  public static final Method<String, BatchFile[]> FINISH =
-      new Method<>("batches.finish-survey", String.class, BatchFile[].class, Duration.ofMinutes(5));
+  public static final Method<String, Listing> FINISH =
+      new Method<>("batches.finish-survey", String.class, Listing.class, Duration.ofMinutes(5));
 
   /** A survey that has been quiet for so long has lost its coordinator. */
   private static final Duration PATIENCE = Duration.ofHours(1);
@@ -41,11 +43,11 @@ public final class Shortfalls {
     return open.asMap().computeIfAbsent(survey.id(), _ -> new Shortfall(store, survey, blocking));
   }
 
-  public CompletableFuture<BatchFile[]> finish(String survey) {
-    CompletableFuture<BatchFile[]> files =
+  public CompletableFuture<Listing> finish(String survey) {
+    CompletableFuture<Listing> files =
         open.getIfPresent(survey) instanceof Shortfall found
             ? found.finish()
-            : completedFuture(new BatchFile[0]);
+            : completedFuture(new Listing(List.of(), Map.of()));
     open.invalidate(survey);
     return files;
   }

@@ -13,8 +13,12 @@ final class FlexBackoff {
   private long pause = FIRST_PAUSE;
   private long nextTryAt;
 
+  boolean isBackingOff() {
+    return refusals >= REFUSALS_IN_A_ROW;
+  }
+
   boolean holds(long now) {
-    return refusals >= REFUSALS_IN_A_ROW && now < nextTryAt;
+    return isBackingOff() && now < nextTryAt;
   }
 
   void sent(long now) {

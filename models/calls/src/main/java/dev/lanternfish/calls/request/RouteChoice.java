@@ -217,7 +217,7 @@ final class RouteChoice implements RouteQueue.Siblings {
         eligible.stream().flatMap(route -> Stream.ofNullable(route.trouble(now))).toList();
     return (troubles.size() == eligible.size()
             ? troubles.stream()
-            : eligible.stream().flatMap(route -> Stream.ofNullable(route.troubleOfLongRow(now))))
+            : eligible.stream().flatMap(route -> Stream.ofNullable(route.troubleOfWaitingRow(now))))
         .min(Comparator.comparing(Health.Trouble::kind))
         .orElse(null);
   }

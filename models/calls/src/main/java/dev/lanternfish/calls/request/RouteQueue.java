@@ -168,7 +168,11 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
   }
 
   /** Why a row waits that no other route can take either. */
-  Health.@Nullable Trouble troubleOfLongRow(long now) {
+  Health.@Nullable Trouble troubleOfWaitingRow(long now) {
+    if (flexBackoff.isBackingOff() && usesFlex() && rowsWait()) {
+      return new Health.Trouble(
+          Health.Kind.THROTTLED, gateway(), "its flex tier has no capacity", 0);
+    }
     if (!attribution.heldForLength().isEmpty()) {
       return trouble(now);
     }

@@ -27,6 +27,10 @@ public record Amount(long calls, long tokens, double cost) {
         Math.min(calls, other.calls), Math.min(tokens, other.tokens), Math.min(cost, other.cost));
   }
 
+  public Amount costingAtMost(double limit) {
+    return new Amount(calls, tokens, Math.min(cost, limit));
+  }
+
   public Amount max(Amount other) {
     return new Amount(
         Math.max(calls, other.calls), Math.max(tokens, other.tokens), Math.max(cost, other.cost));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -244,6 +245,14 @@ class PoolTest extends Simulated {
     Run job = pooled(world.job(rows("row", 10_000))).with(run -> run.hedging = true).finish();
 
     assertThat(job.assertRight().seconds).isLessThan(15);
+  }
+
+  @Test
+  @KnownBug("Z1149")
+  void rowsThatAStalledGatewayHoldsMoveOnWithoutHedges() {
+    spare.slowdown = _ -> 100;
+    Run job = pooled(world.job(rows("row", 3000))).with(run -> run.hedging = false).finish();
+    assertThat(job.assertRight().seconds).isLessThan(60);
   }
 
   @Test

@@ -2,12 +2,8 @@ package dev.lanternfish.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Gateway;
-import dev.lanternfish.net.Transport;
-import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -18,11 +14,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 
 /**
@@ -30,19 +22,12 @@ import java.util.concurrent.TimeoutException;
  * authorities and proxy that calls have.
  */
 public final class BlockingClient implements AutoCloseable {
-  private static final Duration LOGIN_PATIENCE = Duration.ofSeconds(15);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  private final EventLoop loop;
-  private final Credentials credentials;
-  private final Semaphore tokenNews = new Semaphore(0);
+  private final BlockingCredentials credentials;
   private final HttpClient http;
 
-  /**
-   * @param transport has one thread
-   */
-  public BlockingClient(Transport transport, Gateway gateway, Map<String, String> environment)
-      throws IOException {
+  public BlockingClient(Gateway gateway, BlockingCredentials credentials) throws IOException {
     HttpClient.Builder client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -62,14 +47,13 @@ public final class BlockingClient implements AutoCloseable {
       }
     }
     http = client.build();
-    loop = transport.group().next();
-    credentials = new Credentials(transport, gateway, environment, tokenNews::release);
+    this.credentials = credentials;
   }
 
   /**
    * @param operation the path below the gateway's URL, with any query
    * @param timeout for the whole exchange
-   * @throws ConnectException if nothing was sent
+   * @throws ConnectException if the request had no effect, and is worth another try
    */
   public <T> HttpResponse<T> send(
       String operation,
@@ -77,13 +61,13 @@ public final class BlockingClient implements AutoCloseable {
       HttpResponse.BodyHandler<T> body,
       Duration timeout)
       throws IOException {
-    Target target = awaitTarget();
+    Target target = credentials.awaitTarget();
     target.headers.forEach((name, value) -> request.header(name.toString(), value.toString()));
     var exchange = http.sendAsync(request.uri(target.uri(operation)).build(), body);
     try {
       HttpResponse<T> response =
           requireNonNull(Uninterruptibles.getUninterruptibly(exchange, timeout));
-      loop.execute(() -> target.onStatus.accept(response.statusCode()));
+      credentials.replied(target, response.statusCode());
       return response;
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
@@ -93,25 +77,8 @@ public final class BlockingClient implements AutoCloseable {
     }
   }
 
-  private Target awaitTarget() throws ConnectException {
-    try {
-      for (var waited = Stopwatch.createStarted();
-          waited.elapsed().compareTo(LOGIN_PATIENCE) < 0; ) {
-        if (CompletableFuture.supplyAsync(() -> credentials.target(System.nanoTime()), loop).join()
-            instanceof Target target) {
-          return target;
-        }
-        var _ = Uninterruptibles.tryAcquireUninterruptibly(tokenNews, LOGIN_PATIENCE);
-      }
-    } catch (CompletionException e) {
-      throw SqlException.from(e);
-    }
-    throw new ConnectException("no access token was issued");
-  }
-
   @Override
   public void close() {
     http.shutdownNow();
-    loop.execute(credentials::close);
   }
 }

@@ -49,6 +49,8 @@ class BatchApiContractTest {
     this.dialect = dialect;
   }
 
+  private BatchApis apis;
+
   @BeforeEach
   void start() {
     api = open("KEY", null);
@@ -149,9 +151,35 @@ class BatchApiContractTest {
   @Test
   void itLogsInByOAuth() {
     model.client().configure(Map.of("oauth_client", "id:secret"));
+    logInByOAuth();
+    assertThat(results("one", create("one", TEXTS, () -> true).id())).hasSize(3);
+  }
+
+  @Test
+  void stepsShareATokenUntilItIsRevoked() {
+    model.client().configure(Map.of("oauth_client", "id:secret"));
+    for (String tag : List.of("one", "two")) {
+      logInByOAuth();
+      create(tag, TEXTS, () -> true);
+    }
+    assertThat(model.client().stats().tokenRequests).isOne();
+    model.client().configure(Map.of("token_generation", 2));
+    assertFails(Kind.TRANSIENT, () -> create("three", TEXTS, () -> true));
+    assertThat(results("four", create("four", TEXTS, () -> true).id())).hasSize(3);
+  }
+
+  @Test
+  void aRefusedOAuthClientIsNoOutage() {
+    model.client().configure(Map.of("oauth_client", "id:another"));
+    logInByOAuth();
+    assertFails(Kind.REFUSED, () -> create("one", TEXTS, () -> true));
+    model.client().configure(Map.of("oauth_client", "id:secret"));
+    assertThat(results("two", create("two", TEXTS, () -> true).id())).hasSize(3);
+  }
+
+  private void logInByOAuth() {
     api.close();
     api = open(null, new Gateway.OAuth(model.url().resolve("/oauth/token"), "CLIENT", null));
-    assertThat(results("one", create("one", TEXTS, () -> true).id())).hasSize(3);
   }
 
   private BatchApi open(String keyVariable, Gateway.OAuth oauth) {
@@ -170,8 +198,10 @@ class BatchApiContractTest {
             dialect,
             oauth,
             Gateway.Batching.DEFAULT);
-    return new BatchApis(transport, Map.of("KEY", "sk-test", "CLIENT", "id:secret"), scratch)
-        .open(gateway);
+    if (apis == null) {
+      apis = new BatchApis(transport, Map.of("KEY", "sk-test", "CLIENT", "id:secret"), scratch);
+    }
+    return apis.open(gateway);
   }
 
   private RemoteBatch create(String tag, List<String> texts, BooleanSupplier wanted) {

@@ -107,10 +107,6 @@ public final class DailyLimits implements DailySpending {
     this.ledger = ledger;
   }
 
-  public boolean binds(Workload workload) {
-    return !limitsOf(workload).isEmpty();
-  }
-
   /** Reserves money before the statement's first call asks for it. */
   public void admit(TrackedStatement tracked) {
     abandoned.putIfAbsent(tracked.id(), Amount.ZERO);
@@ -168,10 +164,13 @@ public final class DailyLimits implements DailySpending {
     for (RoleSpending.Key key : limitsOf(statement.workload())) {
       RoleSpending entry = ledger.current(cached, key);
       room = Math.min(room, reserved(entry) - demandOn(key).held());
-      double unspent = limit(cached, key) - entry.total() - entry.reservedBy(this::isLost);
+      // Batches may keep their part for hours, so no statement waits for it.
+      double inBatches = reservedByBatches(cached, key);
+      double unspent =
+          limit(cached, key) - entry.total() - entry.reservedBy(this::isLost) - inBatches;
       if (unspent <= left) {
         left = unspent;
-        tightest = key.limitName();
+        tightest = key.limitName() + (inBatches > 0 ? ", counting what open batches may cost" : "");
       }
     }
     if (tightest == null) {
@@ -279,13 +278,21 @@ public final class DailyLimits implements DailySpending {
 
   private double target(CatalogView draft, RoleSpending entry, Demand demand) {
     double limit = limit(draft, entry.of());
-    double free = limit - entry.total() - entry.reservedBy(process -> process != ledger.self());
+    double free =
+        limit
+            - entry.total()
+            - entry.reservedBy(process -> process != ledger.self())
+            - reservedByBatches(draft, entry.of());
 
     double ahead = Math.max(limit * LEAST_SHARE, demand.needed() * AHEAD);
     // Crumbs are given back, or two coordinators could each hold too little for ever.
     boolean useful = demand.active() && free >= demand.needed();
     double wanted = useful ? Math.max(Math.min(free / 2, ahead), demand.needed() * 1.1) : 0;
     return Math.max(Math.max(0, demand.held()), Math.min(free, wanted));
+  }
+
+  private static double reservedByBatches(CatalogView catalog, RoleSpending.Key key) {
+    return BatchSpending.reservations(catalog).getOrDefault(key, 0.0);
   }
 
   private double reserved(RoleSpending entry) {

@@ -8,7 +8,7 @@ import dev.lanternfish.core.model.CallStats;
 public interface BatchBuyers {
   enum Standing {
     RUNNING,
-    /** It runs under a daily limit, against which only live calls can reserve. */
+    /** Its batches could pass a daily or monthly limit that has changed since their order. */
     LIMITED,
     STOPPED,
     DROPPED
@@ -16,14 +16,22 @@ public interface BatchBuyers {
 
   Standing standing(CatalogView catalog, BatchOrder order);
 
-  /** What the job has not spent of its budget. What its batches have reserved is not deducted. */
-  Amount budgetLeft(CatalogView catalog, BatchOrder order);
+  /**
+   * What a job's budget and its owner's limits leave to its batches.
+   *
+   * @param whole if no batch were open
+   * @param free beside those that are
+   */
+  record Allowance(Amount whole, Amount free) {}
 
   /**
-   * A part of the commit that changes the job's batches.
-   *
-   * @param billed is added to its spending
-   * @param reserved the most that its open batches can add to that
+   * @param reserved by the job's own open batches
    */
-  void account(CatalogView catalog, BatchOrder order, CallStats billed, Amount reserved);
+  Allowance allowance(CatalogView catalog, BatchOrder order, Amount reserved);
+
+  /** A part of the commit that takes in a batch's receipt, even after its job was dropped. */
+  void bill(CatalogView catalog, BatchOrder order, String model, CallStats bill);
+
+  /** Records the most that the job's open batches can cost, in each commit that changes them. */
+  void reserve(CatalogView catalog, BatchOrder order, Amount reserved);
 }

@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.batch;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -12,8 +10,6 @@ import dev.lanternfish.calls.batch.BatchTask.Step;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.engine.batch.BatchEntry.Demand;
 import dev.lanternfish.gateway.batch.BatchException;
 import dev.lanternfish.gateway.batch.RemoteBatch;
@@ -55,18 +51,12 @@ public final class BatchDriver {
     CompletableFuture<Report> run(BatchTask task);
   }
 
-  /** Hears of a bill after its commit. A crash between the two loses that. */
-  public interface Usage {
-    void add(StatementContext statement, String model, CallStats bill);
-  }
-
   private record Running(
       Step step, BatchEntry batch, Instant began, CompletableFuture<Report> report) {}
 
   private final Catalog catalog;
   private final BatchBuyers buyers;
   private final Workers workers;
-  private final Usage usage;
   private final InstantSource clock;
 
   // By batch.
@@ -75,14 +65,11 @@ public final class BatchDriver {
 
   // What the latest review has decided.
   private Set<String> admitted = Set.of();
-  private List<BatchEntry> billed = List.of();
 
-  public BatchDriver(
-      Catalog catalog, BatchBuyers buyers, Workers workers, Usage usage, InstantSource clock) {
+  public BatchDriver(Catalog catalog, BatchBuyers buyers, Workers workers, InstantSource clock) {
     this.catalog = catalog;
     this.buyers = buyers;
     this.workers = workers;
-    this.usage = usage;
     this.clock = clock;
   }
 
@@ -94,7 +81,8 @@ public final class BatchDriver {
             batch ->
                 batch.phase() == BatchEntry.Phase.SENDING
                     && batch.tag().equals(tag)
-                    && BatchReview.isWanted(newest, buyers, batch));
+                    && BatchReview.isWanted(
+                        newest, buyers.standing(newest, batch.order(newest)), batch));
   }
 
   /** Records what the workers have done, in one commit, and starts the steps that are due. */
@@ -111,13 +99,6 @@ public final class BatchDriver {
       running.remove(each.batch.key());
       previous.put(each.batch.key(), each);
     }
-    for (BatchEntry batch : billed) {
-      BatchOrder order = batch.order(view);
-      usage.add(
-          order.statement(),
-          order.model(batch.file()).name(),
-          requireNonNull(batch.receipt()).bill());
-    }
     startSteps(view, now);
   }
 
@@ -131,7 +112,6 @@ public final class BatchDriver {
             .collect(Collectors.toSet());
     review.tidy(sending);
     admitted = review.admit(mostAtOnce() - sending.size());
-    billed = review.write();
   }
 
   private void startSteps(CatalogView view, Instant now) {
@@ -196,7 +176,7 @@ public final class BatchDriver {
     BatchFile file = batch.file();
     return new BatchTask(
         step,
-        new BatchTask.Purchase(order.statement(), order.model(file), order.surveyedAt()),
+        new BatchTask.Purchase(order.statement(), order.model(batch), order.surveyedAt()),
         BatchReview.gateway(view, batch),
         file,
         batch.tag(),

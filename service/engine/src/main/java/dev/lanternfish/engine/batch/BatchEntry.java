@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.batch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lanternfish.calls.batch.BatchFile;
 import dev.lanternfish.calls.batch.BatchTask.Receipt;
 import dev.lanternfish.calls.batch.BatchTask.Report;
@@ -9,6 +11,7 @@ import dev.lanternfish.gateway.batch.BatchException.Kind;
 import dev.lanternfish.gateway.batch.RemoteBatch;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +131,29 @@ public record BatchEntry(
 
   boolean mayYetBeBilled() {
     return mayBeQueued() || phase() == Phase.COLLECTING;
+  }
+
+  /** Whether its last try came to nothing, and its gateway has failed it since or had no room. */
+  boolean wasTurnedAway() {
+    return attempt.trouble != null && (phase() == Phase.WAITING || phase() == Phase.DISCARDING);
+  }
+
+  /**
+   * The same requests, for a try at that gateway. If the last try's upload has yet to be deleted,
+   * they get a new entry, and the {@link #remnant} keeps this one.
+   */
+  BatchEntry at(String other) {
+    BatchFile same =
+        phase() == Phase.WAITING
+            ? file
+            : file.withId(UUID.nameUUIDFromBytes(tag().getBytes(UTF_8)).toString());
+    return new BatchEntry(queryId, round, other, same, demand, attempt, refusal, receipt);
+  }
+
+  /** It has no requests, and ends once its upload is deleted. No job waits for that. */
+  BatchEntry remnant() {
+    return new BatchEntry(
+        queryId, round, gateway, file.emptied(), Demand.ABANDONED, attempt, null, null);
   }
 
   BatchEntry sending(Instant now) {

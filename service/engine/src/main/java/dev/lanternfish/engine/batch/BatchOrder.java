@@ -10,6 +10,7 @@ import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.engine.activity.BatchSpending;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ import java.util.Optional;
  *
  * @param round is the same for the run that takes the job over
  * @param job its name
- * @param models by call site, as seen by the batches' routes
+ * @param models by call site, as seen by the routes that the requests are worded for
  * @param surveyedAt when the search for stored answers began
  * @param due when the round must have all its answers, also those that it buys live
  * @param rescuable whether there was then time to wait, cancel and buy them all live
@@ -49,6 +50,9 @@ public record BatchOrder(
 
   /** For a restored store. The batches stay the original's. */
   public static void forgetAll(CatalogView catalog) {
+    for (BatchOrder order : catalog.list(KEYSPACE)) {
+      BatchSpending.reserve(catalog, order.statement.id(), order.statement.workload(), 0);
+    }
     remove(catalog, catalog.list(KEYSPACE), BatchEntry.all(catalog));
   }
 
@@ -79,16 +83,24 @@ public record BatchOrder(
     return requireNonNull(models.get(file.site()));
   }
 
+  /** As seen by the route that the batch takes. */
+  Model model(BatchEntry batch) {
+    Model worded = model(batch.file());
+    return worded.via(worded.pool().routeThrough(batch.gateway()).orElseThrow());
+  }
+
   /** The most that a batch can be billed. */
-  Amount reservation(BatchFile file) {
-    Amount live = file.worstCase();
-    return new Amount(
-        live.calls(), live.tokens(), live.cost() * model(file).gateway().priceShare(Tier.BATCH));
+  Amount reservation(BatchEntry batch) {
+    BatchFile file = batch.file();
+    Model model = model(batch);
+    long tokens = file.worstCase().tokens();
+    double live = model.prices().mostCost(tokens - file.outputCaps(), file.outputCaps());
+    return new Amount(file.requests(), tokens, live * model.gateway().priceShare(Tier.BATCH));
   }
 
   /** The batch's gateway as it is now defined, unless that is gone or leads elsewhere. */
-  Optional<Gateway> currentGateway(CatalogView catalog, BatchFile file) {
-    Gateway then = model(file).gateway();
+  Optional<Gateway> currentGateway(CatalogView catalog, BatchEntry batch) {
+    Gateway then = model(batch).gateway();
     return catalog
         .get(Keyspace.GATEWAYS, then.name())
         .filter(now -> now.url().equals(then.url()) && now.api() == then.api());

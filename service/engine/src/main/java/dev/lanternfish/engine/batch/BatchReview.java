@@ -7,8 +7,10 @@ import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
-import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Route;
+import dev.lanternfish.engine.batch.BatchBuyers.Allowance;
 import dev.lanternfish.engine.batch.BatchEntry.Demand;
 import dev.lanternfish.engine.batch.BatchEntry.Phase;
 import java.time.Duration;
@@ -19,8 +21,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** One edit of the catalog, which moves on all the batches that can move. */
 final class BatchReview {
@@ -40,8 +44,12 @@ final class BatchReview {
   private final CatalogView catalog;
   private final BatchBuyers buyers;
   private final Instant now;
+
+  // By key: as the catalog has them, and as they are to be.
   private final Map<String, BatchEntry> before = new LinkedHashMap<>();
   private final Map<String, BatchEntry> batches;
+
+  private final Map<Model, List<String>> gateways = new HashMap<>();
 
   BatchReview(CatalogView catalog, BatchBuyers buyers, Instant now) {
     this.catalog = catalog;
@@ -55,16 +63,16 @@ final class BatchReview {
 
   static Gateway gateway(CatalogView catalog, BatchEntry batch) {
     BatchOrder order = batch.order(catalog);
-    return order.currentGateway(catalog, batch.file()).orElse(order.model(batch.file()).gateway());
+    return order.currentGateway(catalog, batch).orElse(order.model(batch).gateway());
   }
 
-  static boolean isWanted(CatalogView catalog, BatchBuyers buyers, BatchEntry batch) {
+  static boolean isWanted(CatalogView catalog, BatchBuyers.Standing job, BatchEntry batch) {
     BatchOrder order = batch.order(catalog);
     return batch.demand() == Demand.WANTED
-        && buyers.standing(catalog, order) == BatchBuyers.Standing.RUNNING
+        && job == BatchBuyers.Standing.RUNNING
         && order.keepsAnswers(catalog, batch.file())
         && order
-            .currentGateway(catalog, batch.file())
+            .currentGateway(catalog, batch)
             .filter(gateway -> gateway.batching().batch())
             .isPresent();
   }
@@ -89,8 +97,11 @@ final class BatchReview {
    * @param sending the tags of the creations whose replies this driver awaits
    */
   void tidy(Set<String> sending) {
+    Map<String, BatchBuyers.Standing> jobs = new HashMap<>();
     for (BatchEntry was : List.copyOf(batches.values())) {
-      BatchEntry batch = isWanted(catalog, buyers, was) ? was : was.withDemand(Demand.WITHDRAWN);
+      BatchBuyers.Standing job =
+          jobs.computeIfAbsent(was.queryId(), _ -> buyers.standing(catalog, was.order(catalog)));
+      BatchEntry batch = isWanted(catalog, job, was) ? was : was.withDemand(Demand.WITHDRAWN);
       if (batch.phase() == Phase.WAITING) {
         set(batch.demand() == Demand.WANTED ? batch : batch.in(Phase.ENDED, now));
       } else if (batch.phase() == Phase.SENDING && !sending.contains(batch.tag())) {
@@ -102,6 +113,7 @@ final class BatchReview {
         set(hopeless ? batch.in(Phase.ENDED, now) : batch);
       }
     }
+    write();
   }
 
   /** Records the intent to create up to so many batches, and returns their tags. */
@@ -110,83 +122,119 @@ final class BatchReview {
     batches.values().stream()
         .filter(BatchEntry::mayBeQueued)
         .forEach(batch -> queued.merge(batch.gateway(), batch.file().queueTokens(), Long::sum));
-    Map<String, Amount> reserved = reservations();
-    List<BatchEntry> billed = billed();
-    Map<String, Amount> budgets = new HashMap<>();
+    Set<String> troubled =
+        batches.values().stream()
+            .filter(BatchEntry::wasTurnedAway)
+            .map(BatchEntry::gateway)
+            .collect(Collectors.toSet());
+    Map<String, Allowance> allowances = new HashMap<>();
     Set<String> admitted = new HashSet<>();
     for (BatchEntry batch : ready()) {
+      if (admitted.size() >= most) {
+        break;
+      }
       BatchOrder order = batch.order(catalog);
-      Gateway.Batching terms = gateway(catalog, batch).batching();
-      long tokens = batch.file().queueTokens();
-      Amount price = order.reservation(batch.file());
-      Amount left =
-          budgets.computeIfAbsent(
+      Allowance allowance =
+          allowances.computeIfAbsent(
               batch.queryId(),
-              job -> buyers.budgetLeft(catalog, order).minus(Amount.of(billOf(job, billed))));
-      if (!terms.queueHolds(tokens)) {
-        set(batch.refused("it was larger than batch_queue_tokens"));
-      } else if (!price.fits(left)) {
-        set(batch.refused("it could have passed the budget"));
-      } else if (admitted.size() < most
-          && terms.queueHolds(queued.getOrDefault(batch.gateway(), 0L) + tokens)
-          && reserved.getOrDefault(batch.queryId(), Amount.ZERO).plus(price).fits(left)) {
-        if (!isInPool(batch, order)) {
-          set(batch.refused("the gateway has left the model's pool"));
-          continue;
+              job ->
+                  buyers.allowance(catalog, order, reservations().getOrDefault(job, Amount.ZERO)));
+      List<BatchEntry> choices = choices(batch, troubled);
+      Optional<BatchEntry> chosen =
+          choices.stream()
+              .filter(each -> fitsQueue(each, queued.getOrDefault(each.gateway(), 0L)))
+              .filter(each -> order.reservation(each).fits(allowance.free()))
+              .findFirst();
+      if (chosen.isPresent()) {
+        BatchEntry sending = chosen.get().sending(now);
+        if (batch.phase() == Phase.DISCARDING) {
+          set(batch.remnant());
         }
-        queued.merge(batch.gateway(), tokens, Long::sum);
-        reserved.merge(batch.queryId(), price, Amount::plus);
-        BatchEntry sending = batch.sending(now);
         set(sending);
         admitted.add(sending.tag());
+        queued.merge(sending.gateway(), sending.file().queueTokens(), Long::sum);
+        // Other jobs may be under the same limits.
+        buyers.reserve(catalog, order, reservations().getOrDefault(batch.queryId(), Amount.ZERO));
+        allowances.clear();
+      } else if (batch.phase() == Phase.WAITING) {
+        obstacle(choices, order, allowance).ifPresent(cause -> set(batch.refused(cause)));
       }
     }
+    write();
     return admitted;
   }
 
-  /** Writes the changes and the jobs' accounts, and returns the batches that it has billed. */
-  List<BatchEntry> write() {
-    List<BatchEntry> changed =
-        batches.values().stream().filter(batch -> !batch.equals(before.get(batch.key()))).toList();
-    List<BatchEntry> billed = billed();
-    Map<String, BatchOrder> jobs = new TreeMap<>();
-    changed.forEach(batch -> jobs.put(batch.queryId(), batch.order(catalog)));
-    Map<String, Amount> reserved = reservations();
-    changed.forEach(batch -> batch.put(catalog));
-    jobs.forEach(
-        (job, order) -> {
-          if (buyers.standing(catalog, order) == BatchBuyers.Standing.DROPPED) {
-            BatchOrder.forget(catalog, job);
-          } else {
-
-            buyers.account(
-                catalog, order, billOf(job, billed), reserved.getOrDefault(job, Amount.ZERO));
-          }
-        });
-    return billed;
-  }
-
-  /** The batches whose bills this review has heard of. Their jobs' accounts lack them so far. */
-  private List<BatchEntry> billed() {
-    return batches.values().stream()
-        .filter(
-            batch ->
-                batch.receipt() != null
-                    && requireNonNull(before.get(batch.key())).receipt() == null)
+  /** The batch at each gateway that may get it, cheapest first and troubled ones last. */
+  private List<BatchEntry> choices(BatchEntry batch, Set<String> troubled) {
+    return gateways
+        .computeIfAbsent(
+            batch.order(catalog).model(batch.file()), model -> gatewaysLeft(model, batch))
+        .stream()
+        .filter(gateway -> batch.phase() == Phase.WAITING || !troubled.contains(gateway))
+        .sorted(Comparator.comparing(troubled::contains))
+        .map(batch::at)
         .toList();
   }
 
-  private static CallStats billOf(String job, List<BatchEntry> billed) {
-    return billed.stream()
-        .filter(batch -> batch.queryId().equals(job))
-        .map(batch -> requireNonNull(batch.receipt()).bill())
-        .reduce(CallStats.ZERO, CallStats::plus);
+  /** Those that took the model's batches when they were ordered, and still do. */
+  private List<String> gatewaysLeft(Model ordered, BatchEntry batch) {
+    List<String> pool =
+        catalog.require(Keyspace.MODELS, ordered.name()).resolve(catalog).pool().gatewayNames();
+    return BatchRoutes.of(ordered).stream()
+        .map(Route::gatewayName)
+        .filter(pool::contains)
+        .filter(gateway -> isWanted(catalog, BatchBuyers.Standing.RUNNING, batch.at(gateway)))
+        .toList();
   }
 
-  /** The waiting batches that have rested since their last try, the most urgent first. */
+  private boolean fitsQueue(BatchEntry batch, long queuedTokens) {
+    return gateway(catalog, batch).batching().queueHolds(queuedTokens + batch.file().queueTokens());
+  }
+
+  /** Why it is no use to wait for other batches to end. */
+  private Optional<String> obstacle(
+      List<BatchEntry> choices, BatchOrder order, Allowance allowance) {
+    List<BatchEntry> fitting = choices.stream().filter(each -> fitsQueue(each, 0)).toList();
+    if (choices.isEmpty()) {
+      return Optional.of("the gateway has left the model's pool");
+    } else if (fitting.isEmpty()) {
+      return Optional.of("it was larger than batch_queue_tokens");
+    } else if (fitting.stream()
+        .noneMatch(each -> order.reservation(each).fits(allowance.whole()))) {
+      return Optional.of("it could have passed the budget, or a daily or monthly limit");
+    }
+    return Optional.empty();
+  }
+
+  /** Writes the changes so far, with their bills and the jobs' reservations. */
+  private void write() {
+    List<BatchEntry> changed =
+        batches.values().stream().filter(batch -> !batch.equals(before.get(batch.key()))).toList();
+    Map<String, BatchOrder> jobs = new TreeMap<>();
+    for (BatchEntry batch : changed) {
+      BatchOrder order = batch.order(catalog);
+      jobs.put(batch.queryId(), order);
+      BatchEntry was = before.put(batch.key(), batch);
+      if (batch.receipt() instanceof BatchTask.Receipt receipt
+          && requireNonNull(was).receipt() == null) {
+        buyers.bill(catalog, order, order.model(batch).name(), receipt.bill());
+      }
+    }
+    changed.forEach(batch -> batch.put(catalog));
+    jobs.forEach(
+        (job, order) -> {
+          buyers.reserve(catalog, order, reservations().getOrDefault(job, Amount.ZERO));
+          if (buyers.standing(catalog, order) == BatchBuyers.Standing.DROPPED) {
+            BatchOrder.forget(catalog, job);
+          }
+        });
+  }
+
+  /** The unsent batches that have rested since their last try, the most urgent first. */
   private List<BatchEntry> ready() {
     return batches.values().stream()
-        .filter(batch -> batch.phase() == Phase.WAITING)
+        .filter(batch -> batch.demand() == Demand.WANTED)
+        .filter(batch -> batch.phase() == Phase.WAITING || batch.wasTurnedAway())
         .filter(
             batch -> {
               int polls = Math.min(batch.attempt().number(), MOST_POLLS_BETWEEN_TRIES);
@@ -194,15 +242,6 @@ final class BatchReview {
             })
         .sorted(Comparator.comparing(batch -> batch.order(catalog).due()))
         .toList();
-  }
-
-  private boolean isInPool(BatchEntry batch, BatchOrder order) {
-    return catalog
-        .require(Keyspace.MODELS, order.model(batch.file()).name())
-        .resolve(catalog)
-        .pool()
-        .routeThrough(batch.gateway())
-        .isPresent();
   }
 
   /** By the job's query id. */
@@ -213,7 +252,7 @@ final class BatchReview {
         .forEach(
             batch ->
                 reserved.merge(
-                    batch.queryId(), batch.order(catalog).reservation(batch.file()), Amount::plus));
+                    batch.queryId(), batch.order(catalog).reservation(batch), Amount::plus));
     return reserved;
   }
 

@@ -8,6 +8,7 @@ import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Route;
 import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.engine.activity.BatchSpending;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.planner.PlannedQuery;
@@ -38,9 +39,7 @@ public record DeadlinePlan(
     DistributedPlan plan = query.plan();
     List<Rounds.Round> rounds = Rounds.of(plan);
     Optional<String> obstacle =
-        rounds.isEmpty()
-            ? Optional.empty()
-            : Rounds.obstacle(plan).or(() -> obstacle(scope, rounds));
+        rounds.isEmpty() ? Optional.empty() : Rounds.obstacle(plan).or(() -> obstacle(scope, plan));
     return new DeadlinePlan(
         query.estimates(),
         obstacle.isEmpty() ? rounds : List.of(),
@@ -48,17 +47,23 @@ public record DeadlinePlan(
         !Rounds.mayStopEarly(plan));
   }
 
-  private static Optional<String> obstacle(StatementScope scope, List<Rounds.Round> rounds) {
+  /** Whether no cost limit could hold the model's batches. */
+  public static boolean isUnpriced(Model model) {
+    return BatchRoutes.of(model).stream()
+        .anyMatch(route -> route.prices().input() + route.prices().output() == 0);
+  }
+
+  private static Optional<String> obstacle(StatementScope scope, DistributedPlan plan) {
     ModelSettings settings = scope.caller().settings().models();
-    boolean unpriced =
-        rounds.stream()
-            .flatMap(round -> round.routes().values().stream())
-            .anyMatch(route -> route.prices().input() + route.prices().output() == 0);
+    boolean limited =
+        settings.budget().cost() != ModelSettings.Budget.UNLIMITED.cost()
+            || BatchSpending.room(
+                    new CatalogView(scope.services().catalog().cached()),
+                    scope.context().workload())
+                .isPresent();
     if (settings.cache() == ModelSettings.Cache.ONLY) {
       return Optional.of("model_cache is 'only'");
-    } else if (scope.services().limits().binds(scope.context().workload())) {
-      return Optional.of("a daily_model_cost applies to it");
-    } else if (unpriced && settings.budget().cost() != ModelSettings.Budget.UNLIMITED.cost()) {
+    } else if (limited && plan.callSites().stream().anyMatch(site -> isUnpriced(site.model()))) {
       return Optional.of("a cost limit applies to a model without prices");
     }
     return Optional.empty();

@@ -8,7 +8,6 @@ import com.google.common.hash.Hashing;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Route;
-import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.Cutoff;
 import dev.lanternfish.plan.DistributedPlan;
@@ -39,12 +38,12 @@ import dev.lanternfish.scheduler.piece.PieceLineage;
 import dev.lanternfish.scheduler.piece.StageKey;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -60,7 +59,16 @@ public final class Rounds {
    * @param surveys plans that end at the round's steps, and give rows without columns
    * @param routes by the ids of the call sites that go in its batches
    */
-  public record Round(String key, List<DistributedPlan> surveys, Map<Integer, Route> routes) {}
+  public record Round(String key, List<DistributedPlan> surveys, Map<Integer, Route> routes) {
+    /** By call site, as seen by those routes. */
+    public Map<Integer, Model> models() {
+      Map<Integer, Model> models = new TreeMap<>();
+      routes.forEach(
+          (site, route) ->
+              models.put(site, surveys.getFirst().callSites().get(site).model().via(route)));
+      return models;
+    }
+  }
 
   /** The first so many steps of a node. */
   private record Cut(Fragment fragment, ModelCall node, int steps) {}
@@ -75,7 +83,11 @@ public final class Rounds {
   private Rounds(DistributedPlan plan) {
     this.plan = plan;
     plan.callSites()
-        .forEach(site -> batchRoute(site.model()).ifPresent(route -> routes.put(site.id(), route)));
+        .forEach(
+            site ->
+                BatchRoutes.of(site.model()).stream()
+                    .findFirst()
+                    .ifPresent(route -> routes.put(site.id(), route)));
     plan.fragments().forEach(fragment -> roundsOf.add(visit(fragment, fragment.root())));
   }
 
@@ -169,22 +181,6 @@ public final class Rounds {
       addSources.accept(plan.fragments().get(id).root());
     }
     return fragments;
-  }
-
-  /** The cheapest route that takes batches, unless live calls cost less on another. */
-  private static Optional<Route> batchRoute(Model model) {
-    List<Route> main = model.pool().mainRoutes();
-    return main.stream()
-        .filter(route -> route.gateway().batching().batch())
-        .min(Comparator.comparingDouble(route -> price(route, Tier.BATCH)))
-        .filter(
-            best ->
-                main.stream()
-                    .allMatch(other -> price(best, Tier.BATCH) <= price(other, Tier.STANDARD)));
-  }
-
-  private static double price(Route route, Tier tier) {
-    return (route.prices().input() + route.prices().output()) * route.gateway().priceShare(tier);
   }
 
   /** Returns how many rounds the node's rows take. */

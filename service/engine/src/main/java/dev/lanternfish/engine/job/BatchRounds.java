@@ -3,15 +3,17 @@ package dev.lanternfish.engine.job;
 import static dev.lanternfish.engine.batch.DeadlinePlan.LIVE_TIME_MARGIN;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.batch.BatchFile;
+import dev.lanternfish.calls.batch.Listing;
+import dev.lanternfish.calls.batch.RepeatRemoval;
 import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.cluster.Member;
-import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Deferral;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.engine.activity.BatchSpending;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.batch.DeadlinePlan;
@@ -24,13 +26,10 @@ import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.explain.SiteEstimate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -144,15 +143,12 @@ final class BatchRounds {
     List<BatchFile> files = survey(round, in(BatchWait.secondsUntil(roundEnd) / 4));
     Instant due =
         roundEnd.minus(Duration.between(began, Instant.now()).multipliedBy(SURVEYS_PER_PASS));
-    List<CallSite> sites = round.surveys().getFirst().callSites();
-    Map<Integer, Model> models = new TreeMap<>();
-    round.routes().forEach((site, route) -> models.put(site, sites.get(site).model().via(route)));
     var order =
         new BatchOrder(
             key,
             job.name(),
             scope.context(),
-            models,
+            round.models(),
             began,
             due,
             wait.isSafe(
@@ -174,7 +170,7 @@ final class BatchRounds {
               Math.ceilDiv(MOST_BATCHES, writers(round)),
               batchBudget());
       Set<Peer> workers = new HashSet<>(workers());
-      List<CompletableFuture<Optional<BatchFile[]>>> parts;
+      List<CompletableFuture<Optional<Listing>>> parts;
       try {
         round
             .surveys()
@@ -188,19 +184,36 @@ final class BatchRounds {
                 .map(worker -> services.coordinators().ask(worker, Shortfalls.FINISH, survey.id()))
                 .toList();
       }
-      List<BatchFile[]> files =
+      List<Listing> listings =
           parts.stream().flatMap(part -> scope.tracked().await(part).stream()).toList();
-      if (files.size() == workers.size() || tries == SURVEY_TRIES) {
-        if (files.size() < workers.size()) {
+      if (listings.size() == workers.size() || tries == SURVEY_TRIES) {
+        if (listings.size() < workers.size()) {
           remark("bought calls live that a worker failed to list for its batches");
         }
-        if (files.stream().anyMatch(own -> own.length >= survey.mostFiles())) {
+        if (listings.stream().anyMatch(own -> own.files().size() >= survey.mostFiles())) {
           remark(
               "may have bought calls live, since a round has at most " + MOST_BATCHES + " batches");
         }
-        return files.stream().flatMap(Arrays::stream).toList();
+        return withoutRepeats(new RepeatRemoval(survey, round.models(), listings));
       }
     }
+  }
+
+  /**
+   * If no worker can remove them, repeats at half the price still cost less than all calls live.
+   */
+  private List<BatchFile> withoutRepeats(RepeatRemoval removal) {
+    if (Listing.overlap(removal.listings())) {
+      for (Peer worker : Iterables.limit(workers(), SURVEY_TRIES)) {
+        Optional<BatchFile[]> files =
+            scope.tracked().await(services.coordinators().ask(worker, RepeatRemoval.RUN, removal));
+        if (files.isPresent()) {
+          return List.of(files.get());
+        }
+      }
+      remark("may have paid twice for repeated texts, since no worker could compare its batches");
+    }
+    return removal.listings().stream().flatMap(own -> own.files().stream()).toList();
   }
 
   private int pilotCalls(Round round) {
@@ -219,10 +232,14 @@ final class BatchRounds {
 
   private ModelSettings.Budget batchBudget() {
     ModelSettings.Budget whole = scope.caller().settings().models().budget();
+    double underLimits =
+        BatchSpending.room(new CatalogView(services.catalog().cached()), scope.context().workload())
+            .map(BatchSpending.Room::whole)
+            .orElse(whole.cost());
     return new ModelSettings.Budget(
         whole.calls() / BATCHES_PER_BUDGET,
         whole.tokens() / BATCHES_PER_BUDGET,
-        whole.cost() / BATCHES_PER_BUDGET);
+        Math.clamp(underLimits, 0, whole.cost()) / BATCHES_PER_BUDGET);
   }
 
   private List<Peer> workers() {

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.Workload;
-import dev.lanternfish.engine.activity.DailyLimits;
+import dev.lanternfish.engine.activity.BatchSpending;
 import dev.lanternfish.engine.batch.BatchBuyers;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
+import dev.lanternfish.engine.batch.DeadlinePlan;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.planner.explain.CallReport;
 import java.time.Duration;
@@ -21,12 +23,6 @@ import java.util.Optional;
 /** Jobs as the buyers of batches. Their batches spend as if they were one more run. */
 public final class JobBatches implements BatchBuyers {
   private static final Duration RECORDS_KEPT = Duration.ofDays(3);
-
-  private final DailyLimits limits;
-
-  public JobBatches(DailyLimits limits) {
-    this.limits = limits;
-  }
 
   /** A large job has hundreds of batches, which would fill the catalog if they stayed with it. */
   public static void forgetOld(CatalogView catalog) {
@@ -46,23 +42,50 @@ public final class JobBatches implements BatchBuyers {
     if (!job.isRunning()) {
       return BatchBuyers.Standing.STOPPED;
     }
-    // The job may have been handed on since the order.
+    return BatchSpending.room(catalog, payer(catalog, order))
+        .filter(
+            room ->
+                room.overdrawn()
+                    || order.models().values().stream().anyMatch(DeadlinePlan::isUnpriced))
+        .map(_ -> BatchBuyers.Standing.LIMITED)
+        .orElse(BatchBuyers.Standing.RUNNING);
+  }
+
+  @Override
+  public BatchBuyers.Allowance allowance(CatalogView catalog, BatchOrder order, Amount reserved) {
+    Amount whole = JobBudget.leftForBatches(catalog, job(catalog, order).orElseThrow());
+    Amount free = whole.minus(reserved);
+    return BatchSpending.room(catalog, payer(catalog, order))
+        .map(
+            room ->
+                new BatchBuyers.Allowance(
+                    whole.costingAtMost(room.whole()), free.costingAtMost(room.free())))
+        .orElseGet(() -> new BatchBuyers.Allowance(whole, free));
+  }
+
+  @Override
+  public void bill(CatalogView catalog, BatchOrder order, String model, CallStats bill) {
+    job(catalog, order)
+        .ifPresent(job -> catalog.put(JobEntry.KEYSPACE, job.name(), job.billedForBatches(bill)));
+    Workload payer = payer(catalog, order);
+    long salt =
+        payer.user().equals(order.statement().user())
+            ? order.statement().models().userSalt()
+            : RoleEntry.saltOf(catalog, payer.user());
+    BatchSpending.bill(catalog, payer, salt, model, bill);
+  }
+
+  @Override
+  public void reserve(CatalogView catalog, BatchOrder order, Amount reserved) {
+    job(catalog, order).ifPresent(job -> JobBudget.reserveForBatches(catalog, job, reserved));
+    BatchSpending.reserve(catalog, order.statement().id(), payer(catalog, order), reserved.cost());
+  }
+
+  /** The job may have been handed on since the order. */
+  private static Workload payer(CatalogView catalog, BatchOrder order) {
     Workload ordered = order.statement().workload();
-    return limits.binds(new Workload(ordered.group(), ordered.weight(), job.user(), ordered.job()))
-        ? BatchBuyers.Standing.LIMITED
-        : BatchBuyers.Standing.RUNNING;
-  }
-
-  @Override
-  public Amount budgetLeft(CatalogView catalog, BatchOrder order) {
-    return JobBudget.leftForBatches(catalog, job(catalog, order).orElseThrow());
-  }
-
-  @Override
-  public void account(CatalogView catalog, BatchOrder order, CallStats billed, Amount reserved) {
-    JobEntry job = job(catalog, order).orElseThrow().billedForBatches(billed);
-    catalog.put(JobEntry.KEYSPACE, job.name(), job);
-    JobBudget.reserveForBatches(catalog, job, reserved);
+    String user = job(catalog, order).map(JobEntry::user).orElse(ordered.user());
+    return new Workload(ordered.group(), ordered.weight(), user, ordered.job());
   }
 
   /** What WAIT FOR JOB says of a committed job's deadline. */

@@ -33,6 +33,7 @@ import dev.lanternfish.gateway.batch.BatchException;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import java.net.URI;
@@ -47,7 +48,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -85,6 +85,29 @@ class BatchSimulationTest {
     world.advance(0);
     assertThat(world.steps).isEmpty();
     assertThat(BatchEntry.all(world.view())).isEmpty();
+  }
+
+  @Test
+  @KnownBug("Z1148")
+  void aWorkerThatFreezesAfterItsLastCheckCreatesNoSecondBatch() {
+    var world = new World(0);
+    world.provider.faulty = false;
+    world.order("first", world.defineModel());
+    world.advance(0);
+    Step frozen = world.steps.removeFirst();
+    world.worker.run(
+        frozen.task(),
+        () -> {
+          boolean wanted = frozen.driver().maySend(frozen.task().tag());
+          frozen
+              .reply()
+              .completeExceptionally(new SqlException(SqlState.CONNECTION_FAILURE, "lost"));
+          for (int second = 0; second < 120; second++) {
+            world.tick();
+          }
+          return wanted;
+        });
+    assertThat(world.provider.sent()).doesNotHaveDuplicates();
   }
 
   private record Step(
@@ -273,7 +296,7 @@ class BatchSimulationTest {
       }
       // Ids order the batches, so they come from the seed.
       List<BatchFile> files =
-          Stream.of(shortfalls.finish(job).join())
+          shortfalls.finish(job).join().files().stream()
               .map(
                   file ->
                       new BatchFile(
@@ -299,7 +322,7 @@ class BatchSimulationTest {
     }
 
     private BatchDriver newDriver() {
-      return new BatchDriver(catalog, this, this, (_, _, _) -> {}, () -> now);
+      return new BatchDriver(catalog, this, this, () -> now);
     }
 
     private boolean oneIn(int many) {
@@ -331,13 +354,17 @@ class BatchSimulationTest {
     }
 
     @Override
-    public Amount budgetLeft(CatalogView view, BatchOrder order) {
+    public Allowance allowance(CatalogView view, BatchOrder order, Amount reserved) {
       Job job = view.require(Job.KEYSPACE, order.job());
-      return new Amount(job.budget() - job.billed(), Long.MAX_VALUE, Double.MAX_VALUE);
+      var left = new Amount(job.budget() - job.billed(), Long.MAX_VALUE, Double.MAX_VALUE);
+      return new Allowance(left, left.minus(reserved));
     }
 
     @Override
-    public void account(CatalogView view, BatchOrder order, CallStats bill, Amount reserved) {
+    public void reserve(CatalogView view, BatchOrder order, Amount reserved) {}
+
+    @Override
+    public void bill(CatalogView view, BatchOrder order, String model, CallStats bill) {
       view.update(
           Job.KEYSPACE,
           order.job(),

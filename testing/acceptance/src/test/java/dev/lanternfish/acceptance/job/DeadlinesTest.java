@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Jobs with a deadline, judged at the provider and against the same statements run live. */
 class DeadlinesTest {
   private static final String SUMMARIES = "SELECT id, ai_summarize(body) AS answer FROM tickets";
+  private static final String USAGE = "SELECT coalesce(sum(cost), 0) FROM system.usage";
   private static final int DISTINCT_TEXTS = 400;
   private static final AtomicInteger JOBS = new AtomicInteger();
 
@@ -80,6 +81,7 @@ class DeadlinesTest {
 
   @AfterEach
   void dropModels() throws SQLException {
+    sql.run("ALTER USER admin RESET daily_model_cost");
     sql.run("DROP MODEL small; DROP MODEL IF EXISTS vectors; DROP GATEWAY " + gateway);
   }
 
@@ -209,6 +211,101 @@ class DeadlinesTest {
     } finally {
       sql.run("ALTER USER admin RESET daily_model_cost");
     }
+  }
+
+  @Test
+  void aDailyLimitWithRoomKeepsTheDiscount() throws SQLException {
+    limitTodayTo(0.05);
+    assertThat(run("1 hour", SUMMARIES)).isEmpty();
+    assertThat(stats().billByTier).containsOnlyKeys("batch");
+    assertBooksAgree();
+  }
+
+  @Test
+  void theBatchesAndLiveCallsOfTwoJobsKeepWithinOneDailyLimit() throws SQLException {
+    configure(Map.of("answer_tokens", 160));
+    limitTodayTo(0.03);
+    String others = "SELECT ai_summarize('other ' || id) FROM generate_series(1, 1000) AS id";
+    sql.run("SUBMIT JOB rival DEADLINE '1 hour' AS CREATE TABLE rival AS " + others);
+    submit("1 hour", others.replace("other", "own"));
+    assertFails(sql, "WAIT FOR JOB rival", "53400");
+    assertFails(sql, "WAIT FOR JOB " + job, "53400");
+    await().until(() -> stats().batches.filesLeft == 0);
+    assertThat(stats().billByTier.get("batch")).isGreaterThan(0.01);
+    assertThat(stats().bill).isLessThanOrEqualTo(0.03);
+  }
+
+  @Test
+  void liveCallsSpendOnlyWhatOpenBatchesLeaveOfADailyLimit() throws SQLException {
+    configure(Map.of("answer_tokens", 160, "batch_stall_every", 1, "share_done_at_cancel", 1));
+    limitTodayTo(0.03);
+    submit("1 hour", SUMMARIES);
+    await().until(() -> requestsAtProvider() > 0);
+    assertThatThrownBy(() -> sql.rows("SELECT ai_summarize('live ' || id) FROM tickets"))
+        .hasMessageContaining("open batches");
+    assertThat(stats().bill).isGreaterThan(0.01);
+    sql.run("CANCEL JOB " + job);
+    sql.run("DROP JOB " + job);
+    await()
+        .until(() -> sql.rows("SELECT 1 FROM system.batches WHERE job = '" + job + "'").isEmpty());
+    assertThat(sql.rows("SELECT ai_summarize('late ' || id) FROM tickets WHERE id <= 10"))
+        .as("the rest of their reserve is free again")
+        .hasSize(10);
+    assertThat(stats().bill).isLessThanOrEqualTo(0.03);
+  }
+
+  @Test
+  void aSmallBudgetMakesNoTinyBatches() throws SQLException {
+    sql.run("SET max_model_cost = 0.012");
+    assertThat(run("1 hour", SUMMARIES)).isEmpty();
+    assertThat(stats().batches.created).isBetween(1L, 10L);
+  }
+
+  @Test
+  void usageKeepsTheBatchesThatWereBilledJustBeforeAKill() throws Exception {
+    double before = sql.number(USAGE);
+    configure(Map.of("batch_stall_every", 2, "share_done_at_cancel", 0));
+    submitAndAwaitBatches();
+    await().until(() -> !column("batched_calls").equals("0"));
+    CLUSTER.nodes().kill();
+    CLUSTER.nodes().up();
+    sql = CLUSTER.connect();
+    sql.run("CANCEL JOB " + job);
+    await().until(() -> stats().batches.filesLeft == 0);
+    assertThat(sql.number(USAGE) - before).isCloseTo(stats().bill, within(1e-9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"down", "full"})
+  void batchesGoToADearerGatewayWhenTheCheapestCannotTakeThem(String fault) throws SQLException {
+    FakeModel cheap = FakeModel.start(Map.of("batch_queue_tokens", 1));
+    try (cheap) {
+      sql.run(
+          """
+          CREATE GATEWAY %1$s_cheap WITH (url = '%2$s', requests_per_second = 1000, batch = 'on', batch_poll = '50ms');
+          ALTER MODEL small ADD GATEWAY %1$s_cheap WITH (name = 'quill-west', input_price = 0.1)"""
+              .formatted(job, cheap.url()));
+      if (fault.equals("full")) {
+        assertThat(run("15 seconds", SUMMARIES)).isEmpty();
+        await().until(() -> cheap.client().stats().batches.filesLeft == 0);
+      }
+    }
+    if (fault.equals("down")) {
+      assertThat(run("15 seconds", SUMMARIES)).isEmpty();
+    }
+    assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+    assertBooksAgree();
+  }
+
+  @Test
+  void aJobSaysThatItWaitsForTheFlexTier() throws SQLException {
+    configure(Map.of("share_no_capacity", 1));
+    alter("flex = 'on', batch = 'off'");
+    submit("1 hour", SUMMARIES);
+    await().untilAsserted(() -> assertThat(column("waiting_for")).contains(gateway, "flex tier"));
+    configure(Map.of("share_no_capacity", 0));
+    sql.run("WAIT FOR JOB " + job);
+    assertThat(stats().billByTier).containsOnlyKeys("flex");
   }
 
   @Test
@@ -369,6 +466,12 @@ class DeadlinesTest {
     sql.run(
         "SUBMIT JOB %1$s DEADLINE '%2$s' AS CREATE TABLE %1$s AS %3$s"
             .formatted(job, deadline, query));
+  }
+
+  /** Beyond what has been spent so far. */
+  private void limitTodayTo(double more) throws SQLException {
+    double spent = sql.number(USAGE + " WHERE day = (now() AT TIME ZONE 'UTC')::date");
+    sql.run("ALTER USER admin SET daily_model_cost = " + (spent + more));
   }
 
   private void submitAndAwaitBatches() throws SQLException {

@@ -1,0 +1,8 @@
+# Z1149. Rows at a pool's stalled gateway wait for its timeout
+Status: open
+Found by: the author of the feature (a model)
+Test: `PoolTest.rowsThatAStalledGatewayHoldsMoveOnWithoutHedges`
+
+A gateway that stops answering is passed over after about 3 s. The requests that it took until then stay open until `timeout`, unless they are hedged, though other gateways have room.
+
+Hanging up on them would end the wait. But a gateway that is only slow bills them, and a pool must pay for no input more often than one gateway would. Hedges are the one allowance for that. No fix was tried.

@@ -1,0 +1,113 @@
+package dev.lanternfish.calls.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import dev.lanternfish.calls.request.RequestForm;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.Deferral;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.model.Route;
+import dev.lanternfish.gateway.Providers;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.store.InMemoryStore;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BatchFilesTest {
+  private static final Gateway GATEWAY =
+      new Gateway(
+          "main",
+          URI.create("http://127.0.0.1/v1"),
+          new Quota(100, 0, 0, 0),
+          null,
+          Gateway.DEFAULT_TIMEOUT,
+          Gateway.Http.AUTO,
+          null,
+          List.of(),
+          null);
+
+  private final InMemoryStore store = new InMemoryStore();
+  private final Model model =
+      new Model("small", GATEWAY, Model.Kind.CHAT, "quill", 1, 2, 0, 0, 8, Duration.ofDays(1), 1);
+  private final Prompt prompt =
+      Providers.create().prompt(model, ModelFunction.SUMMARIZE.question(List.of()));
+  private final Deferral.Survey survey =
+      new Deferral.Survey(
+          "id",
+          "jobs/",
+          Map.of(0, model.route()),
+          0,
+          100,
+          new ModelSettings.Budget(60, Long.MAX_VALUE, 1e9));
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aTextThatSeveralOwnersListedIsInOneRequest(int packRows) {
+    List<Listing> listings =
+        List.of(list(0, 700, packRows), list(301, 900, packRows), list(850, 1000, packRows));
+    assertThat(Listing.overlap(listings)).isTrue();
+    assertThat(Listing.overlap(listings.subList(0, 1))).isFalse();
+
+    BatchFile[] files = new RepeatRemoval(survey, Map.of(0, model), listings).run(store);
+
+    List<String> sent = new ArrayList<>();
+    for (BatchFile file : files) {
+      BatchLine.read(
+          store,
+          file,
+          (line, _) -> {
+            List<String> inBody =
+                Pattern.compile("ticket \\d+")
+                    .matcher(line.body())
+                    .results()
+                    .map(MatchResult::group)
+                    .toList();
+            assertThat(inBody).map(BatchFilesTest::keyOf).isEqualTo(line.keys());
+            sent.addAll(inBody);
+          });
+    }
+    assertThat(sent).hasSize(1000).doesNotHaveDuplicates();
+    assertThat(Stream.of(files).mapToInt(BatchFile::inputs).sum()).isEqualTo(1000);
+  }
+
+  @Test
+  void aLineNamesTheModelAsItsGatewayDoes() {
+    List<byte[]> texts = List.of("a \"quill\"".getBytes(UTF_8));
+    Model west = model.via(new Route(GATEWAY, "quill-west", model.prices(), false));
+    BatchLine line = BatchLine.of(prompt, List.of(keyOf("")), texts);
+    assertThat(line.bodyFor(west))
+        .asString(UTF_8)
+        .isEqualTo(line.body().replace(":\"quill\"", ":\"quill-west\""))
+        .contains("quill-west");
+  }
+
+  private Listing list(int from, int to, int packRows) {
+    var owner = new Shortfall(store, survey, Runnable::run);
+    for (int i = from; i < to; i++) {
+      String text = "ticket " + i;
+      owner.add(
+          0, new RequestForm(prompt, packRows, 10_000, true), keyOf(text), text.getBytes(UTF_8));
+    }
+    return owner.finish().join();
+  }
+
+  private static CallKey keyOf(String text) {
+    return CallKey.read(ByteBuffer.wrap(Hashing.sha256().hashString(text, UTF_8).asBytes()));
+  }
+}
