@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * in advance: each takes the next one when it has a permit, so their quotas add up whatever their
  * limits and latencies.
  */
-final class RouteChoice implements RouteQueue.Siblings {
+final class RouteChoice implements Siblings<RouteQueue> {
   private static final Logger LOG = LoggerFactory.getLogger(RouteChoice.class);
 
   /** Permits are paced, so a call waits this long for a cheaper route that is out of them. */

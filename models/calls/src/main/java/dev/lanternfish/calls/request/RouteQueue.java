@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableList;
@@ -14,7 +13,6 @@ import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Outcome;
@@ -22,7 +20,6 @@ import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,54 +27,21 @@ import org.jspecify.annotations.Nullable;
  * One call site's requests through one gateway of its model's pool. A call that it has sent stays
  * with it for retries, so a row's failures are compared only with that gateway's other replies.
  */
-final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, Call.Way {
-  /** How long a request that is not full waits for more inputs. */
-  private static final long GROUP_LINGER = MILLISECONDS.toNanos(20);
-
-  /** How long an open request may take to prove that the model works, at least. */
-  private static final long PROOF_PATIENCE = SECONDS.toNanos(1);
-
+final class RouteQueue
+    implements Source,
+        CallGroup.Listener,
+        Replies.Listener,
+        Call.Way,
+        ProbeTiming.Route,
+        RowChoice.Route {
   /** The gap between requests that only find out whether the gateway is back. */
   private static final long SLOW_PACE = SECONDS.toNanos(1);
-
-  private static final long CACHE_PATIENCE = SECONDS.toNanos(5);
-  private static final int MOST_SECOND_LOOKS_AT_ONCE = 64;
-
-  private static final Result.Failure OVER_THE_TOKEN_LIMIT =
-      new Result.Failure(
-          Answer.Reason.INPUT_TOO_LONG, "the input is longer than the gateway's tokens_per_minute");
 
   enum Role {
     MAIN,
     FALLBACK,
     /** It has left the pool, and only awaits its open requests. */
     DROPPED
-  }
-
-  /** All the routes of its site. */
-  interface Siblings {
-    /** Whether no cheaper route has room for a call that has waited so long. */
-    boolean isCheapestWithRoom(RouteQueue route, long waited, long now);
-
-    boolean mayHedge(RouteQueue route, Call call, long now);
-
-    boolean anyRowsWait();
-
-    boolean anotherWorks(RouteQueue route, long now);
-
-    /** Whether another works, and is not known to fail probes in the replies that it bills. */
-    boolean anotherMayAnswer(RouteQueue route, long now);
-
-    boolean anyHasAnsweredProbe();
-
-    /** Whether rows wait to learn if any route can answer the probe that theirs has failed. */
-    boolean anyAwaitsSecondOpinion();
-
-    /** Gives a call that is too long for a route to one that has yet to try it, if there is any. */
-    boolean passOn(Call call, RouteQueue from);
-
-    /** Whether so many tokens pass every route's limit for a minute. */
-    boolean isOverEveryLimit(long tokens);
   }
 
   final Model model;
@@ -91,7 +55,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
   double price;
 
   private final SharedSite site;
-  private final Siblings siblings;
+  private final Siblings<RouteQueue> siblings;
   private final Sender sender;
   private final RemoteModel remote;
   private final RemoteModel.Habits habits;
@@ -102,12 +66,12 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
   private final FailureAttribution attribution;
   private final CheckedPacks packs;
   private final Packer packer;
+  private final ProbeTiming<RouteQueue> probeTiming;
+  private final RowChoice<RouteQueue> rows;
   private final Replies replies;
   private final FlexBackoff flexBackoff = new FlexBackoff();
   private long lastSentAt = Long.MIN_VALUE / 2;
-  private long firstSentAt;
-  private int openProbes;
-  private long lastProbeAt = Long.MIN_VALUE / 2;
+
   private boolean flexIsOver;
 
   /**
@@ -115,7 +79,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
    */
   RouteQueue(
       SharedSite site,
-      Siblings siblings,
+      Siblings<RouteQueue> siblings,
       Model model,
       Sender sender,
       RemoteModel remote,
@@ -135,6 +99,11 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
     packer = new Packer(model, remote, tokens, packs, site.account(), sender, this);
     probes = new Probes(model, remote, packer, site.loop().random());
     billedFailures = new BilledFailures(site.failedRows());
+    probeTiming =
+        new ProbeTiming<>(
+            this, siblings, open, monitor, attribution, billedFailures, habits, site.standing());
+    rows =
+        new RowChoice<>(this, siblings, open, site, calls, packer, packs, tokens, monitor, sender);
     replies =
         new Replies(
             site.tally(),
@@ -320,20 +289,24 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
     call.prompt = promptOf(call);
   }
 
-  private Prompt promptOf(Call call) {
+  @Override
+  public Prompt promptOf(Call call) {
     return call.prompt.model() == model ? call.prompt : probes.promptOf(call.prompt.question());
   }
 
-  private int backlog() {
+  @Override
+  public int backlog() {
     return calls.queued.size() + (inUse ? site.calls().queued.size() : 0);
   }
 
-  boolean rowsWait() {
+  @Override
+  public boolean rowsWait() {
     return calls.anyWaiting() || (inUse && site.calls().anyWaiting());
   }
 
   /** Its own retries, or else the shared calls if it may take the first. */
-  private Chain<Call> nextQueue(long now) {
+  @Override
+  public Chain<Call> nextQueue(long now) {
     Chain<Call> shared = site.calls().queued;
     return inUse
             && calls.queued.isEmpty()
@@ -344,7 +317,8 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
   }
 
   /** Whether it is down, and the site's rows wait at other routes, which may be down too. */
-  private boolean couldRelieveAnother(long now) {
+  @Override
+  public boolean couldRelieveAnother(long now) {
     return role != Role.DROPPED
         && now - lastSentAt >= SLOW_PACE
         && !(inUse && rowsWait())
@@ -353,132 +327,12 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
   }
 
   boolean isProbeDue(long now) {
-    return isProbeDueForErrors(now) || isProbeDueForBilledFailures(now);
+    return probeTiming.isDue(now);
   }
 
-  private boolean isProbeDueForBilledFailures(long now) {
-    return inUse
-        && (billedFailures.needsProbe(habits.usualNanos(), now)
-            || (!billedFailures.failsProbes() && siblings.anyAwaitsSecondOpinion()))
-        && now - lastProbeAt > proofPatience()
-        && monitor.breaker.mayProbe(now);
-  }
-
-  private long proofPatience() {
-    return Math.max(PROOF_PATIENCE, 2 * habits.usualNanos()) << Math.min(openProbes, 5);
-  }
-
-  /** A probe goes when no row can show that the model works, and none that is open soon will. */
-  private boolean isProbeDueForErrors(long now) {
-    Evidence.Suspect suspect = attribution.awaitingProof();
-    boolean proof =
-        attribution.needsControl(now) && (nextQueue(now).isEmpty() || monitor.isTooHeavy());
-    boolean forOwnRows =
-        inUse
-            && (proof
-                || site.standing().awaitsValue()
-                || (rowsWait() && (monitor.breaker.isOpen() || monitor.isThrottled(now))));
-    if (!(forOwnRows || couldRelieveAnother(now)) || !monitor.breaker.mayProbe(now)) {
-      return false;
-    }
-    long since = suspect == null ? Long.MIN_VALUE : suspect.failedAt() + Evidence.PERIOD;
-    if (open.isEmpty() || now < since) {
-      return now >= since;
-    }
-    CallGroup last = open.getLast();
-    boolean mayProve = last.sentAt >= since && (last.isProbe() || proof);
-    return !mayProve || now - last.sentAt > proofPatience();
-  }
-
-  private @Nullable CallGroup nextUnbought(long now, long heaviest) {
-    for (int tries = 0; tries < MOST_SECOND_LOOKS_AT_ONCE; tries++) {
-      CallGroup group = nextRows(now, heaviest);
-      if (group == null || group.calls.stream().noneMatch(RouteQueue::needsSecondLook)) {
-        return group;
-      }
-      for (Call call : group.calls) {
-        if (needsSecondLook(call)) {
-          site.calls().move(call, Call.State.NEW);
-          call.lookingAgain = true;
-          call.lookUpAgain();
-        }
-      }
-    }
-    return null;
-  }
-
-  private static boolean needsSecondLook(Call call) {
-    return call.isOvertaken() && call.state == Call.State.QUEUED;
-  }
-
-  private @Nullable CallGroup nextRows(long now, long heaviest) {
-    SequencedSet<Call> due = site.stragglers().due;
-    if (!due.isEmpty()
-        && site.stragglers().hasHedgeLeft()
-        && siblings.mayHedge(this, due.getFirst(), now)) {
-      CallGroup hedge =
-          packer.pack(due, due.size(), promptOf(due.getFirst()), SiteTally.Purpose.HEDGE, heaviest);
-      if (sender.weight(hedge.load()) <= heaviest) {
-        return hedge;
-      }
-    }
-    Chain<Call> queue = nextQueue(now);
-    if (queue.isEmpty()) {
-      monitor.fits();
-      return null;
-    }
-    Call first = queue.getFirst();
-    if (backlog() < groupLimit() && first.askedIn == null && now - first.queuedAt < GROUP_LINGER) {
-      return null;
-    }
-    if (packs.holdsBack(first, calls.sent.size() + site.calls().sent.size(), backlog())
-        || awaitsPromptCache(first, now)) {
-      return null;
-    }
-    CallGroup group =
-        packer.pack(
-            Iterables.concat(calls.queued, site.calls().queued),
-            backlog(),
-            promptOf(first),
-            purposeOf(first),
-            heaviest);
-    long weight = sender.weight(group.load());
-    if (weight <= heaviest) {
-      monitor.fits();
-      return group;
-    }
-    if (!siblings.passOn(first, this)) {
-      holdOrFail(first, group.load().nominalInput(), weight, now);
-    }
-    return null;
-  }
-
-  /** Requests that leave before the first reply would each pay to write the provider's cache. */
-  private boolean awaitsPromptCache(Call next, long now) {
-    return !tokens.hasSamples()
-        && !open.isEmpty()
-        && now - firstSentAt < CACHE_PATIENCE
-        && promptOf(next).gainsFromCache();
-  }
-
-  /** A row fails if its text alone passes a minute's tokens, and the site's others have answers. */
-  private void holdOrFail(Call call, long textTokens, long weight, long now) {
-    if (siblings.isOverEveryLimit(textTokens) && site.failedRows().othersHaveValues()) {
-      site.noteAsked(call, now);
-      site.failedRows().fail(call, OVER_THE_TOKEN_LIMIT);
-    } else {
-      monitor.tooHeavy(weight);
-      site.calls().move(call, Call.State.QUEUED);
-    }
-  }
-
-  private SiteTally.Purpose purposeOf(Call first) {
-    if (first.askedIn == null) {
-      return SiteTally.Purpose.FIRST;
-    }
-    return first.replacing && tally().hedgesLeft() > 0
-        ? SiteTally.Purpose.HEDGE
-        : SiteTally.Purpose.RETRY;
+  @Override
+  public boolean isInUse() {
+    return inUse;
   }
 
   @Override
@@ -521,8 +375,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
     boolean paused =
         !inUse || monitor.breaker.isOpen() || tally().isInDoubt() || !site.host().mayBuy();
     boolean flex = usesFlex();
-    CallGroup group =
-        paused || (flex && flexBackoff.holds(now)) ? null : nextUnbought(now, heaviest);
+    CallGroup group = paused || (flex && flexBackoff.holds(now)) ? null : rows.next(now, heaviest);
     if (group != null) {
       group.flex = flex;
     }
@@ -572,7 +425,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
     group.leaves(
         monitor.breaker.send(), evidence.periodOf(now), site.standing().run.periodOf(now), silence);
     open.add(group);
-    firstSentAt = group.number == 1 ? now : firstSentAt;
+    rows.sent(group, now);
     lastSentAt = now;
     if (group.flex) {
       flexBackoff.sent(now);
@@ -581,7 +434,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
     }
     silence.sent(now);
     attribution.sent(group, now);
-    openProbes += group.isProbe() ? 1 : 0;
+    probeTiming.sent(group, now);
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
       if (call.state == Call.State.SENT) {
@@ -646,7 +499,7 @@ final class RouteQueue implements Source, CallGroup.Listener, Replies.Listener, 
   private void closeOut(CallGroup group, boolean answered, boolean won) {
     open.unlink(group);
     group.silence().ended(group.sentAt, answered);
-    openProbes -= group.isProbe() ? 1 : 0;
+    probeTiming.ended(group);
     if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {
       tally().hedgeEnded(won);
     }

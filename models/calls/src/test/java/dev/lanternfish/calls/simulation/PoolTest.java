@@ -269,6 +269,17 @@ class PoolTest extends Simulated {
     assertThat(spare.arrivals.size() - before).isLessThan(20);
   }
 
+  @Test
+  void aRefusedRowCostsOneProbe() {
+    pooled(world.query(List.of("REFUSED"))).finish().assertRight();
+
+    assertThat(
+            Stream.concat(gateway.arrivals.stream(), spare.arrivals.stream())
+                .filter(Service.Arrival::isProbe)
+                .count())
+        .isOne();
+  }
+
   private static Run pooled(Run run) {
     run.gateways = List.of("main", "spare");
     run.window = 6000;
