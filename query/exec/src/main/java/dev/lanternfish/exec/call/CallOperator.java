@@ -185,11 +185,22 @@ final class CallOperator implements Operator {
     outputRows += page == null ? 0 : page.getPositionCount();
     working = page == null && (judgeAnswered() | startRows());
     memory.forceResize(heldBytes());
+    if (hasAskedAll()) {
+      inbox.noteAllAsked();
+    }
     boolean mayAsk = input != null || backlogs.haveParked() || limitWindow != null;
     if (waitingRows > 0 && (mayAsk || waitsForQuota)) {
       inbox.wakeSoon();
     }
     return page;
+  }
+
+  /** Whether every row has started, and no answer can lead to another call or spare one. */
+  private boolean hasAskedAll() {
+    return (startedRows >= node.limit() || (inputEnded && input == null))
+        && gate == null
+        && node.steps().size() == 1
+        && node.steps().getFirst().keep() == null;
   }
 
   private void noteWaitForQuota(boolean waits) {

@@ -50,6 +50,17 @@ final class Inbox {
   private boolean pausing;
   private boolean hasPaused;
 
+  /** Whether no further call waits for an answer, so that only the last one is urgent. */
+  private boolean allAsked;
+
+  /**
+   * From now on, rows are due after a pause or with the last answer. Each row that leaves alone
+   * wakes a driver and a session, and is a packet of its own. See journal/coordinator-cost.md.
+   */
+  synchronized void noteAllAsked() {
+    allAsked = true;
+  }
+
   /** Rows are about to make so many calls, and each knows how many are its own. */
   synchronized void expect(int calls) {
     openCalls += calls;
@@ -81,7 +92,7 @@ final class Inbox {
     if (due) {
       return false;
     }
-    due = openCalls < BUSY_CALLS || untaken >= openCalls / CALLS_PER_WAITING_ROW;
+    due = allAsked ? openCalls == 0 : openCalls < BUSY_CALLS || untaken >= openCalls / CALLS_PER_WAITING_ROW;
     if (!due) {
       pause();
     }
@@ -152,7 +163,7 @@ final class Inbox {
    * in, the end of their pause does for that too.
    */
   synchronized void wakeSoon() {
-    if (hasPaused && openCalls >= BUSY_CALLS) {
+    if (allAsked || (hasPaused && openCalls >= BUSY_CALLS)) {
       pause();
     } else if (ticking.compareAndSet(false, true)) {
       AFTER_A_TICK.execute(
