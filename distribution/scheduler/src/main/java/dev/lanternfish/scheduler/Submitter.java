@@ -7,7 +7,7 @@ import java.util.Optional;
 /** The session or job for which a plan runs. */
 @FunctionalInterface
 public interface Submitter {
-  /** Asked at each renewal of the lease. While it is false, the calls pause. Must not block. */
+  /** Asked at each renewal of a job's lease. While it is false, the calls pause. Must not block. */
   boolean isFresh();
 
   default boolean isAdministrator() {

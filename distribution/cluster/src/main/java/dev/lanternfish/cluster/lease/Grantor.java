@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.lease;
 
+import java.util.HashSet;
 import dev.lanternfish.cluster.StatementLeases.Grant;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message.StatementEnded;
@@ -31,6 +32,11 @@ final class Grantor {
   private static final long CATCHING_UP = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Environment environment;
+
+  /** The holders that were told of an end since the last tick. Further ends wait for the next. */
+  private final Set<Peer> told = new HashSet<>();
+
+  private final Set<Peer> toTell = new LinkedHashSet<>();
   private final Map<String, Running> running = new HashMap<>();
   private final Map<String, BooleanSupplier> conditions = new LinkedHashMap<>();
   private final String[] ends = new String[ENDS_KEPT];
@@ -50,8 +56,23 @@ final class Grantor {
     return statement;
   }
 
+  void tick() {
+    noteAwake();
+    told.clear();
+    List.copyOf(toTell).forEach(this::tellOfEnd);
+    toTell.clear();
+  }
+
+  private void tellOfEnd(Peer holder) {
+    if (told.add(holder)) {
+      environment.send(holder, new StatementEnded());
+    } else {
+      toTell.add(holder);
+    }
+  }
+
   /** Notes that this node runs, and returns whether it has only just come out of a stall. */
-  boolean tick() {
+  private boolean noteAwake() {
     long now = environment.now();
     if (now - awakeAt >= STALL) {
       caughtUpAt = now + CATCHING_UP;
@@ -61,7 +82,8 @@ final class Grantor {
   }
 
   void onQuery(Peer holder, StatementsQuery query) {
-    boolean catchingUp = tick();
+    boolean catchingUp = noteAwake();
+    toTell.remove(holder);
     List<String> ended = new ArrayList<>();
     List<String> confirmed = new ArrayList<>();
     Map<String, BooleanSupplier> toCheck;

@@ -114,7 +114,8 @@ final class ScheduledStatement {
     splitCount = groups.stream().mapToInt(SplitGroup::size).sum();
     fewRows = Reserves.returnsFewRows(this);
     if (usesWorkers() || callsModels()) {
-      StatementLeases.Grant grant = node.cluster().leases().grant(context.id(), submitter::isFresh);
+      StatementLeases leases = node.cluster().leases();
+      StatementLeases.Grant grant = workload().job() ? leases.grant(context.id(), submitter::isFresh) : leases.grant(context.id());
       cancelled.thenRun(grant::close);
     }
     if (callsModels()) {
