@@ -17,6 +17,11 @@ public interface ObjectStore extends AutoCloseable {
   /** The name by which other programs find a key. */
   String uri(String key);
 
+  /** Whether each request crosses a network. */
+  default boolean isRemote() {
+    return uri("").startsWith("s3://");
+  }
+
   /** Whether this is the store whose {@code uri("")} once gave the location. */
   default boolean isAt(String location) {
     return uri("").equals(location);

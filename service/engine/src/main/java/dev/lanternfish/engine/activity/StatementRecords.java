@@ -30,7 +30,7 @@ final class StatementRecords {
         .with(Field.CLIENT, origin.client())
         .with(Field.QUERY_ID, query.id())
         .with(Field.SQL, query.sql())
-        .with(Field.RELATIONS, sorted(needs.stream().flatMap(StatementRecords::relations)))
+        .with(Field.RELATIONS, relations(needs))
         .with(Field.MODELS, sorted(query.sites().stream().map(QueryInfo.SiteUsage::model)))
         .with(Field.STATE, query.state())
         .with(Field.ERROR_CODE, failure == null ? null : failure.state().code())
@@ -67,16 +67,24 @@ final class StatementRecords {
 
   /** The needs count too, since the planner can answer from a table's statistics alone. */
   static boolean readsTable(PlannedQuery plan, Set<RequiredPrivilege> needs) {
-    return needs.stream().anyMatch(StatementRecords::readsRows)
+    return readsRows(needs)
         || plan.plan().fragments().stream()
             .flatMap(fragment -> fragment.scan().stream())
             .anyMatch(scan -> !(scan.source() instanceof ScanSource.Coordinator));
+  }
+
+  static boolean readsRows(Set<RequiredPrivilege> needs) {
+    return needs.stream().anyMatch(StatementRecords::readsRows);
   }
 
   private static boolean readsRows(RequiredPrivilege need) {
     return need instanceof RequiredPrivilege.InView inView
         ? readsRows(inView.need())
         : need instanceof RequiredPrivilege.OnRelation on && on.readsRows();
+  }
+
+  static List<String> relations(Set<RequiredPrivilege> needs) {
+    return sorted(needs.stream().flatMap(StatementRecords::relations));
   }
 
   private static Stream<String> relations(RequiredPrivilege need) {

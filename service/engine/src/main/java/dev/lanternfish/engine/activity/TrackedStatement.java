@@ -83,7 +83,7 @@ public final class TrackedStatement {
   private volatile long rows;
   private volatile boolean acted;
   private volatile CompletableFuture<Boolean> recordKept = CompletableFuture.completedFuture(true);
-  private volatile @Nullable Supplier<CompletableFuture<?>> recordStart;
+  private volatile @Nullable StartRecord recordStart;
   private volatile @Nullable CompletableFuture<?> startRecord;
   private volatile @Nullable String waitingFor;
   private volatile @Nullable Workload workload;
@@ -192,9 +192,16 @@ public final class TrackedStatement {
     recordKept = write.handle((_, error) -> error == null);
   }
 
-  /** Takes the action that stores a start record, once the statement begins to read a table. */
-  void onFirstRead(Supplier<CompletableFuture<?>> action) {
-    recordStart = action;
+  /** Takes the record to store once the statement begins to read a table. */
+  void onFirstRead(StartRecord record) {
+    recordStart = record;
+  }
+
+  /** Begins to store the start record, if a statement with these needs reads a table. */
+  public void expectNeeds(Set<RequiredPrivilege> expected) {
+    if (recordStart instanceof StartRecord record && StatementRecords.readsRows(expected)) {
+      var _ = record.store(expected);
+    }
   }
 
   /** Must return before anything that the statement has read is used. */
@@ -299,10 +306,9 @@ public final class TrackedStatement {
       execution.setHeld(heldFor != null);
     }
     waitingFor = null;
-    Supplier<CompletableFuture<?>> action = recordStart;
-    if (action != null && StatementRecords.readsTable(plan, needs)) {
+    if (recordStart instanceof StartRecord record && StatementRecords.readsTable(plan, needs)) {
       recordStart = null;
-      startRecord = action.get();
+      startRecord = record.store(needs());
     }
     if (cancelled.isDone()) {
       execution.cancel(cancelled.join());

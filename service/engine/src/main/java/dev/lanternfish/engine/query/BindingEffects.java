@@ -45,6 +45,10 @@ final class BindingEffects {
     return acting;
   }
 
+  boolean hasActions() {
+    return hasActions;
+  }
+
   /** Notes that another user's view or function reads a table as the current user sees it. */
   void showToForeign(RelationEntry definition, QualifiedName builtIn) {
     foreignSight =

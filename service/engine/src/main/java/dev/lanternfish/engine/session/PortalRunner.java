@@ -225,11 +225,11 @@ final class PortalRunner {
       Session.Signature signature =
           persist(
               tracked,
-              () ->
-                  dispatcher.describe(
-                      start(tracked, statement, List.of(), new ResolvedNameLog()),
-                      statement,
-                      declaredTypes));
+              () -> {
+                StatementScope scope = start(tracked, statement, List.of(), new ResolvedNameLog());
+                transaction.snapshot().preview(scope, statement, (binder, query) -> binder.describe(query, declaredTypes));
+                return dispatcher.describe(scope, statement, declaredTypes);
+              });
       checkNotStopped();
       return signature;
     } catch (SqlException e) {
@@ -468,6 +468,7 @@ final class PortalRunner {
   private Result open(Portal portal, Statement statement, ResolvedNameLog names, long maxRows) {
     StatementScope scope =
         start(requireNonNull(portal.tracked()), statement, portal.parameters(), names);
+    transaction.snapshot().preview(scope, statement, (binder, query) -> binder.bind(query, portal.parameters()));
     Result result = dispatcher.run(scope, statement, maxRows);
     if (result instanceof Result.Rows rows) {
       if (portal.shape().filter(told -> !sameColumns(told.columns(), rows.columns())).isPresent()) {

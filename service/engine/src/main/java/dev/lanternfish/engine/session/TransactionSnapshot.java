@@ -1,5 +1,11 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.sql.bind.Binder;
+import java.util.function.BiConsumer;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.QueryPreview;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Setting;
@@ -82,6 +88,26 @@ final class TransactionSnapshot {
 
   private boolean keepsSnapshot() {
     return settings.get().get(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
+  }
+
+  /**
+   * Spares a query a round trip to S3. One that uses nothing of the catalog does not read it, and
+   * for one that reads tables the audit's write runs beside that read.
+   */
+  void preview(StatementScope scope, Statement statement, BiConsumer<Binder, DataStatement.Query> bind) {
+    if (!(statement instanceof DataStatement.Query query)
+        || !services.storage().store().isRemote()
+        || (work != null && work.hasChanges())) {
+      return;
+    }
+    QueryPreview preview = QueryPreview.of(scope, query, bind);
+    // Under repeatable read, any first query fixes what the transaction sees.
+    if (!preview.usesCatalog() && !keepsSnapshot()) {
+      skipStoreIf(() -> true);
+      session.checkSession(new CatalogView(services.catalog().cached()));
+    } else if (!preview.callsModels()) {
+      scope.tracked().expectNeeds(preview.needs());
+    }
   }
 
   /** Lets the statement do without the store, if it passes a test on the catalog as last read. */
