@@ -50,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 final class EngineSession implements Session, Caller, TransactionBlock.Host {
   private final Services services;
   private final Login login;
+  private final UserTurns.Line turns;
+  private final Cancels cancels;
   private final Instant connected = Instant.now();
   private final Idleness idleness = new Idleness(this::terminate);
   private final TemporaryTables temporaries;
@@ -69,12 +71,15 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
       Services services,
       Jobs jobs,
       Login login,
+      UserTurns.Line turns,
       SessionSettings settings,
       CancelKey key,
       Client client,
       Runnable onClose) {
     this.services = services;
     this.login = login;
+    this.turns = turns;
+    cancels = new Cancels(client);
     temporaries = new TemporaryTables(key.processId());
     this.key = key;
     this.client = client;
@@ -82,7 +87,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     transaction = new TransactionBlock(services, this, login.user(), settings);
     runningScript = SessionMemory.OF_THIS_NODE.charge(login.user());
     dispatcher = new Dispatcher(new SessionCommands(this, transaction), transaction, jobs, client);
-    runner = new PortalRunner(this, transaction, services.tracker(), client, dispatcher);
+    runner = new PortalRunner(this, transaction, services.tracker(), client, dispatcher, cancels);
     statements =
         new Registry<>(
             "prepared statement",
@@ -233,7 +238,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void requestAnswered() {
-    runner.requestAnswered();
+    cancels.requestAnswered();
     // Some drivers prepare with a Flush and no Sync, and then idle.
     if (transaction.hasOnlyDescribed() && portals.values().allMatch(Portal::isHeld)) {
       transaction.rollBack();
@@ -250,7 +255,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   private void requestBegun() {
     idleness.end();
-    runner.requestBegun();
+    boolean isNew = !cancels.hasRequest();
+    cancels.requestBegun();
+    if (isNew) {
+ turns.awaitTurn();
+ }
   }
 
   @Override
@@ -260,14 +269,14 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void abandon() {
-    runner.abandon(
+    cancels.abandon(
         new SqlException(
             SqlState.QUERY_CANCELED, "canceling statement because its connection closed"));
   }
 
   /** Stops what runs, tells the client why, and drops it. Any thread may call this. */
   void terminate(SqlException reason) {
-    runner.abandon(reason);
+    cancels.abandon(reason);
     client.disconnect(reason);
   }
 
@@ -375,17 +384,20 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void checkNotStopped() {
-    runner.checkNotStopped();
+    cancels.checkNotStopped();
   }
 
   @Override
   public CatalogSnapshot newestCatalog() {
-    return unlessCancelled(services.catalog()::snapshot);
+    CatalogSnapshot newest = unlessCancelled(services.catalog()::snapshot);
+    // All the statements that shared this read wake together.
+    turns.awaitTurn();
+    return newest;
   }
 
   @Override
   public <T> T unlessCancelled(Supplier<T> step) {
-    return runner.await(CompletableFuture.supplyAsync(step, Thread::startVirtualThread));
+    return cancels.await(CompletableFuture.supplyAsync(step, Thread::startVirtualThread));
   }
 
   @Override
@@ -492,6 +504,10 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   UncommittedWrites writes() {
     return transaction.writes();
   }
+
+  Cancels cancels() {
+ return cancels;
+ }
 
   PortalRunner runner() {
     return runner;

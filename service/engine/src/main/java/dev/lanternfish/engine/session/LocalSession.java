@@ -63,7 +63,7 @@ public final class LocalSession implements AutoCloseable {
    */
   public synchronized CompletableFuture<Outcome> run(String sql, int maxRows) {
     // Here, so that a cancel which follows at once finds the request.
-    session.runner().requestBegun();
+    session.cancels().requestBegun();
     return request(
         results ->
             session.query(
@@ -101,7 +101,7 @@ public final class LocalSession implements AutoCloseable {
   }
 
   public void cancel(SqlException reason) {
-    session.runner().cancel(reason);
+    session.cancels().cancel(reason);
   }
 
   public Session.Status status() {

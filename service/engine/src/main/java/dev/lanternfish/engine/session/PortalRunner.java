@@ -45,33 +45,23 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a session's portals, one at a time, and sends their results. */
+/** Runs a session's portals, one at a time, and keeps each one's record. */
 final class PortalRunner {
-  private static final long MAX_HELD_BYTES = 1 << 20;
-
   private final EngineSession session;
   private final TransactionBlock transaction;
   private final StatementTracker tracker;
   private final Client client;
   private final Dispatcher dispatcher;
+  private final Cancels cancels;
   private volatile boolean listing = true;
-  private volatile long requestNanos;
-  private volatile long answeredRequests;
-  private volatile @Nullable TrackedStatement current;
-  private volatile @Nullable SqlException abandoned;
-
-  /** While the client waits, this takes a cancel, even one that comes between two statements. */
-  private volatile @Nullable CompletableFuture<SqlException> request;
-
-  /** A cancel for a request that has begun to arrive, and is not yet read. */
-  private @Nullable SqlException earlyCancel;
 
   PortalRunner(
       EngineSession session,
       TransactionBlock transaction,
       StatementTracker tracker,
       Client client,
-      Dispatcher dispatcher) {
+      Dispatcher dispatcher, Cancels cancels) {
+ this.cancels = cancels;
     this.transaction = transaction;
     this.session = session;
     this.tracker = tracker;
@@ -96,10 +86,10 @@ final class PortalRunner {
     }
     TrackedStatement tracked =
         resumed ? requireNonNull(portal.tracked()) : begin(portal, statement);
-    current = tracked;
+    cancels.setCurrent(tracked);
     Optional<String> tag;
     try (var _ = new Watch(tracked, session.settings(), this::sendAtOnce)) {
-      checkNotStopped();
+      cancels.checkNotStopped();
       if (resumed) {
         session.checkMayResume(tracked);
       } else if (listing && !(statement instanceof TransactionStatement)) {
@@ -118,7 +108,7 @@ final class PortalRunner {
       fail(portal, e);
       throw e;
     } finally {
-      current = null;
+      cancels.setCurrent(null);
     }
     tag.ifPresentOrElse(client::complete, client::suspend);
   }
@@ -127,7 +117,7 @@ final class PortalRunner {
   void commitIfImplicit() {
     if (transaction.isOpen() && transaction.status() == Session.Status.IDLE) {
       var tracked = new TrackedStatement(session.user(), "");
-      current = tracked;
+      cancels.setCurrent(tracked);
       try {
         persist(
             tracked,
@@ -136,7 +126,7 @@ final class PortalRunner {
               return true;
             });
       } finally {
-        current = null;
+        cancels.setCurrent(null);
         tracker.end(tracked, null);
       }
     }
@@ -154,7 +144,7 @@ final class PortalRunner {
     Optional<String> tag =
         switch (result) {
           case Result.Command command -> Optional.of(command.tag());
-          case Result.Rows _ -> send(portal, tracked, maxRows, isLast);
+          case Result.Rows _ -> new RowSender(client, transaction).send(portal, tracked, maxRows, isLast);
         };
     transaction.snapshot().chargeHeldRows();
     if (tag.isPresent() && isLast.getAsBoolean()) {
@@ -199,7 +189,7 @@ final class PortalRunner {
     follow(tracked, told.statement(), Dispatcher.isListed(told.statement()));
     waiting.standFor(tracked);
     Future<?> timeout = tracked.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
-    current = tracked;
+    cancels.setCurrent(tracked);
     try {
       StatementScope scope = session.startStatement(tracked, told.parameters(), told.names());
       return ((Result.Command) dispatcher.run(scope, told.statement(), Long.MAX_VALUE)).tag();
@@ -208,7 +198,7 @@ final class PortalRunner {
       throw e;
     } finally {
       timeout.cancel(false);
-      current = waiting;
+      cancels.setCurrent(waiting);
       waiting.reportProgressOf(waiting::progress);
       tracker.end(tracked, null);
       told.spent().set(tracked.progress().calls());
@@ -220,7 +210,7 @@ final class PortalRunner {
     Statement statement = parsed.statement();
     var tracked = new TrackedStatement(session.user(), parsed.text());
     Future<?> timeout = tracked.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
-    current = tracked;
+    cancels.setCurrent(tracked);
     try {
       Session.Signature signature =
           persist(
@@ -230,7 +220,7 @@ final class PortalRunner {
                 transaction.snapshot().preview(scope, statement, (binder, query) -> binder.describe(query, declaredTypes));
                 return dispatcher.describe(scope, statement, declaredTypes);
               });
-      checkNotStopped();
+      cancels.checkNotStopped();
       return signature;
     } catch (SqlException e) {
       // It will never run, so this is its record.
@@ -239,7 +229,7 @@ final class PortalRunner {
       throw e;
     } finally {
       timeout.cancel(false);
-      current = null;
+      cancels.setCurrent(null);
       tracker.end(tracked, null);
     }
   }
@@ -272,7 +262,7 @@ final class PortalRunner {
   RowStream fetch(Portal portal, long count) {
     Cursor cursor = portal.cursor();
     TrackedStatement tracked = requireNonNull(portal.tracked());
-    requireNonNull(current).standFor(tracked);
+    cancels.current().standFor(tracked);
     session.checkMayResume(tracked);
     RowStream rows = cursor.take(count);
     return () -> {
@@ -294,7 +284,7 @@ final class PortalRunner {
   /** Stops whatever the portal still runs. */
   void end(Portal portal) {
     TrackedStatement tracked = portal.tracked();
-    if (tracked != null && tracker.end(tracked, abandoned) && abandoned == null) {
+    if (tracked != null && tracker.end(tracked, cancels.abandoned()) && cancels.abandoned() == null) {
       tracked.progress().remarks().forEach(session::notice);
       awaitRecord(tracked);
     }
@@ -309,18 +299,10 @@ final class PortalRunner {
     }
   }
 
-  /** Waits on behalf of the running statement. */
-  <T> T await(CompletableFuture<T> result) {
-    return requireNonNull(current).await(result);
-  }
-
-  /**
-   * Fails a request that has waited for the cluster for as long as it had run before. So a client
-   * with little to lose soon moves on, and a long statement outlasts a short cut.
-   */
+  /** See {@link Cancels#giveUpIfCutOffLonger}. */
   void giveUpIfCutOffLonger(long cutAtNanos, SqlException reason) {
-    if (listing && hasRequest() && System.nanoTime() - cutAtNanos > cutAtNanos - requestNanos) {
-      cancel(reason);
+    if (listing) {
+      cancels.giveUpIfCutOffLonger(cutAtNanos, reason);
     }
   }
 
@@ -340,89 +322,6 @@ final class PortalRunner {
 
   void stopListing() {
     listing = false;
-  }
-
-  synchronized void requestBegun() {
-    if (request == null) {
-      requestNanos = System.nanoTime();
-      request = earlyCancel == null ? new CompletableFuture<>() : completedFuture(earlyCancel);
-      earlyCancel = null;
-    }
-  }
-
-  synchronized void requestAnswered() {
-    if (request != null) {
-      request = null;
-      answeredRequests++;
-    }
-    dropEarlyCancelIfQuiet();
-  }
-
-  /**
-   * Cancels the request that has begun to arrive, even if it is not yet read. A cancel that finds
-   * the connection quiet came too late, and must spare the next request.
-   */
-  void cancelRequest(SqlException reason) {
-    long answeredBefore = answeredRequests;
-    if (!hasRequest() && client.isQuiet()) {
-      return;
-    }
-    synchronized (this) {
-      if (answeredRequests != answeredBefore) {
-        return;
-      }
-      if (hasRequest()) {
-        cancel(reason);
-      } else {
-        earlyCancel = reason;
-        dropEarlyCancelIfQuiet();
-      }
-    }
-  }
-
-  /** Its statement was skipped after an error, or refused before it began. */
-  private void dropEarlyCancelIfQuiet() {
-    if (earlyCancel != null && client.isQuiet()) {
-      earlyCancel = null;
-    }
-  }
-
-  boolean hasRequest() {
-    return request != null;
-  }
-
-  void cancel(SqlException reason) {
-    CompletableFuture<SqlException> waiting = request;
-    if (waiting != null) {
-      waiting.complete(reason);
-    }
-    TrackedStatement tracked = current;
-    if (tracked != null) {
-      tracked.cancel(reason);
-    }
-  }
-
-  /** Cancels this statement and every later one. */
-  void abandon(SqlException reason) {
-    if (abandoned == null) {
-      abandoned = reason;
-    }
-    cancel(reason);
-  }
-
-  void checkNotStopped() {
-    SqlException reason = abandoned;
-    if (reason != null) {
-      throw reason;
-    }
-    CompletableFuture<SqlException> waiting = request;
-    if (waiting != null && waiting.isDone()) {
-      throw waiting.join();
-    }
-    TrackedStatement tracked = current;
-    if (tracked != null) {
-      tracked.checkNotCancelled();
-    }
   }
 
   private TrackedStatement begin(Portal portal, Statement statement) {
@@ -489,53 +388,10 @@ final class PortalRunner {
     return List.of(column.name(), column.type().oid(), WireTypes.modifier(column.type()));
   }
 
-  /** Returns the tag, or nothing if the row limit was reached. */
-  private Optional<String> send(
-      Portal portal, TrackedStatement tracked, long maxRows, BooleanSupplier isLast) {
-    Cursor cursor = portal.cursor();
-    RowShape shape = portal.shape().orElseThrow();
-    ZoneId timeZone = session.timeZone();
-    RowStream rows = cursor.take(maxRows);
-    boolean returning = portal.statement() instanceof DataStatement.Changing;
-    if (returning) {
-      rows = afterCommit(rows, shape, isLast);
-    }
-    long sent = 0;
-    for (Page page = rows.next(); page != null; page = rows.next()) {
-      client.rows(shape, page, timeZone);
-      // The next page may be waiting for a model.
-      client.flush();
-      sent += page.getPositionCount();
-      tracked.countRows(returning ? 0 : page.getPositionCount());
-    }
-    return cursor.ended() ? Optional.of(cursor.rows().tag().formatted(sent)) : Optional.empty();
-  }
-
-  /**
-   * Holds back the rows of RETURNING, if they are few, so that a conflict can still be run again.
-   * The write is whole before its first row, so rows beyond the client's limit do not matter.
-   */
-  private RowStream afterCommit(RowStream rows, RowShape shape, BooleanSupplier isLast) {
-    Deque<Page> held = new ArrayDeque<>();
-    long bytes = 0;
-    while (bytes < MAX_HELD_BYTES && rows.next() instanceof Page page) {
-      held.add(page);
-      bytes += page.getSizeInBytes();
-    }
-    if (bytes < MAX_HELD_BYTES && isLast.getAsBoolean()) {
-      // A client takes an error to mean that nothing changed, so none may follow the commit.
-      client.checkRows(shape, held, session.timeZone());
-      transaction.commitIfImplicit();
-    } else {
-      transaction.rerun().giveUp();
-    }
-    return () -> held.isEmpty() ? rows.next() : held.remove();
-  }
-
   private void fail(Portal portal, Throwable failure) {
     portal.discardRows();
     TrackedStatement tracked = requireNonNull(portal.tracked());
-    if (tracker.end(tracked, SqlException.from(failure)) && abandoned == null) {
+    if (tracker.end(tracked, SqlException.from(failure)) && cancels.abandoned() == null) {
       awaitRecord(tracked);
     }
   }

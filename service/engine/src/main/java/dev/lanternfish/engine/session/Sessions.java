@@ -43,6 +43,7 @@ public final class Sessions {
       new Method<>("sessions.cancel", CancelKey.class, Boolean.class, Coordinators.TIMEOUT);
 
   private final Services services;
+  private final UserTurns turns = new UserTurns();
   private final Jobs jobs;
   private final Map<Integer, EngineSession> open = new ConcurrentHashMap<>();
 
@@ -101,7 +102,7 @@ public final class Sessions {
     int processId = RANDOM.nextInt(1, Integer.MAX_VALUE);
     var key = new CancelKey(processId, RANDOM.nextInt());
     var session =
-        new EngineSession(services, jobs, login, settings, key, client, () -> closed(processId));
+        new EngineSession(services, jobs, login, turns.of(login.user()), settings, key, client, () -> closed(processId));
     if (open.putIfAbsent(processId, session) != null || hasTemporaryRelations(processId)) {
       open.remove(processId, session);
       return create(user, startup, client);
@@ -213,7 +214,7 @@ public final class Sessions {
     if (session == null || !session.cancelKey().equals(key)) {
       return false;
     }
-    session.runner().cancelRequest(TrackedStatement.cancelledByUser());
+    session.cancels().cancelRequest(TrackedStatement.cancelledByUser());
     return true;
   }
 
@@ -227,7 +228,7 @@ public final class Sessions {
           new SqlException(
               SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
     } else {
-      session.runner().cancel(TrackedStatement.cancelledByUser());
+      session.cancels().cancel(TrackedStatement.cancelledByUser());
     }
     return true;
   }
