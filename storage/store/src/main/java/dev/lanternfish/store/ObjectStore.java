@@ -19,7 +19,7 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Whether each request crosses a network. */
   default boolean isRemote() {
-    return uri("").startsWith("s3://");
+    return false;
   }
 
   /** Whether this is the store whose {@code uri("")} once gave the location. */

@@ -69,6 +69,11 @@ public final class WatchedStore implements ObjectStore {
   }
 
   @Override
+  public boolean isRemote() {
+    return store.isRemote();
+  }
+
+  @Override
   public String uri(String key) {
     return store.uri(key);
   }

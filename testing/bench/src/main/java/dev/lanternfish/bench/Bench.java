@@ -4,6 +4,7 @@ import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.CallsBench;
+import dev.lanternfish.bench.job.CoordinatorBench;
 import dev.lanternfish.bench.job.EmbeddingsBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.job.NightBench;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Command;
       FeedBench.class,
       AnalystsBench.class,
       SharesBench.class,
+      CoordinatorBench.class,
       WaitingBench.class,
       SqlBench.class,
       EverydayBench.class,

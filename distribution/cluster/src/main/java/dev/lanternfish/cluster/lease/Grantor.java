@@ -1,6 +1,5 @@
 package dev.lanternfish.cluster.lease;
 
-import java.util.HashSet;
 import dev.lanternfish.cluster.StatementLeases.Grant;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message.StatementEnded;
@@ -9,6 +8,7 @@ import dev.lanternfish.cluster.protocol.Message.StatementsQuery;
 import dev.lanternfish.net.Peer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -124,8 +124,7 @@ final class Grantor {
     if (running.remove(statement.id, statement)) {
       conditions.remove(statement.id);
       ends[(int) (endCount++ % ENDS_KEPT)] = statement.id;
-      environment.execute(
-          () -> statement.holders.forEach(peer -> environment.send(peer, new StatementEnded())));
+      environment.execute(() -> statement.holders.forEach(this::tellOfEnd));
     }
   }
 

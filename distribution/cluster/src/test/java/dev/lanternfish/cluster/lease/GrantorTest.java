@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GrantorTest implements Environment {
@@ -29,6 +30,22 @@ class GrantorTest implements Environment {
     assertThat(withheldAt(3900)).containsExactly("q1");
     assertThat(withheldAt(4300)).containsExactly("q1");
     assertThat(withheldAt(4400)).isEmpty();
+  }
+
+  @Test
+  void aHolderHearsOfOneEndAtOnceAndOfTheRestAtTheNextTick() {
+    var grants = Stream.of("q1", "q2", "q3").map(id -> grantor.grant(id, null)).toList();
+    grantor.onQuery(
+        new Peer("worker", 1, "127.0.0.1", 0),
+        new StatementsQuery(now, 0, List.of("q1", "q2", "q3")));
+    sent.clear();
+
+    grants.forEach(grant -> grant.close());
+    assertThat(sent).hasSize(1);
+    grantor.tick();
+    assertThat(sent).hasSize(2);
+    grantor.tick();
+    assertThat(sent).hasSize(2).containsOnly(new Message.StatementEnded());
   }
 
   private List<String> withheldAt(long millis) {

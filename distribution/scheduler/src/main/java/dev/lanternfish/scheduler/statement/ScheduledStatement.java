@@ -115,7 +115,10 @@ final class ScheduledStatement {
     fewRows = Reserves.returnsFewRows(this);
     if (usesWorkers() || callsModels()) {
       StatementLeases leases = node.cluster().leases();
-      StatementLeases.Grant grant = workload().job() ? leases.grant(context.id(), submitter::isFresh) : leases.grant(context.id());
+      StatementLeases.Grant grant =
+          workload().job()
+              ? leases.grant(context.id(), submitter::isFresh)
+              : leases.grant(context.id());
       cancelled.thenRun(grant::close);
     }
     if (callsModels()) {

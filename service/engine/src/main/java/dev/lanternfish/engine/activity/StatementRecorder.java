@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.activity;
 
-import dev.lanternfish.catalog.RequiredPrivilege;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.activity.QueryInfo.State;
@@ -69,7 +69,8 @@ final class StatementRecorder {
                     tracked.info(coordinator, false).finished(), tracked.needs(), origin, userId));
     if (!tracked.isJob()) {
       audit.awaitRoom();
-      tracked.onFirstRead(new StartRecord(tracked, needs -> recordStart(tracked, needs, origin, userId, record)));
+      tracked.onFirstRead(
+          new StartRecord(tracked, needs -> recordStart(tracked, needs, origin, userId, record)));
     }
     return new Running(
         userId,
@@ -94,11 +95,14 @@ final class StatementRecorder {
    * If the store does not take it, only an administrator may read on, since they must mend that.
    */
   private CompletableFuture<?> recordStart(
-      TrackedStatement tracked, Set<RequiredPrivilege> needs, Origin origin, long userId, PendingRecord record) {
+      TrackedStatement tracked,
+      Set<RequiredPrivilege> needs,
+      Origin origin,
+      long userId,
+      PendingRecord record) {
     QueryInfo started = tracked.info(coordinator, false);
     CompletableFuture<?> write =
-        audit.keepStandIn(
-            record, StatementRecords.ofStart(started, needs, origin, userId));
+        audit.keepStandIn(record, StatementRecords.ofStart(started, needs, origin, userId));
     tracked.recordIsKeptBy(write);
     if (Principal.of(new CatalogView(catalog.cached()), tracked.user()).administrator()) {
       return write

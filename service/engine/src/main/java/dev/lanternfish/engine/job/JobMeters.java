@@ -16,16 +16,18 @@ import java.util.Objects;
 /** Metrics of jobs. They need no login, so a job goes by its query id and not by its name. */
 public final class JobMeters {
   /** A job's figures, and since when they have stood. */
-  private record Mark(Progress progress, long sinceNanos) {
+  record Mark(Progress progress, long sinceNanos) {
     /**
-     * The probes of a job that waits are calls too, but no advance. A wait for batches, or for a place in its resource group, is no stall.
+     * The probes of a job that waits are calls too, but no advance. A wait for batches, or for a
+     * place in its resource group, is no stall.
      */
     Mark then(Progress latest, long now) {
       JobClock.Cause cause = JobClock.Cause.of(latest.waitingFor(), Bottleneck.NO_CALLS);
       boolean advanced =
           latest.fraction() > progress.fraction()
               || latest.rowsDone() > progress.rowsDone()
-              || cause == JobClock.Cause.BATCHES || cause == JobClock.Cause.QUEUE
+              || cause == JobClock.Cause.BATCHES
+              || cause == JobClock.Cause.QUEUE
               || (latest.waitingFor() == null && !latest.calls().equals(progress.calls()));
       return new Mark(latest, advanced ? now : sinceNanos);
     }

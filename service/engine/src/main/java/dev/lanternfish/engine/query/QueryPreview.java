@@ -1,23 +1,20 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.activity.TrackedStatement;
-import dev.lanternfish.sql.statement.DataStatement;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import dev.lanternfish.catalog.RequiredPrivilege;
-import dev.lanternfish.sql.bind.Binder;
 import dev.lanternfish.catalog.CatalogView;
-import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.scheduler.Submitter;
+import dev.lanternfish.sql.bind.Binder;
+import dev.lanternfish.sql.statement.DataStatement;
 import java.time.Instant;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +29,10 @@ public record QueryPreview(boolean usesCatalog, Set<RequiredPrivilege> needs) {
 
   private static final QueryPreview UNKNOWN = new QueryPreview(true, Set.of());
 
-  public static QueryPreview of(StatementScope statement, DataStatement.Query query, BiConsumer<Binder, DataStatement.Query> bind) {
+  public static QueryPreview of(
+      StatementScope statement,
+      DataStatement.Query query,
+      BiConsumer<Binder, DataStatement.Query> bind) {
     if (query.sql().length() > MAX_LENGTH) {
       return UNKNOWN;
     }
@@ -42,7 +42,11 @@ public record QueryPreview(boolean usesCatalog, Set<RequiredPrivilege> needs) {
       var trial = new TrackedStatement(statement.user(), "");
       var scope = new StatementScope(services, caller, trial, statement.parameters());
       var effects = new BindingEffects();
-      var binder = new Binder(new StatementCatalog(scope, effects), scope.context(), statement.tracked()::cancellation);
+      var binder =
+          new Binder(
+              new StatementCatalog(scope, effects),
+              scope.context(),
+              statement.tracked()::cancellation);
       // The context has looked up the user's resource group, which does not affect the result.
       caller.usedCatalog = false;
       bind.accept(binder, query);

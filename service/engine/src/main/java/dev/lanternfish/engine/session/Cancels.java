@@ -2,46 +2,11 @@ package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import com.google.common.collect.Lists;
-import dev.lanternfish.catalog.settings.Setting;
+
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.activity.Origin;
-import dev.lanternfish.engine.activity.Progress;
-import dev.lanternfish.engine.activity.StatementTracker;
 import dev.lanternfish.engine.activity.TrackedStatement;
-import dev.lanternfish.engine.audit.AuditRecord;
-import dev.lanternfish.engine.query.ResolvedNameLog;
-import dev.lanternfish.engine.query.Result;
-import dev.lanternfish.engine.query.RowStream;
-import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Client;
-import dev.lanternfish.pgwire.Notice;
-import dev.lanternfish.pgwire.RowShape;
-import dev.lanternfish.pgwire.Session;
-import dev.lanternfish.pgwire.StaleStatementException;
-import dev.lanternfish.pgwire.WireTypes;
-import dev.lanternfish.sql.ParsedStatement;
-import dev.lanternfish.sql.statement.AccessStatement;
-import dev.lanternfish.sql.statement.DataStatement;
-import dev.lanternfish.sql.statement.SessionStatement;
-import dev.lanternfish.sql.statement.Statement;
-import dev.lanternfish.sql.statement.TransactionStatement;
-import dev.lanternfish.sql.statement.UtilityStatement;
-import io.trino.spi.Page;
-import java.time.ZoneId;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a cancel from any thread to what a session is running, or is about to run. */
@@ -173,5 +138,4 @@ final class Cancels {
       tracked.checkNotCancelled();
     }
   }
-
 }

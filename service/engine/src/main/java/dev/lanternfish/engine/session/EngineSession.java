@@ -258,8 +258,8 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     boolean isNew = !cancels.hasRequest();
     cancels.requestBegun();
     if (isNew) {
- turns.awaitTurn();
- }
+      turns.awaitTurn();
+    }
   }
 
   @Override
@@ -506,8 +506,8 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   Cancels cancels() {
- return cancels;
- }
+    return cancels;
+  }
 
   PortalRunner runner() {
     return runner;

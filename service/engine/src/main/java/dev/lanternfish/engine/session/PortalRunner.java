@@ -1,7 +1,6 @@
 package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import dev.lanternfish.catalog.settings.Setting;
@@ -21,7 +20,6 @@ import dev.lanternfish.engine.query.RowStream;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Notice;
-import dev.lanternfish.pgwire.RowShape;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.pgwire.StaleStatementException;
 import dev.lanternfish.pgwire.WireTypes;
@@ -33,17 +31,12 @@ import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
 import io.trino.spi.Page;
-import java.time.ZoneId;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a session's portals, one at a time, and keeps each one's record. */
 final class PortalRunner {
@@ -60,8 +53,9 @@ final class PortalRunner {
       TransactionBlock transaction,
       StatementTracker tracker,
       Client client,
-      Dispatcher dispatcher, Cancels cancels) {
- this.cancels = cancels;
+      Dispatcher dispatcher,
+      Cancels cancels) {
+    this.cancels = cancels;
     this.transaction = transaction;
     this.session = session;
     this.tracker = tracker;
@@ -144,7 +138,8 @@ final class PortalRunner {
     Optional<String> tag =
         switch (result) {
           case Result.Command command -> Optional.of(command.tag());
-          case Result.Rows _ -> new RowSender(client, transaction).send(portal, tracked, maxRows, isLast);
+          case Result.Rows _ ->
+              new RowSender(client, transaction).send(portal, tracked, maxRows, isLast);
         };
     transaction.snapshot().chargeHeldRows();
     if (tag.isPresent() && isLast.getAsBoolean()) {
@@ -217,7 +212,10 @@ final class PortalRunner {
               tracked,
               () -> {
                 StatementScope scope = start(tracked, statement, List.of(), new ResolvedNameLog());
-                transaction.snapshot().preview(scope, statement, (binder, query) -> binder.describe(query, declaredTypes));
+                transaction
+                    .snapshot()
+                    .preview(
+                        scope, statement, (binder, query) -> binder.describe(query, declaredTypes));
                 return dispatcher.describe(scope, statement, declaredTypes);
               });
       cancels.checkNotStopped();
@@ -284,7 +282,9 @@ final class PortalRunner {
   /** Stops whatever the portal still runs. */
   void end(Portal portal) {
     TrackedStatement tracked = portal.tracked();
-    if (tracked != null && tracker.end(tracked, cancels.abandoned()) && cancels.abandoned() == null) {
+    if (tracked != null
+        && tracker.end(tracked, cancels.abandoned())
+        && cancels.abandoned() == null) {
       tracked.progress().remarks().forEach(session::notice);
       awaitRecord(tracked);
     }
@@ -367,7 +367,9 @@ final class PortalRunner {
   private Result open(Portal portal, Statement statement, ResolvedNameLog names, long maxRows) {
     StatementScope scope =
         start(requireNonNull(portal.tracked()), statement, portal.parameters(), names);
-    transaction.snapshot().preview(scope, statement, (binder, query) -> binder.bind(query, portal.parameters()));
+    transaction
+        .snapshot()
+        .preview(scope, statement, (binder, query) -> binder.bind(query, portal.parameters()));
     Result result = dispatcher.run(scope, statement, maxRows);
     if (result instanceof Result.Rows rows) {
       if (portal.shape().filter(told -> !sameColumns(told.columns(), rows.columns())).isPresent()) {

@@ -102,7 +102,15 @@ public final class Sessions {
     int processId = RANDOM.nextInt(1, Integer.MAX_VALUE);
     var key = new CancelKey(processId, RANDOM.nextInt());
     var session =
-        new EngineSession(services, jobs, login, turns.of(login.user()), settings, key, client, () -> closed(processId));
+        new EngineSession(
+            services,
+            jobs,
+            login,
+            turns.of(login.user()),
+            settings,
+            key,
+            client,
+            () -> closed(processId));
     if (open.putIfAbsent(processId, session) != null || hasTemporaryRelations(processId)) {
       open.remove(processId, session);
       return create(user, startup, client);

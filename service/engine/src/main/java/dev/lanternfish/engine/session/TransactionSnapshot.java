@@ -1,19 +1,19 @@
 package dev.lanternfish.engine.session;
 
-import dev.lanternfish.sql.bind.Binder;
-import java.util.function.BiConsumer;
-import dev.lanternfish.sql.statement.DataStatement;
-import dev.lanternfish.sql.statement.Statement;
-import dev.lanternfish.engine.query.StatementScope;
-import dev.lanternfish.engine.query.QueryPreview;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
+import dev.lanternfish.engine.query.QueryPreview;
 import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.SessionMemory;
+import dev.lanternfish.sql.bind.Binder;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +94,8 @@ final class TransactionSnapshot {
    * Spares a query a round trip to S3. One that uses nothing of the catalog does not read it, and
    * for one that reads tables the audit's write runs beside that read.
    */
-  void preview(StatementScope scope, Statement statement, BiConsumer<Binder, DataStatement.Query> bind) {
+  void preview(
+      StatementScope scope, Statement statement, BiConsumer<Binder, DataStatement.Query> bind) {
     if (!(statement instanceof DataStatement.Query query)
         || !services.storage().store().isRemote()
         || (work != null && work.hasChanges())) {

@@ -29,7 +29,8 @@ final class UserTurns {
   }
 
   static final class Line {
-    private final Semaphore places = new Semaphore(Runtime.getRuntime().availableProcessors(), true);
+    private final Semaphore places =
+        new Semaphore(Runtime.getRuntime().availableProcessors(), true);
     private final AtomicLong lastThread = new AtomicLong();
 
     /** Call it before a stretch of computing. A user's only busy session never waits. */

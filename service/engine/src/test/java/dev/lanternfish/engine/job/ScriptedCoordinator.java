@@ -174,6 +174,10 @@ public final class ScriptedCoordinator implements AutoCloseable {
     return started.take();
   }
 
+  boolean hasStartedAPlan() {
+    return !started.isEmpty();
+  }
+
   public void endNextPlan() throws InterruptedException {
     nextPlan().end.complete(null);
   }
