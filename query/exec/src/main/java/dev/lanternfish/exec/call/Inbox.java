@@ -92,7 +92,10 @@ final class Inbox {
     if (due) {
       return false;
     }
-    due = allAsked ? openCalls == 0 : openCalls < BUSY_CALLS || untaken >= openCalls / CALLS_PER_WAITING_ROW;
+    due =
+        allAsked
+            ? openCalls == 0
+            : openCalls < BUSY_CALLS || untaken >= openCalls / CALLS_PER_WAITING_ROW;
     if (!due) {
       pause();
     }

@@ -16,7 +16,7 @@ class LastAnswersTest {
   private final List<WaitingRow> rows = LongStream.range(0, 100).mapToObj(WaitingRow::new).toList();
 
   LastAnswersTest() {
-    rows.forEach(row -> inbox.expect(row, 1));
+    inbox.expect(rows.size());
     inbox.noteAllAsked();
   }
 
@@ -40,6 +40,7 @@ class LastAnswersTest {
 
   private void answer(WaitingRow row) {
     row.answers = new Answer[1];
-    inbox.deliver(row, 0, new Answer.Value("a"), null);
+    row.openCalls = 1;
+    inbox.listener(0).answered(List.of(row), List.of(new Answer.Value("a")));
   }
 }

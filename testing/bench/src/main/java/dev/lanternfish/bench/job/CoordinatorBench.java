@@ -47,9 +47,10 @@ public final class CoordinatorBench implements Callable<Integer> {
   }
 
   private static double processorSeconds(Rig rig) throws IOException {
-    return rig.cluster().nodes(Role.COORDINATOR).stream()
-        .map(node -> node.process().orElseThrow().info().totalCpuDuration().orElseThrow())
-        .mapToDouble(time -> time.toMillis() / 1e3)
-        .sum();
+    Duration total = Duration.ZERO;
+    for (var node : rig.cluster().nodes(Role.COORDINATOR)) {
+      total = total.plus(node.process().orElseThrow().info().totalCpuDuration().orElseThrow());
+    }
+    return total.toMillis() / 1e3;
   }
 }
