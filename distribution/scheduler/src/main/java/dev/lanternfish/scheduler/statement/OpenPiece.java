@@ -1,6 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
 import dev.lanternfish.scheduler.piece.Coverage;
+import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods.Allowance;
@@ -69,5 +70,23 @@ final class OpenPiece {
   /** Whether it has started all its rows, and only waits for answers or for the store. */
   boolean isExhausted() {
     return report().filter(Report.Task::exhausted).isPresent();
+  }
+
+  /** Its lasting record, from its last report. */
+  Piece finished(String stage, int resumes, Report report) {
+    Report.Task task = report.tasks().getFirst();
+    return new Piece(
+        stage,
+        units.stream().map(Unit::id).toList(),
+        resumes,
+        task.files(),
+        task.pages(),
+        task.rowsByNode(),
+        task.writtenRows(),
+        task.answers(),
+        task.failedRows(),
+        allowance.last() && task.files().stream().mapToLong(Split::rows).sum() == allowance.rows(),
+        task.sites(),
+        report.metTimeWord());
   }
 }

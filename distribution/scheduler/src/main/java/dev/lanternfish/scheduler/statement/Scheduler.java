@@ -68,10 +68,10 @@ public final class Scheduler implements StatementRunner {
       DistributedPlan plan, StatementContext context, CoordinatorRows rows, Submitter submitter) {
     ScheduledStatement statement = new ScheduledStatement(this, plan, context, rows, submitter);
 
-    if (submitter.pieces().isPresent() && !StagedStatement.stopsCallsEarly(plan)) {
+    if (submitter.pieces().isPresent() && !StagedPlan.stopsCallsEarly(plan)) {
       return new StagedStatement(statement, submitter, submitter.pieces().get());
     }
-    return StagedStatement.isOneStage(plan)
+    return StagedPlan.isOneStage(plan)
         ? new StagedStatement(statement, submitter, null)
         : new StreamingStatement(statement, submitter);
   }

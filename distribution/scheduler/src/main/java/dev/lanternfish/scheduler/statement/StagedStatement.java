@@ -9,13 +9,7 @@ import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
-import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
-import dev.lanternfish.plan.LimitReach;
-import dev.lanternfish.plan.ModelCall;
-import dev.lanternfish.plan.PlanNode;
-import dev.lanternfish.plan.RemoteSource;
-import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
@@ -25,7 +19,6 @@ import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLineage;
 import dev.lanternfish.scheduler.piece.PieceLog;
-import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
@@ -44,7 +37,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,7 +53,6 @@ final class StagedStatement implements Execution {
   private static final long TICK_MILLIS = 100;
   private static final Duration AFTER_REFUSAL = Duration.ofMillis(250);
   private static final Duration AFTER_STORE_FAILURE = Duration.ofSeconds(1);
-  private static final Duration NOTABLE_SILENCE = Duration.ofSeconds(3);
 
   private static final long BUCKET_ROWS = 2_000_000;
   private static final int LEAST_BUCKETS = 16;
@@ -80,12 +71,7 @@ final class StagedStatement implements Execution {
   private final FailureLimit failures;
   private final @Nullable PieceLog log;
 
-  /** Those whose rows are the result: the root, or what it merely passes on. */
-  private final List<Integer> lastFragments;
-
-  /** Those that run. */
-  private final List<Fragment> fragments;
-
+  private final StagedPlan plan;
   private final Map<Integer, PieceStage> stages = new TreeMap<>();
   private final Map<Peer, Long> restingUntilNanos = new HashMap<>();
   private final Semaphore news = new Semaphore(0);
@@ -99,8 +85,7 @@ final class StagedStatement implements Execution {
 
   private Reserve reserve = Reserve.NONE;
   private long lastServedNanos = System.nanoTime();
-  private @Nullable String storeFailure;
-  private long storeFailedNanos;
+  private final StoreTrouble storeTrouble = new StoreTrouble();
   private boolean refused;
 
   /** Whether no node has had room for a piece. */
@@ -111,39 +96,8 @@ final class StagedStatement implements Execution {
     this.submitter = submitter;
     this.failures = new FailureLimit(submitter);
     this.log = log;
-    List<Fragment> all = statement.plan.fragments();
-    if (statement.plan.root().root() instanceof RemoteSource source
-        && source.mergeKeys().isEmpty()
-        && source.fragments().stream().noneMatch(id -> statement.plan.isShared(all.get(id)))) {
-      lastFragments = source.fragments();
-      fragments = all.subList(0, all.size() - 1);
-    } else {
-      lastFragments = List.of(statement.plan.root().id());
-      fragments = all;
-    }
+    plan = StagedPlan.of(statement.plan);
     statement.cancelled.thenRunAsync(this::stopPieces, Thread::startVirtualThread);
-  }
-
-  /** Whether a plan is a scan that writes files, which needs no staging and so no log. */
-  static boolean isOneStage(DistributedPlan plan) {
-    Fragment first = plan.fragments().getFirst();
-    return plan.fragments().size() == 2
-        && plan.root().root() instanceof RemoteSource
-        && first.root() instanceof TableWrite
-        && StageShape.of(plan, first) == StageShape.ANY_ROWS;
-  }
-
-  /**
-   * Whether a LIMIT stops calls that pieces cannot share out. Staging them would ask about every
-   * row.
-   */
-  static boolean stopsCallsEarly(DistributedPlan plan) {
-    Predicate<Fragment> undivided = fragment -> !LimitedDealing.fits(fragment);
-    return new LimitReach(plan, undivided).ofLimits().anyMatch(ModelCall.class::isInstance)
-        || plan.fragments().stream()
-            .filter(undivided)
-            .flatMap(fragment -> fragment.root().descendants())
-            .anyMatch(PlanNode::isPaced);
   }
 
   @Override
@@ -214,7 +168,9 @@ final class StagedStatement implements Execution {
   }
 
   private synchronized List<Piece> lastPieces() {
-    return lastFragments.stream().flatMap(id -> stage(id).coverage.finished().stream()).toList();
+    return plan.lastFragments().stream()
+        .flatMap(id -> stage(id).coverage.finished().stream())
+        .toList();
   }
 
   /** Starts the stages and pieces that can start, and says whether all is done. */
@@ -222,7 +178,7 @@ final class StagedStatement implements Execution {
     statement.checkCancelled();
     statement.renewEpoch();
     boolean done = true;
-    for (Fragment fragment : fragments) {
+    for (Fragment fragment : plan.fragments()) {
       if (!stages.containsKey(fragment.id())
           && fragment.remoteSources().stream()
               .flatMap(source -> source.fragments().stream())
@@ -264,7 +220,7 @@ final class StagedStatement implements Execution {
     StageInput input =
         new StageInput(statement, fragment, id -> stage(id).coverage.finished(), buckets);
     List<Piece> earlier = new ArrayList<>(log == null ? List.of() : log.pieces(input.key));
-    earlier.addAll(lastFragments.contains(fragment.id()) ? carried : List.of());
+    earlier.addAll(plan.lastFragments().contains(fragment.id()) ? carried : List.of());
     PieceStage stage = newStage(input, earlier);
     if (!stage.isComplete() && earlier.removeIf(Piece::cut)) {
       stage = newStage(input, earlier);
@@ -288,7 +244,7 @@ final class StagedStatement implements Execution {
         reserve,
         input,
         new Coverage(input.units, earlier, log == null ? 0 : log.dealt(input.key)),
-        lastFragments.contains(input.fragment.id()) ? null : requireNonNull(log).folder());
+        plan.lastFragments().contains(input.fragment.id()) ? null : requireNonNull(log).folder());
   }
 
   private PieceStage stage(int fragment) {
@@ -404,24 +360,9 @@ final class StagedStatement implements Execution {
 
   private void onFinished(PieceStage stage, OpenPiece open, Report report) {
     stage.open.remove(open);
-    Report.Task task = report.tasks().getFirst();
-    Piece piece =
-        new Piece(
-            stage.input.key,
-            open.units.stream().map(Unit::id).toList(),
-            log == null ? 0 : log.resumes(),
-            task.files(),
-            task.pages(),
-            task.rowsByNode(),
-            task.writtenRows(),
-            task.answers(),
-            task.failedRows(),
-            open.allowance.last()
-                && task.files().stream().mapToLong(Split::rows).sum() == open.allowance.rows(),
-            task.sites(),
-            report.metTimeWord());
+    Piece piece = open.finished(stage.input.key, log == null ? 0 : log.resumes(), report);
     stage.coverage.finish(piece);
-    storeFailure = null;
+    storeTrouble.pieceFinished();
     if (recorder != null) {
       recorder.add(piece);
     }
@@ -448,8 +389,7 @@ final class StagedStatement implements Execution {
         failure.message());
     if (awaited) {
       // Most likely every worker has the same trouble, so none is shunned for long.
-      storeFailure = failure.message();
-      storeFailedNanos = System.nanoTime();
+      storeTrouble.pieceFailed(failure.message());
       rest(failure.node(), AFTER_STORE_FAILURE);
     } else {
       statement.workers.blame(failure);
@@ -496,7 +436,7 @@ final class StagedStatement implements Execution {
     TaskTally tally = tally();
     double progress = 0;
     double weights = 0;
-    for (Fragment fragment : fragments) {
+    for (Fragment fragment : plan.fragments()) {
       double callWeight = CALLING_WEIGHT * statement.plan.shareOfCalls(fragment);
       weights += 1 + callWeight;
       if (stages.get(fragment.id()) instanceof PieceStage stage) {
@@ -504,37 +444,18 @@ final class StagedStatement implements Execution {
       }
     }
 
+    Optional<String> trouble =
+        storeTrouble.describe(
+            openPieces().toList(), statement.node.storage().storeSilence(), recorder, checkpoints);
     return new ExecutionStats(
         queued,
-        statement.waitingFor(storeTrouble(), queued),
+        statement.waitingFor(trouble, queued),
         result != null ? 1 : Math.min(0.99, progress / weights),
         tally.writtenRows(),
         statement.cancelled.isDone() ? 0 : tally.bufferedBytes(),
         tally.rowsByNode(),
         statement.callsBySite(),
         tally.failedRows());
-  }
-
-  private Optional<String> storeTrouble() {
-    if (openPieces()
-        .filter(piece -> piece.startNanos - storeFailedNanos > 0)
-        .anyMatch(
-            piece -> piece.report().filter(task -> task.funnel().hasAdvanced()).isPresent())) {
-      storeFailure = null;
-    }
-    boolean silent =
-        Stream.concat(
-                openPieces().map(piece -> piece.placement.report().storeSilence()),
-                Stream.of(statement.node.storage().storeSilence()))
-            .anyMatch(silence -> silence.compareTo(NOTABLE_SILENCE) > 0);
-    return Optional.ofNullable(storeFailure)
-        .or(() -> recorder == null ? Optional.empty() : recorder.trouble())
-        .or(() -> Optional.of("it does not answer").filter(_ -> silent))
-        .or(
-            () ->
-                Optional.ofNullable(checkpoints)
-                    .filter(saves -> saves.savingFor().compareTo(NOTABLE_SILENCE) > 0)
-                    .map(_ -> "it has not taken the outcomes of the model calls"));
   }
 
   @Override

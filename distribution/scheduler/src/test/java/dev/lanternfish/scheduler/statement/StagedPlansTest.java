@@ -66,7 +66,7 @@ class StagedPlansTest {
   }
 
   private static boolean runsInPieces(Fragment fragment) {
-    return !StagedStatement.stopsCallsEarly(
+    return !StagedPlan.stopsCallsEarly(
         new DistributedPlan(List.of(fragment), List.of(), Set.of(), 0));
   }
 
@@ -87,7 +87,7 @@ class StagedPlansTest {
     var plan =
         new DistributedPlan(
             List.of(branches.getFirst(), branches.getLast(), root), List.of(), Set.of(), 0);
-    assertThat(StagedStatement.stopsCallsEarly(plan)).isFalse();
+    assertThat(StagedPlan.stopsCallsEarly(plan)).isFalse();
   }
 
   @Test
