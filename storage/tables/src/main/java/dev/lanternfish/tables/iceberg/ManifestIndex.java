@@ -1,7 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -61,22 +61,19 @@ public final class ManifestIndex {
 
   private final MetadataFiles metadata;
   private final Cache<Key, List<DataFile>> dataFiles =
-      Caffeine.newBuilder()
-          .maximumWeight(CACHED_COLUMNS)
+      leastRecentlyUsed(CACHED_COLUMNS)
           .<Key, List<DataFile>>weigher((key, files) -> files.size() * key.columns())
           .build();
 
   /** By the data file that they name. */
   private final Cache<Key, ListMultimap<String, DeleteFile>> deleteFiles =
-      Caffeine.newBuilder()
-          .maximumWeight(CACHED_COLUMNS / 2)
+      leastRecentlyUsed(CACHED_COLUMNS / 2)
           .<Key, ListMultimap<String, DeleteFile>>weigher(
               (_, files) -> files.size() * DELETE_FILE_COLUMNS)
           .build();
 
   private final Cache<Key, ManifestSummary> summaries =
-      Caffeine.newBuilder()
-          .maximumWeight(CACHED_COLUMNS / 4)
+      leastRecentlyUsed(CACHED_COLUMNS / 4)
           .<Key, ManifestSummary>weigher(
               (key, summary) -> key.columns() + summary.files() * 2 * Integer.BYTES / COLUMN_BYTES)
           .build();
@@ -223,6 +220,14 @@ public final class ManifestIndex {
 
   private <F> List<F> read(TableMetadata table, ManifestFile manifest, Class<F> kind) {
     return new TableFiles(metadata, table).contents(manifest).stream().map(kind::cast).toList();
+  }
+
+  /**
+   * A statement needs a manifest for its statistics, and at once again for its splits. Caffeine
+   * would have turned it away in between, as rarely used.
+   */
+  private static CacheBuilder<Object, Object> leastRecentlyUsed(long columns) {
+    return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(columns);
   }
 
   /** Loads outside the cache's lock, so that a slow read holds up no other. */
