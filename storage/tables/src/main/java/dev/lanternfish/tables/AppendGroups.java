@@ -91,6 +91,11 @@ final class AppendGroups {
     return requireNonNull(waiting.put(table, new ArrayList<>()));
   }
 
+  /** None if one of them may have begun on a later catalog. */
+  private synchronized List<Append> takeFor(CatalogSnapshot newest, TableName table) {
+    return newest.version() >= catalog.cached().version() ? take(table) : List.of();
+  }
+
   /** False if appends are waiting. */
   private synchronized boolean retire(TableName table) {
     return waiting.remove(table, List.<Append>of());
@@ -105,7 +110,7 @@ final class AppendGroups {
 
     Group(TableName table, List<Append> members) {
       this.table = table;
-      this.members = members;
+      this.members = new ArrayList<>(members);
     }
 
     /** Gives every member its outcome. */
@@ -153,6 +158,13 @@ final class AppendGroups {
     }
 
     private Change propose(CatalogSnapshot newest) {
+      TableEntry now = TableEntry.find(newest, table).orElse(null);
+      if (!snapshots.isEmpty()
+          && snapshots.keySet().stream().noneMatch(tried -> tried.base.equals(now))) {
+        // The snapshot must be written again anyway, so those that have come since join it.
+        members.addAll(takeFor(newest, table));
+      }
+
       Change all = Change.NONE;
       List<Append> accepted = new ArrayList<>();
       for (Append member : members) {

@@ -180,9 +180,13 @@ public final class Tables {
     return collectGarbage(Instant.now());
   }
 
-  /** From now on, a collection spares what these coordinators are reading. */
+  /**
+   * From now on, a collection spares what these coordinators are reading, and commits leave them
+   * turns.
+   */
   public void shareWith(Readers coordinators) {
     readers = coordinators;
+    catalog.takeTurnsIf(newest -> newest.list(Retention.NODE_PINS, Long.class).size() > 1);
   }
 
   /** Protects what this coordinator reads from now on for a day, even if it cannot be asked. */

@@ -81,6 +81,23 @@ class AppendGroupsTest {
   }
 
   @Test
+  void anAppendThatComesWhileAGroupLosesARaceJoinsItsNextTry() {
+    one.create("", column("id", SqlType.BIGINT));
+    List<CompletableFuture<CatalogSnapshot>> late = new ArrayList<>();
+    beforeEntries.add(
+        () -> {
+          late.add(enqueue(1, "a"));
+          other.insert(List.of(row(2L)));
+        });
+    long before = one.catalog.snapshot().version();
+
+    one.insert(List.of(row(0L)));
+
+    assertThat(late.getFirst().join().version()).isEqualTo(before + 2);
+    assertThat(new Warehouse(store).read()).containsExactlyInAnyOrder(row(0L), row(1L), row(2L));
+  }
+
+  @Test
   void anAppendIsUndoneOnlyByARollbackToBeforeIt() {
     one.create("", column("id", SqlType.BIGINT));
 

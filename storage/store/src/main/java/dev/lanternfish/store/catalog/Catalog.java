@@ -21,6 +21,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -50,6 +51,11 @@ public final class Catalog {
   private final Queue<Request> waiting = new ConcurrentLinkedQueue<>();
   private final ReentrantLock writing = new ReentrantLock();
 
+  /** Guarded by the writing lock. */
+  private final Turns turns;
+
+  private volatile Predicate<CatalogSnapshot> hasOtherWriters = _ -> false;
+
   /** The number of the last entry that is known to have been sent with no word of its fate. */
   private final AtomicLong undecided = new AtomicLong();
 
@@ -66,6 +72,7 @@ public final class Catalog {
     this.reader = new LogReader(store, log);
     this.sleeper = sleeper;
     this.migration = migration;
+    turns = new Turns(sleeper);
   }
 
   public Catalog(ObjectStore store, Sleeper sleeper) {
@@ -74,6 +81,13 @@ public final class Catalog {
 
   public Catalog(ObjectStore store) {
     this(store, Sleeper.SYSTEM);
+  }
+
+  /**
+   * From now on, this process takes turns at committing whenever the catalog shows other writers.
+   */
+  public void takeTurnsIf(Predicate<CatalogSnapshot> hasOtherWriters) {
+    this.hasOtherWriters = hasOtherWriters;
   }
 
   /** Of a catalog that {@link Catalogs} has opened. */
@@ -254,6 +268,10 @@ public final class Catalog {
     writing.lock();
     try {
       while (!request.done) {
+        if (hasOtherWriters.test(cached())) {
+          turns.awaitTurn();
+          interrupted |= Thread.interrupted();
+        }
         commitBatch(
             Stream.generate(waiting::poll)
                 .limit(MAX_BATCH)
@@ -288,6 +306,7 @@ public final class Catalog {
   private CatalogSnapshot commitUntilWon(List<Request> batch) {
     Patience patience = batch.getFirst().patience;
     for (boolean lost = false; ; lost = true) {
+      long start = sleeper.nanoTime();
       CatalogSnapshot base = untilAnswered(patience, lost ? this::afterLostRace : this::snapshot);
       Change combined = Change.NONE;
       for (Request request : batch) {
@@ -306,6 +325,7 @@ public final class Catalog {
         CatalogSnapshot result = confirm(base, winner);
         if (winner.id().equals(entry.id())) {
           Metrics.counter("lanternfish.catalog.entries").increment();
+          turns.won(start);
           checkpointIfDue(result);
           return result;
         }
@@ -324,10 +344,7 @@ public final class Catalog {
     }
   }
 
-  /**
-   * Confirming the winner has just read the head. Not reading it again makes the loser's next try
-   * quicker than the winner's next commit, so a busy coordinator cannot shut another out.
-   */
+  /** Confirming the winner has just read the head, so the loser saves two round trips. */
   private CatalogSnapshot afterLostRace() {
     CatalogSnapshot known = cached();
     return reader.isBehindHead(known) || known.version() + 1 == undecided.get()

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.StoreException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * not pruned, and has been raised over them. Thread-safe.
  */
 final class LogReader {
+  private static final int ONE_AT_A_TIME = 4;
+
   private final ObjectStore store;
   private final CatalogLog log;
   private final AtomicReference<CatalogSnapshot> newest;
@@ -158,11 +161,16 @@ final class LogReader {
 
   private CatalogSnapshot readOn(CatalogSnapshot start) {
     for (CatalogSnapshot current = start; ; ) {
-      Optional<Entry> next = log.read(current.version() + 1);
-      if (next.isEmpty()) {
-        return current;
+      // Far behind, as after a start, it reads many side by side.
+      long first = current.version() + 1;
+      int count = first - start.version() > ONE_AT_A_TIME ? Requests.AT_ONCE : 1;
+      for (Optional<Entry> next :
+          Requests.map(LongStream.range(first, first + count).boxed().toList(), log::read)) {
+        if (next.isEmpty()) {
+          return current;
+        }
+        current = log.apply(next.get(), current);
       }
-      current = log.apply(next.get(), current);
     }
   }
 
