@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -77,7 +78,7 @@ class FedCollectionTest {
     warehouse.create("", column("id", SqlType.BIGINT));
     String folder = warehouse.table().entry().folder();
     NavigableMap<Long, Table> versions = new TreeMap<>();
-    for (long id = 0; id < 80; id++) {
+    for (long id = 0; id < 16; id++) {
       List<List<Object>> rows = List.of(row(id));
       warehouse.commit(
           transaction -> {
@@ -85,8 +86,11 @@ class FedCollectionTest {
             warehouse.insert(transaction, rows);
           });
       versions.put(warehouse.catalog.cached().version(), warehouse.table());
-      if (id % 40 == 39) {
-        long early = 2 + id / 40;
+      for (int i = 0; i < 4; i++) {
+        warehouse.catalog.commit(newest -> Change.NONE.put("other", newest.version()));
+      }
+      if (id % 8 == 7) {
+        long early = 2 + id / 8;
         warehouse.catalog.commit(newest -> Retention.vacuum(newest, folder, early));
         warehouse.collect(Instant.now());
       }
@@ -106,7 +110,7 @@ class FedCollectionTest {
     assertThat(logReads.get() > 80).as("%s entries were read", logReads).isEqualTo(damaged);
     assertThat(logReads.get() < 10).as("%s entries were read", logReads).isNotEqualTo(damaged);
     var cold = new Warehouse(store);
-    Collection<Table> retained = versions.tailMap(horizon).values();
+    Collection<Table> retained = versions.tailMap(versions.floorKey(horizon)).values();
     assertThat(retained).allSatisfy(table -> assertThat(cold.read(table.source())).hasSize(1));
     assertThat(store.list("tables/" + folder + "/data/")).hasSameSizeAs(retained);
   }
