@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.request.RequestForm;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
@@ -16,6 +17,7 @@ import dev.lanternfish.core.model.Route;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.store.InMemoryStore;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -58,13 +60,18 @@ class BatchFilesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
-  void aTextThatSeveralOwnersListedIsInOneRequest(int packRows) {
+  void aTextThatSeveralOwnersListedIsInOneRequest(int packRows) throws IOException {
     List<Listing> listings =
         List.of(list(0, 700, packRows), list(301, 900, packRows), list(850, 1000, packRows));
     assertThat(Listing.overlap(listings)).isTrue();
     assertThat(Listing.overlap(listings.subList(0, 1))).isFalse();
 
-    BatchFile[] files = new RepeatRemoval(survey, Map.of(0, model), listings).run(store);
+    BatchFile[] files =
+        Json.MAPPER
+            .readValue(
+                Json.write(new RepeatRemoval(survey, Map.of(0, model), listings)),
+                RepeatRemoval.class)
+            .run(store);
 
     List<String> sent = new ArrayList<>();
     for (BatchFile file : files) {

@@ -19,12 +19,8 @@ final class StatementRecords {
   static AuditRecord of(QueryInfo query, Set<RequiredPrivilege> needs, Origin origin, long userId) {
     Failure failure = query.failure();
     boolean refused = failure != null && failure.state() == SqlState.INSUFFICIENT_PRIVILEGE;
-    // From the call sites, since a job's totals include its earlier runs, which have their records.
-    CallStats used =
-        query.sites().stream()
-            .map(QueryInfo.SiteUsage::stats)
-            .reduce(CallStats.ZERO, CallStats::plus);
     Progress progress = query.progress();
+    CallStats used = progress.calls().minus(origin.spentEarlier());
     return new AuditRecord(
             refused ? AuditRecord.Event.REFUSAL : origin.event(), query.user(), userId)
         .with(Field.CLIENT, origin.client())

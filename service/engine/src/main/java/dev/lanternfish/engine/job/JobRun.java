@@ -79,7 +79,10 @@ final class JobRun {
         new TrackedStatement(
             job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
     tracked.recordBatches(this::batchedInThisRun);
-    record = services.tracker().begin(tracked, Origin.ofJob(definition.settings()));
+    record =
+        services
+            .tracker()
+            .begin(tracked, Origin.ofJob(definition.settings(), job.progress().calls()));
     thread = Thread.ofVirtual().name("job-" + job.name()).unstarted(() -> run(fresh));
     thread.start();
   }

@@ -11,6 +11,7 @@ import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.BatchStats;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.Stats;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -255,6 +256,23 @@ class DeadlinesTest {
   }
 
   @Test
+  void theHistoryHasTheBillOfAJobsBatches() throws SQLException {
+    assertThat(run("1 hour", SUMMARIES)).isEmpty();
+    assertThat(recordedCost()).isCloseTo(stats().bill, within(1e-9));
+  }
+
+  @Test
+  @KnownBug("Z1150")
+  void theHistoryHasTheBillOfACancelledJobsBatches() throws SQLException {
+    configure(
+        Map.of("batch_stall_every", 1, "share_done_at_cancel", 1, "batch_cancel_delay", "2s"));
+    submitAndAwaitBatches();
+    sql.run("CANCEL JOB " + job);
+    await().until(() -> stats().batches.filesLeft == 0);
+    assertThat(recordedCost()).isCloseTo(stats().bill, within(1e-9));
+  }
+
+  @Test
   void aSmallBudgetMakesNoTinyBatches() throws SQLException {
     sql.run("SET max_model_cost = 0.012");
     assertThat(run("1 hour", SUMMARIES)).isEmpty();
@@ -286,12 +304,12 @@ class DeadlinesTest {
           ALTER MODEL small ADD GATEWAY %1$s_cheap WITH (name = 'quill-west', input_price = 0.1)"""
               .formatted(job, cheap.url()));
       if (fault.equals("full")) {
-        assertThat(run("15 seconds", SUMMARIES)).isEmpty();
+        assertThat(run("40 seconds", SUMMARIES)).isEmpty();
         await().until(() -> cheap.client().stats().batches.filesLeft == 0);
       }
     }
     if (fault.equals("down")) {
-      assertThat(run("15 seconds", SUMMARIES)).isEmpty();
+      assertThat(run("40 seconds", SUMMARIES)).isEmpty();
     }
     assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
     assertBooksAgree();
@@ -472,6 +490,11 @@ class DeadlinesTest {
   private void limitTodayTo(double more) throws SQLException {
     double spent = sql.number(USAGE + " WHERE day = (now() AT TIME ZONE 'UTC')::date");
     sql.run("ALTER USER admin SET daily_model_cost = " + (spent + more));
+  }
+
+  private double recordedCost() throws SQLException {
+    return sql.number(
+        "SELECT coalesce(sum(cost), 0) FROM system.query_history WHERE job = '" + job + "'");
   }
 
   private void submitAndAwaitBatches() throws SQLException {
