@@ -269,13 +269,7 @@ class CopiedCallsTest {
   }
 
   private ModelCaller caller(String worker, long epoch) {
-    ModelCaller idle = stub(ModelCaller.class, Map.of());
-    return Reflection.newProxy(
-        ModelCaller.class,
-        (_, method, arguments) ->
-            method.getName().equals("ask")
-                ? ask(worker, epoch, (CallSite) arguments[0])
-                : method.invoke(idle, arguments));
+    return LastReportsTest.callerOf(site -> ask(worker, epoch, site));
   }
 
   /** As with a real table, a task gets no outcome of a lost shard in its old epoch. */

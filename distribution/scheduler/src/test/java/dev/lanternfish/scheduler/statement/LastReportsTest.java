@@ -14,6 +14,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
@@ -52,6 +53,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -190,10 +193,35 @@ class LastReportsTest {
 
   /** Every answer is cut off. */
   private static ModelCalls failingCalls() {
-    ModelCaller caller = stub(ModelCaller.class, Map.of("ask", completedFuture(CUT_OFF)));
+    ModelCaller caller = callerOf(_ -> completedFuture(CUT_OFF));
     StatementCalls books =
         stub(StatementCalls.class, Map.of("bySite", Map.of(), "outcomes", new FakeOutcomes()));
     return stub(ModelCalls.class, Map.of("caller", caller, "open", books));
+  }
+
+  static ModelCaller callerOf(Function<CallSite, CompletableFuture<Answer>> ask) {
+    ModelCaller idle = stub(ModelCaller.class, Map.of());
+    return Reflection.newProxy(
+        ModelCaller.class,
+        (_, method, arguments) ->
+            method.getName().equals("open")
+                ? pages(
+                    (CallPages.Listener<?>) arguments[1], () -> ask.apply((CallSite) arguments[0]))
+                : method.invoke(idle, arguments));
+  }
+
+  private static <R> CallPages<R> pages(
+      CallPages.Listener<R> listener, Supplier<CompletableFuture<Answer>> ask) {
+    return new CallPages<>() {
+      @Override
+      public OpenCall add(R row, List<Object> arguments, long draw) {
+        ask.get().thenAccept(answer -> listener.answered(List.of(row), List.of(answer)));
+        return OpenCall.ENDED;
+      }
+
+      @Override
+      public void send() {}
+    };
   }
 
   static <T> T stub(Class<T> type, Map<String, Object> results) {
