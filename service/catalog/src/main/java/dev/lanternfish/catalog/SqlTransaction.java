@@ -1,5 +1,6 @@
 package dev.lanternfish.catalog;
 
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
@@ -57,7 +58,7 @@ public final class SqlTransaction implements AutoCloseable {
   private final Map<TableName, Integer> namedColumns = new HashMap<>();
   private @Nullable SqlTransaction earlier;
   private @Nullable HeldRows held;
-  private boolean changed;
+  private boolean changed; private boolean readBuiltInTables;
 
   public SqlTransaction(Transaction staged, Storage storage) {
     this.staged = staged;
@@ -179,7 +180,19 @@ public final class SqlTransaction implements AutoCloseable {
     }
   }
 
-  /** See {@link Transaction#pin}. */
+  /** A table's columns, for a list of all tables. */
+public List<TableColumn> listedColumns(RelationEntry relation) {
+return Optional.ofNullable(shownTables.get(relation.tableName())).map(Table::columns).or(() -> staged.listedColumns(relation.tableName())).or(() -> describe(relation, Table::columns)).orElse(List.of()); }
+
+/** See {@link Transaction#keysOfUsedTables}. */
+public List<String> keysOfUsedTables() { return staged.keysOfUsedTables(); }
+
+/** Those may show any relation. */
+public void noteReadOfBuiltInTables() { readBuiltInTables = true; }
+
+public boolean hasReadBuiltInTables() { return readBuiltInTables; }
+
+/** See {@link Transaction#pin}. */
   public Change pin(String job) {
     if (earlier != null) {
       staged.pinPastOf(earlier.staged);

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.catalog.Bootstrap;
@@ -207,6 +208,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(
         new Periodic("merge-files", AutoOptimizer.INTERVAL, new AutoOptimizer(services)::runRound));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
+tasks.add(new Periodic("job-history", CLEANING_INTERVAL, this::tidyJobHistory));
     Thread.ofVirtual().name("finish-upgrade").start(upgrade::take);
   }
 
@@ -343,7 +345,11 @@ public final class Coordinator implements Backend, AutoCloseable {
     }
   }
 
-  private void cleanUp() {
+  private void tidyJobHistory() { if (services.coordinators().isLeader()) {
+
+new JobHistory(services).tidy(Instant.now(), JobHistory.RECENT_JOBS); } }
+
+private void cleanUp() {
     if (services.coordinators().isLeader()) {
       sessions.dropOrphanedRelations();
       Edit forget = Coordinator::forgetDroppedRelations;

@@ -2,6 +2,7 @@ package dev.lanternfish.server;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.lanternfish.engine.job.JobHistory;
 import com.google.common.base.Splitter;
 import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.CacheNamespace;
@@ -26,7 +27,7 @@ public final class StoreLayout {
 
   public static final BackupLayout CURRENT =
       new BackupLayout(
-          List.of(ANSWERS, VectorSpace.FOLDER),
+          List.of(ANSWERS, VectorSpace.FOLDER, JobHistory.FOLDER),
           StoreLayout::isOurs,
           StoreLayout::knownTo,
           AnswerFiles::series,
@@ -36,17 +37,16 @@ public final class StoreLayout {
   private StoreLayout() {}
 
   private static boolean isOurs(String key) {
-    return key.startsWith(ANSWERS) ? AnswerFiles.isOurs(key) : VectorSpace.isOurs(key);
+    return key.startsWith(ANSWERS) ? AnswerFiles.isOurs(key) : VectorSpace.isOurs(key) || JobHistory.isOurs(key);
   }
 
-  /** Each of our files there is in a folder that is named after its namespace. */
+  /** Apart from the history of jobs, each of our files there is in a folder that is named after its namespace. */
   private static Predicate<String> knownTo(CatalogSnapshot catalog) {
     Set<String> namespaces =
         Erasures.namespacesInUse(new CatalogView(catalog))
             .map(namespace -> CacheNamespace.hex(namespace.id()))
             .collect(toSet());
-    return key ->
-        !isOurs(key) || Splitter.on('/').splitToStream(key).anyMatch(namespaces::contains);
+    Set<String> history = JobHistory.filesInUse(new CatalogView(catalog)); return key -> !isOurs(key) || history.contains(key) || Splitter.on('/').splitToStream(key).anyMatch(namespaces::contains);
   }
 
   private static void verify(ObjectStore store, ObjectStore.Listed file) {

@@ -66,7 +66,9 @@ final class ReadSet {
         new Retention.Pin(names.catalogVersion(), foldersUsed, List.copyOf(held)));
   }
 
-  Change addPastToPin(String holder, CatalogSnapshot catalog) {
+  boolean has(TableEntry table) { return foldersUsed.contains(table.folder()); }
+
+Change addPastToPin(String holder, CatalogSnapshot catalog) {
     String key = Retention.JOB_PINS + holder;
     return catalog
         .get(key, Retention.Pin.class)

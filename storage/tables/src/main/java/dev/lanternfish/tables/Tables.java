@@ -2,6 +2,7 @@ package dev.lanternfish.tables;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -29,8 +30,10 @@ public final class Tables {
   /**
    * The keys that each job adds. No job reads them in its snapshot, so its copy leaves them out.
    */
-  private static final List<String> OF_JOBS =
-      List.of("job/", "job-", "schedule", Retention.JOB_PINS);
+  public static final List<String> OF_JOBS = List.of("job/", "job-", "schedule", Retention.JOB_PINS);
+
+/** The keys that each table adds. See {@link Transaction#keysOfUsedTables}. */
+public static final List<String> OF_TABLES = List.of(TableEntry.PREFIX, ListedColumns.PREFIX, LoadRecord.PREFIX);
 
   /** Bounds the whole copies of the catalog that jobs which start together have at once. */
   private final Semaphore parsers = new Semaphore(4);
@@ -121,7 +124,10 @@ public final class Tables {
     return pinned ? transaction : open(transaction);
   }
 
-  /** Undoes {@link Transaction#pin}. */
+  /** See {@link ListedColumns#addMissing}. */
+public boolean listOldColumns() { return ListedColumns.addMissing(catalog, storage.metadata()); }
+
+/** Undoes {@link Transaction#pin}. */
   public static Change unpin(String holder) {
     return Change.NONE.delete(Retention.JOB_PINS + holder);
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -112,7 +113,16 @@ public final class Transaction implements AutoCloseable {
     return staged.view().contains(TableEntry.key(name));
   }
 
-  public Optional<Table> table(TableName name) {
+  /** Reads no file. Empty until the columns of an earlier release's table have been listed. */
+public Optional<List<TableColumn>> listedColumns(TableName name) {
+return TableEntry.find(staged.view(), name).flatMap(table -> ListedColumns.find(staged.view(), table)); }
+
+/** The catalog's keys for the tables that were looked up so far. */
+public List<String> keysOfUsedTables() {
+return TableEntry.all(staged.base()).stream().filter(reads::has)
+.flatMap(table -> Stream.of(TableEntry.key(table.name()), ListedColumns.key(table), LoadRecord.PREFIX + table.folder())).toList(); }
+
+public Optional<Table> table(TableName name) {
     return find(name).map(entry -> new Table(entry, storage.metadata(), names));
   }
 
@@ -167,8 +177,10 @@ public final class Transaction implements AutoCloseable {
     if (!names.forJob()) {
       ownFolders.add(folder);
     }
-    return createIn(storage.store().uri(folder), name, columns, options);
-  }
+    Table table = createIn(storage.store().uri(folder), name, columns, options);
+listColumns(table); return table; }
+
+private void listColumns(Table table) { Change put = ListedColumns.put(table.entry(), table.columns()); update(_ -> put); }
 
   /**
    * Makes a table for rows that are on their way into another, which the caller must roll back. Its
@@ -190,7 +202,7 @@ public final class Transaction implements AutoCloseable {
   public void drop(TableName name) {
     TableEntry last = entry(name);
     update(
-        catalog -> Retention.noteDrop(catalog, last).and(LoadRecord.drop(catalog, last.folder())));
+        catalog -> Retention.noteDrop(catalog, last).and(LoadRecord.drop(catalog, last.folder())).delete(ListedColumns.key(last)));
     staged.record(name, changeOf(name).then(null, Reliance.ROWS, Set.of()));
   }
 
@@ -464,7 +476,7 @@ public final class Transaction implements AutoCloseable {
         name,
         fitsAnyRow ? Reliance.SHAPE : Reliance.ROWS,
         Set.of(),
-        table -> editor.setColumn(table, position, column));
+        table -> editor.setColumn(table, position, column)); listColumns(existing(name));
   }
 
   private void edit(

@@ -129,7 +129,7 @@ class BackupTest {
     long version = original.catalog.snapshot().version();
     try (Transaction trial = original.tables.begin()) {
       trial.table(T);
-      original.catalog.bookmark(version);
+      original.catalog.bookmark(version, _ -> true);
       original.catalog.commit(_ -> trial.pin("nightly"));
     }
     original.commit(transaction -> transaction.truncate(T));
@@ -155,7 +155,7 @@ class BackupTest {
     long version = original.catalog.snapshot().version();
     try (Transaction trial = original.tables.begin()) {
       trial.tableAsOf(T, before);
-      original.catalog.bookmark(version);
+      original.catalog.bookmark(version, _ -> true);
       original.catalog.commit(_ -> trial.pin("rescue"));
     }
     Backup.run(store, backup, LAYOUT);
@@ -174,7 +174,7 @@ class BackupTest {
     long version = original.catalog.snapshot().version();
     try (Transaction trial = original.tables.begin()) {
       trial.table(T);
-      original.catalog.bookmark(version);
+      original.catalog.bookmark(version, _ -> true);
       original.catalog.commit(_ -> trial.pin("nightly"));
     }
     original.commit(transaction -> transaction.drop(T));
@@ -523,7 +523,7 @@ class BackupTest {
       String name = "job" + job;
       try (Transaction trial = original.tables.begin()) {
         trial.table(T);
-        original.catalog.bookmark(original.catalog.snapshot().version());
+        original.catalog.bookmark(original.catalog.snapshot().version(), _ -> true);
         original.catalog.commit(_ -> trial.pin(name));
       }
     }

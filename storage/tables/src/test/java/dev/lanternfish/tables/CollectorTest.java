@@ -95,7 +95,7 @@ class CollectorTest {
     long version = one.catalog.snapshot().version();
     try (Transaction trial = one.tables.begin()) {
       trial.table(T);
-      one.catalog.bookmark(version);
+      one.catalog.bookmark(version, _ -> true);
       one.catalog.commit(_ -> trial.pin("nightly"));
     }
     other.commit(transaction -> transaction.drop(T));
@@ -148,7 +148,7 @@ class CollectorTest {
     try (Transaction trial = one.tables.begin()) {
       version = trial.catalog().version();
       trial.table(T);
-      one.catalog.bookmark(version);
+      one.catalog.bookmark(version, _ -> true);
       one.catalog.commit(_ -> trial.pin("nightly"));
     }
     List<WrittenFile> piece;

@@ -246,7 +246,7 @@ class MarkedRowsTest {
     long version = warehouse.catalog.snapshot().version();
     try (Transaction trial = warehouse.tables.begin()) {
       trial.table(T);
-      warehouse.catalog.bookmark(version);
+      warehouse.catalog.bookmark(version, _ -> true);
       warehouse.catalog.commit(_ -> trial.pin("nightly"));
     }
     warehouse.insert(rows(newIds(1)));

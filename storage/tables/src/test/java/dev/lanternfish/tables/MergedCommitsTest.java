@@ -102,7 +102,7 @@ class MergedCommitsTest {
     try (Transaction trial = one.tables.begin()) {
       version = trial.catalog().version();
       trial.table(T);
-      one.catalog.bookmark(version);
+      one.catalog.bookmark(version, _ -> true);
       one.catalog.commit(_ -> trial.pin("job"));
     }
     try (Transaction job = one.tables.beginAt(version);

@@ -79,7 +79,7 @@ class RetentionTest {
     try (Transaction trial = one.tables.begin()) {
       long version = trial.catalog().version();
       trial.table(T);
-      one.catalog.bookmark(version);
+      one.catalog.bookmark(version, _ -> true);
       one.catalog.commit(_ -> trial.pin("job"));
       return version;
     }
@@ -295,7 +295,7 @@ class RetentionTest {
       trial.tableAsOf(T, before);
       other.insert(List.of(row(2L)));
       later = trial.latest(T).orElseThrow();
-      one.catalog.bookmark(version);
+      one.catalog.bookmark(version, _ -> true);
       one.catalog.commit(_ -> trial.pin("job"));
     }
     one.commit(transaction -> transaction.truncate(T));

@@ -57,7 +57,7 @@ record JobCaller(
   }
 
   @Override
-  public Caller forBuiltInTables() {
+  public Caller forBuiltInTables() { work.noteReadOfBuiltInTables();
     return new JobCaller(
         catalog, user, viewer, job, work.earliest(), meanings, fresh, files, advancePurchase);
   }

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.job;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Principal;
@@ -43,21 +44,21 @@ public final class JobCommands {
   static final Duration POLL = Duration.ofMillis(25);
 
   /** Until then, the same SUBMIT is taken for a retry. Later it is someone's next night. */
-  private static final Duration RECEIPT_LIFE = Duration.ofHours(1);
+  static final Duration RECEIPT_LIFE = Duration.ofHours(1);
 
   private final StatementScope scope;
   private final Jobs jobs;
-  private final Catalog store;
+  private final Catalog store; private final JobHistory history;
 
   public JobCommands(StatementScope scope, Jobs jobs) {
     this.scope = scope;
     this.jobs = jobs;
-    this.store = scope.services().catalog();
+    this.store = scope.services().catalog(); this.history = new JobHistory(scope.services());
   }
 
   public Result run(JobStatement statement) {
     String name = statement.name();
-    var schedules = new ScheduleCommands(scope, this::commit);
+    var schedules = new ScheduleCommands(scope, edit -> commit(name, edit));
     return switch (statement) {
       case JobStatement.SubmitJob submit when submit.schedule() instanceof String cron -> {
         scope.caller().requireCommitted("submitting a job");
@@ -84,7 +85,7 @@ public final class JobCommands {
   private Result submit(String name, JobStatement.SubmitJob statement) {
     scope.caller().requireCommitted("submitting a job");
     JobDefinition wanted = JobDefinition.of(scope, statement);
-    if (isSubmitted(new CatalogView(store.snapshot()), name, wanted)) {
+    if (isSubmitted(withJob(store.snapshot(), name), name, wanted)) {
       scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
       return new Result.Command("SUBMIT JOB");
     }
@@ -98,7 +99,7 @@ public final class JobCommands {
       JobDefinition definition = start(name, wanted, scope.user(), trial);
       var job =
           JobEntry.submitted(name, scope.user(), self(), Instant.now()).dueIn(wanted.deadline());
-      commit(
+      commit(name, 
           catalog -> {
             if (!isSubmitted(catalog, name, wanted)) {
               definition.submit(catalog, job, trial);
@@ -121,8 +122,7 @@ public final class JobCommands {
           SqlState.INVALID_TABLE_DEFINITION,
           "search_path begins with pg_temp, so the job's table would end with this session: name its schema");
     }
-    store.bookmark(definition.catalogVersion());
-    return definition.with(meanings);
+    JobDefinition checked = definition.with(meanings); JobBookmark.store(scope.services(), name, checked, trial); return checked;
   }
 
   /** Fails if the name belongs to another statement or another user. */
@@ -161,14 +161,13 @@ public final class JobCommands {
 
   private Result waitFor(String name) {
     Principal principal = scope.principal();
-    JobEntry job = owned(new CatalogView(store.snapshot()), name, principal);
+    JobEntry job = owned(withJob(store.snapshot(), name), name, principal);
     // It would hold back the collection of every table for as long as the job runs.
     scope.caller().releaseSnapshot();
     while (job.isRunning()) {
       JobEntry awaited = job;
       scope.tracked().reportProgressOf(() -> jobs.progress(awaited));
-      scope.tracked().pause(POLL);
-      var catalog = new CatalogView(store.cached());
+      scope.tracked().pause(POLL); CatalogView catalog = withJob(store.cached(), name);
       // The next run of its schedule may have begun.
       job =
           catalog
@@ -217,7 +216,7 @@ public final class JobCommands {
   private Result cancel(String name) {
     Principal principal = scope.principal();
     Optional<JobEntry> run =
-        commitAndGet(
+        commitAndGet(name, 
             catalog -> {
               if (ScheduleCommands.pause(catalog, name, principal)
                   && catalog.get(JobEntry.KEYSPACE, name).filter(JobEntry::isRunning).isEmpty()) {
@@ -237,7 +236,7 @@ public final class JobCommands {
   /** Returns whether it was a paused schedule with no run to finish. */
   private boolean resumeScheduleAlone(String name) {
     Principal principal = scope.principal();
-    return commitAndGet(
+    return commitAndGet(name, 
         catalog ->
             catalog.get(JobEntry.KEYSPACE, name).map(JobEntry::failure).isEmpty()
                 && ScheduleCommands.resume(catalog, name, principal));
@@ -245,7 +244,7 @@ public final class JobCommands {
 
   private Result resume(String name) {
     Principal principal = scope.principal();
-    JobEntry job = owned(new CatalogView(store.snapshot()), name, principal);
+    JobEntry job = owned(withJob(store.snapshot(), name), name, principal);
     refuseUnlessStopped(job);
     // Its last run may still be ending, and the budget must count all that it has spent.
     jobs.announce(job);
@@ -259,7 +258,7 @@ public final class JobCommands {
           started
               ? wanted.with(wanted.check(scope, name, job.user(), trial))
               : start(name, wanted, job.user(), trial);
-      commit(
+      commit(name, 
           catalog -> {
             JobEntry now = owned(catalog, name, principal);
             refuseUnlessStopped(now);
@@ -290,12 +289,12 @@ public final class JobCommands {
   }
 
   private Result drop(String name, boolean ifExists) {
-    var before = new CatalogView(store.snapshot());
+    var before = withJob(store.snapshot(), name);
     boolean missing =
         !before.contains(JobEntry.KEYSPACE, name) && !before.contains(Schedule.KEYSPACE, name);
     if (!scope.skips(ifExists && missing, () -> JobEntry.KEYSPACE.missing(name))) {
       Principal principal = scope.principal();
-      commit(
+      commit(name, 
           catalog -> {
             if (!ScheduleCommands.drop(catalog, name, principal)
                 || catalog.contains(JobEntry.KEYSPACE, name)) {
@@ -315,20 +314,26 @@ public final class JobCommands {
   }
 
   /** Returns what the edit gave on the catalog that it was committed to. */
-  private <T> T commitAndGet(Function<CatalogView, T> edit) {
+  private <T> T commitAndGet(String name, Function<CatalogView, T> edit) {
     var result = new AtomicReference<T>();
-    commit(catalog -> result.set(edit.apply(catalog)));
+    commit(name, catalog -> result.set(edit.apply(catalog)));
     return requireNonNull(result.get());
   }
 
-  private void commit(Edit edit) {
+  /** The catalog as if this job had never moved to the history. */
+private CatalogView withJob(CatalogSnapshot snapshot, String name) { var catalog = new CatalogView(snapshot); history.recall(catalog, name); return catalog; }
+
+/** The edit finds the job in the catalog, even if it had moved to the history. */
+private void commit(String name, Edit edit) {
+// Reads the history's file before other commits have to wait for that.
+var _ = withJob(store.cached(), name);
+Edit recall = catalog -> history.recall(catalog, name);
     Edit keepRecord = scope.services().tracker().recording(scope.tracked());
     store.commit(
         latest -> {
           scope.tracked().checkNotCancelled();
           scope.caller().checkSession(new CatalogView(latest));
-          Change change = edit.changeOf(latest);
-          return change.isEmpty() ? change : change.and(keepRecord.changeOf(latest));
+          Change recalled = recall.changeOf(latest); Change change = edit.changeOf(latest.with(recalled)); return change.isEmpty() ? change : recalled.and(change).and(keepRecord.changeOf(latest));
         });
   }
 

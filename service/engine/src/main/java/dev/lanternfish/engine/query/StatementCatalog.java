@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
@@ -147,20 +148,18 @@ public final class StatementCatalog implements BinderCatalog {
   public static Relation.Table stored(Table table) {
     return new Relation.Table(
         new QualifiedName(table.name().schema(), table.name().name()),
-        table.columns().stream()
-            .map(c -> new ColumnDefinition(c.name(), c.type(), c.notNull(), c.defaultSql()))
-            .toList(),
-        table.source());
-  }
+        declared(table.columns()), table.source()); }
+
+private static List<ColumnDefinition> declared(List<TableColumn> columns) {
+return columns.stream().map(c -> new ColumnDefinition(c.name(), c.type(), c.notNull(), c.defaultSql())).toList(); }
 
   /**
-   * A relation's columns. A table that cannot be read has none or, if external, those it was
-   * defined with.
+   * A relation's columns. An external table that cannot be read has those it was defined with.
    */
   public static List<ColumnDefinition> columns(StatementScope scope, RelationEntry entry) {
     return switch (entry.body()) {
       case RelationEntry.Stored _ ->
-          scope.transaction().describe(entry, table -> stored(table).columns()).orElse(List.of());
+          declared(scope.transaction().listedColumns(entry));
       case RelationEntry.External external ->
           definitions(
               scope

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.system;
 
+import dev.lanternfish.engine.job.JobHistory;
 import com.google.common.base.Strings;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RoleEntry;
@@ -60,8 +61,7 @@ final class SystemTables {
         queries(),
         plans(),
         callSites(),
-        jobs(),
-        jobTime(),
+        jobs(), jobHistory(), jobTime(),
         schedules(),
         nodes(),
         usage(),
@@ -91,11 +91,15 @@ final class SystemTables {
   }
 
   private static BuiltInTable<Job> jobs() {
-    BuiltInTable<Job> table =
-        BuiltInTable.ofJobs(
-                "jobs",
-                (scope, jobs) ->
-                    jobs.stream().map(job -> new Job(job, Jobs.sql(scope, job))).toList())
+    return withJobColumns(BuiltInTable.ofJobs("jobs", (scope, jobs) -> jobs.stream().map(job -> new Job(job, Jobs.sql(scope, job))).toList())); }
+
+private static BuiltInTable<Job> jobHistory() {
+return withJobColumns(BuiltInTable.inSystem("job_history", scope -> {
+Principal viewer = scope.principal();
+return new JobHistory(scope.services()).all().filter(job -> viewer.oversees(job.entry().user())).map(job -> new Job(job.entry(), job.definition().sql())).toList(); })); }
+
+private static BuiltInTable<Job> withJobColumns(BuiltInTable<Job> jobs) {
+BuiltInTable<Job> table = jobs
             .text("name", job -> job.entry().name())
             .text("state", job -> job.isQueued() ? QueryInfo.State.QUEUED : job.entry().state())
             .bigint(

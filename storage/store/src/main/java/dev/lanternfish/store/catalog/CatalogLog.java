@@ -30,7 +30,8 @@ final class CatalogLog {
   private static final String CHECKPOINTS = "catalog/checkpoints/";
   private static final String BOOKMARKS = "catalog/bookmarks/";
   private static final Pattern NUMBERED = Pattern.compile("00(\\d{18})\\.json");
-  private static final int CHECKPOINTS_KEPT = 3;
+  private static final Pattern BOOKMARK = Pattern.compile(BOOKMARKS + "00(\\d{18})(\\.[0-9a-f-]{36})?\\.json");
+private static final int CHECKPOINTS_KEPT = 3;
 
   /** Stands in for a pruned entry, and stops a node that knows only format 1. */
   static final byte[] BLANK = "{\"format\":2}".getBytes(US_ASCII);
@@ -142,7 +143,7 @@ final class CatalogLog {
   }
 
   Optional<CatalogSnapshot> readCheckpoint(long version) {
-    return whole(CHECKPOINTS, version);
+    return readCopy(key(CHECKPOINTS, version), version);
   }
 
   String checkpointFolder() {
@@ -150,28 +151,30 @@ final class CatalogLog {
   }
 
   void checkpoint(CatalogSnapshot snapshot) {
-    write(CHECKPOINTS, snapshot);
+    store.put(key(CHECKPOINTS, snapshot.version()), Checkpoint.seal(snapshot));
     numbers(CHECKPOINTS).reversed().stream()
         .skip(CHECKPOINTS_KEPT)
         .forEach(old -> store.delete(key(CHECKPOINTS, old)));
   }
 
-  void bookmark(CatalogSnapshot snapshot) {
-    write(BOOKMARKS, snapshot);
-  }
+  /** Jobs that share a version each add a file. */
+void bookmark(CatalogSnapshot part) {
+store.put(bookmarkStem(part.version()) + UUID.randomUUID() + ".json", Checkpoint.seal(part)); }
 
-  Optional<CatalogSnapshot> bookmarked(long version) {
-    return whole(BOOKMARKS, version);
-  }
+private static String bookmarkStem(long version) { return bookmarkKey(version).replace(".json", "."); }
+
+  /** The keys of all of a version's bookmarks. */
+Optional<CatalogSnapshot> bookmarked(long version) {
+return store.list(bookmarkStem(version)).stream().flatMap(file -> readCopy(file.key(), version).stream()).reduce(CatalogSnapshot::union); }
 
   CatalogSnapshot requireBookmark(long version) {
     return store.require(key(BOOKMARKS, version), () -> bookmarked(version));
   }
 
   void deleteBookmarks(LongPredicate versions) {
-    numbers(BOOKMARKS).stream()
-        .filter(versions::test)
-        .forEach(version -> store.delete(key(BOOKMARKS, version)));
+    for (ObjectStore.Listed file : store.list(BOOKMARKS)) {
+Matcher name = BOOKMARK.matcher(file.key());
+if (name.matches() && versions.test(Long.parseLong(name.group(1)))) { store.delete(file.key()); } }
   }
 
   /** Leaves a blank for the first entry of each format. */
@@ -202,20 +205,17 @@ final class CatalogLog {
     }
   }
 
-  private Optional<CatalogSnapshot> whole(String folder, long version) {
-    return read(key(folder, version), Checkpoint.class)
+  private Optional<CatalogSnapshot> readCopy(String key, long version) { return read(key, Checkpoint.class)
         .map(
             copy -> {
               if (copy.version() != version) {
-                throw StoreException.damaged(store.uri(key(folder, version)), null);
+                throw StoreException.damaged(store.uri(key), null);
               }
               return copy.snapshot();
             });
   }
 
-  private void write(String folder, CatalogSnapshot snapshot) {
-    store.put(key(folder, snapshot.version()), Checkpoint.seal(snapshot));
-  }
+  
 
   private List<Long> numbers(String folder) {
     return store.list(folder).stream()

@@ -141,7 +141,12 @@ public final class CatalogSnapshot {
     return new CatalogSnapshot(version, lastEntry, kept);
   }
 
-  /** This version as the log has it, without the changes that {@link #with} has added. */
+  /** With the keys of another part of the same version. */
+CatalogSnapshot union(CatalogSnapshot part) {
+SortedMap<String, Versioned> both = new TreeMap<>(entries); both.putAll(part.entries);
+return new CatalogSnapshot(version, lastEntry, both); }
+
+/** This version as the log has it, without the changes that {@link #with} has added. */
   public CatalogSnapshot committed() {
     return committed == null ? this : committed;
   }

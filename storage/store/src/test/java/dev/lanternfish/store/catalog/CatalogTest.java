@@ -223,7 +223,7 @@ class CatalogTest {
     Catalog writer = new Catalog(own);
     writer.commit(_ -> Change.NONE.put("key", 1));
     writer.commit(_ -> Change.NONE.put("key", 2));
-    writer.bookmark(1);
+    writer.bookmark(1, _ -> true);
     own.list("catalog/log/").forEach(entry -> own.delete(entry.key()));
 
     writer.deleteBookmarks(version -> version < 1);
