@@ -38,6 +38,12 @@ public record Scan(ScanSource source, List<Integer> columns, @Nullable Expr filt
 
   public static final int TRACE_NUMBER = -6;
 
+  /**
+   * A scan with this hidden column gives the rows that are marked as deleted, and no others. It is
+   * always true.
+   */
+  public static final int MARKED = -7;
+
   @Override
   public List<SqlType> types() {
     return columns.stream()
@@ -46,6 +52,7 @@ public record Scan(ScanSource source, List<Integer> columns, @Nullable Expr filt
                 switch (column) {
                   case FILE_PATH, FIRST_FILE, TRACE_FILE -> SqlType.TEXT;
                   case ROW_POSITION, FIRST_POSITION, TRACE_NUMBER -> SqlType.BIGINT;
+                  case MARKED -> SqlType.BOOLEAN;
                   default -> source.columns().get(column).type();
                 })
         .toList();

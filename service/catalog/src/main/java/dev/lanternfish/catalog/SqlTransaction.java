@@ -1,6 +1,5 @@
 package dev.lanternfish.catalog;
 
-import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
@@ -12,6 +11,7 @@ import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.Transaction;
 import dev.lanternfish.tables.load.LoadRecord;
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.trino.spi.Page;
 import java.time.Instant;
@@ -58,7 +58,8 @@ public final class SqlTransaction implements AutoCloseable {
   private final Map<TableName, Integer> namedColumns = new HashMap<>();
   private @Nullable SqlTransaction earlier;
   private @Nullable HeldRows held;
-  private boolean changed; private boolean readBuiltInTables;
+  private boolean changed;
+  private boolean readBuiltInTables;
 
   public SqlTransaction(Transaction staged, Storage storage) {
     this.staged = staged;
@@ -181,18 +182,29 @@ public final class SqlTransaction implements AutoCloseable {
   }
 
   /** A table's columns, for a list of all tables. */
-public List<TableColumn> listedColumns(RelationEntry relation) {
-return Optional.ofNullable(shownTables.get(relation.tableName())).map(Table::columns).or(() -> staged.listedColumns(relation.tableName())).or(() -> describe(relation, Table::columns)).orElse(List.of()); }
+  public List<TableColumn> listedColumns(RelationEntry relation) {
+    return Optional.ofNullable(shownTables.get(relation.tableName()))
+        .map(Table::columns)
+        .or(() -> staged.listedColumns(relation.tableName()))
+        .or(() -> describe(relation, Table::columns))
+        .orElse(List.of());
+  }
 
-/** See {@link Transaction#keysOfUsedTables}. */
-public List<String> keysOfUsedTables() { return staged.keysOfUsedTables(); }
+  /** See {@link Transaction#keysOfUsedTables}. */
+  public List<String> keysOfUsedTables() {
+    return staged.keysOfUsedTables();
+  }
 
-/** Those may show any relation. */
-public void noteReadOfBuiltInTables() { readBuiltInTables = true; }
+  /** Those may show any relation. */
+  public void noteReadOfBuiltInTables() {
+    readBuiltInTables = true;
+  }
 
-public boolean hasReadBuiltInTables() { return readBuiltInTables; }
+  public boolean hasReadBuiltInTables() {
+    return readBuiltInTables;
+  }
 
-/** See {@link Transaction#pin}. */
+  /** See {@link Transaction#pin}. */
   public Change pin(String job) {
     if (earlier != null) {
       staged.pinPastOf(earlier.staged);

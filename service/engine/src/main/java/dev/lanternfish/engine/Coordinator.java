@@ -1,6 +1,5 @@
 package dev.lanternfish.engine;
 
-import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.catalog.Bootstrap;
@@ -26,6 +25,7 @@ import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.engine.job.AutoOptimizer;
 import dev.lanternfish.engine.job.JobBatches;
+import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.engine.job.JobMeters;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
@@ -208,7 +208,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(
         new Periodic("merge-files", AutoOptimizer.INTERVAL, new AutoOptimizer(services)::runRound));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
-tasks.add(new Periodic("job-history", CLEANING_INTERVAL, this::tidyJobHistory));
+    tasks.add(new Periodic("job-history", CLEANING_INTERVAL, this::tidyJobHistory));
     Thread.ofVirtual().name("finish-upgrade").start(upgrade::take);
   }
 
@@ -345,11 +345,14 @@ tasks.add(new Periodic("job-history", CLEANING_INTERVAL, this::tidyJobHistory));
     }
   }
 
-  private void tidyJobHistory() { if (services.coordinators().isLeader()) {
+  private void tidyJobHistory() {
+    if (services.coordinators().isLeader()) {
 
-new JobHistory(services).tidy(Instant.now(), JobHistory.RECENT_JOBS); } }
+      new JobHistory(services).tidy(Instant.now(), JobHistory.RECENT_JOBS);
+    }
+  }
 
-private void cleanUp() {
+  private void cleanUp() {
     if (services.coordinators().isLeader()) {
       sessions.dropOrphanedRelations();
       Edit forget = Coordinator::forgetDroppedRelations;

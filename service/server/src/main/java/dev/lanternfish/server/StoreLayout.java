@@ -2,13 +2,13 @@ package dev.lanternfish.server;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.lanternfish.engine.job.JobHistory;
 import com.google.common.base.Splitter;
 import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.upgrade.Upgrade;
+import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
@@ -37,16 +37,25 @@ public final class StoreLayout {
   private StoreLayout() {}
 
   private static boolean isOurs(String key) {
-    return key.startsWith(ANSWERS) ? AnswerFiles.isOurs(key) : VectorSpace.isOurs(key) || JobHistory.isOurs(key);
+    return key.startsWith(ANSWERS)
+        ? AnswerFiles.isOurs(key)
+        : VectorSpace.isOurs(key) || JobHistory.isOurs(key);
   }
 
-  /** Apart from the history of jobs, each of our files there is in a folder that is named after its namespace. */
+  /**
+   * Apart from the history of jobs, each of our files there is in a folder that is named after its
+   * namespace.
+   */
   private static Predicate<String> knownTo(CatalogSnapshot catalog) {
     Set<String> namespaces =
         Erasures.namespacesInUse(new CatalogView(catalog))
             .map(namespace -> CacheNamespace.hex(namespace.id()))
             .collect(toSet());
-    Set<String> history = JobHistory.filesInUse(new CatalogView(catalog)); return key -> !isOurs(key) || history.contains(key) || Splitter.on('/').splitToStream(key).anyMatch(namespaces::contains);
+    Set<String> history = JobHistory.filesInUse(new CatalogView(catalog));
+    return key ->
+        !isOurs(key)
+            || history.contains(key)
+            || Splitter.on('/').splitToStream(key).anyMatch(namespaces::contains);
   }
 
   private static void verify(ObjectStore store, ObjectStore.Listed file) {

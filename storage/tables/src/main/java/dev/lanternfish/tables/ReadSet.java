@@ -66,9 +66,11 @@ final class ReadSet {
         new Retention.Pin(names.catalogVersion(), foldersUsed, List.copyOf(held)));
   }
 
-  boolean has(TableEntry table) { return foldersUsed.contains(table.folder()); }
+  boolean has(TableEntry table) {
+    return foldersUsed.contains(table.folder());
+  }
 
-Change addPastToPin(String holder, CatalogSnapshot catalog) {
+  Change addPastToPin(String holder, CatalogSnapshot catalog) {
     String key = Retention.JOB_PINS + holder;
     return catalog
         .get(key, Retention.Pin.class)

@@ -2,7 +2,6 @@ package dev.lanternfish.tables;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -11,6 +10,7 @@ import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.load.LoadRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -30,10 +30,12 @@ public final class Tables {
   /**
    * The keys that each job adds. No job reads them in its snapshot, so its copy leaves them out.
    */
-  public static final List<String> OF_JOBS = List.of("job/", "job-", "schedule", Retention.JOB_PINS);
+  public static final List<String> OF_JOBS =
+      List.of("job/", "job-", "schedule", Retention.JOB_PINS);
 
-/** The keys that each table adds. See {@link Transaction#keysOfUsedTables}. */
-public static final List<String> OF_TABLES = List.of(TableEntry.PREFIX, ListedColumns.PREFIX, LoadRecord.PREFIX);
+  /** The keys that each table adds. See {@link Transaction#keysOfUsedTables}. */
+  public static final List<String> OF_TABLES =
+      List.of(TableEntry.PREFIX, ListedColumns.PREFIX, LoadRecord.PREFIX);
 
   /** Bounds the whole copies of the catalog that jobs which start together have at once. */
   private final Semaphore parsers = new Semaphore(4);
@@ -125,9 +127,11 @@ public static final List<String> OF_TABLES = List.of(TableEntry.PREFIX, ListedCo
   }
 
   /** See {@link ListedColumns#addMissing}. */
-public boolean listOldColumns() { return ListedColumns.addMissing(catalog, storage.metadata()); }
+  public boolean listOldColumns() {
+    return ListedColumns.addMissing(catalog, storage.metadata());
+  }
 
-/** Undoes {@link Transaction#pin}. */
+  /** Undoes {@link Transaction#pin}. */
   public static Change unpin(String holder) {
     return Change.NONE.delete(Retention.JOB_PINS + holder);
   }

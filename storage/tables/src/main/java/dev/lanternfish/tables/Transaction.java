@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -28,6 +27,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -114,15 +114,25 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** Reads no file. Empty until the columns of an earlier release's table have been listed. */
-public Optional<List<TableColumn>> listedColumns(TableName name) {
-return TableEntry.find(staged.view(), name).flatMap(table -> ListedColumns.find(staged.view(), table)); }
+  public Optional<List<TableColumn>> listedColumns(TableName name) {
+    return TableEntry.find(staged.view(), name)
+        .flatMap(table -> ListedColumns.find(staged.view(), table));
+  }
 
-/** The catalog's keys for the tables that were looked up so far. */
-public List<String> keysOfUsedTables() {
-return TableEntry.all(staged.base()).stream().filter(reads::has)
-.flatMap(table -> Stream.of(TableEntry.key(table.name()), ListedColumns.key(table), LoadRecord.PREFIX + table.folder())).toList(); }
+  /** The catalog's keys for the tables that were looked up so far. */
+  public List<String> keysOfUsedTables() {
+    return TableEntry.all(staged.base()).stream()
+        .filter(reads::has)
+        .flatMap(
+            table ->
+                Stream.of(
+                    TableEntry.key(table.name()),
+                    ListedColumns.key(table),
+                    LoadRecord.PREFIX + table.folder()))
+        .toList();
+  }
 
-public Optional<Table> table(TableName name) {
+  public Optional<Table> table(TableName name) {
     return find(name).map(entry -> new Table(entry, storage.metadata(), names));
   }
 
@@ -178,9 +188,14 @@ public Optional<Table> table(TableName name) {
       ownFolders.add(folder);
     }
     Table table = createIn(storage.store().uri(folder), name, columns, options);
-listColumns(table); return table; }
+    listColumns(table);
+    return table;
+  }
 
-private void listColumns(Table table) { Change put = ListedColumns.put(table.entry(), table.columns()); update(_ -> put); }
+  private void listColumns(Table table) {
+    Change put = ListedColumns.put(table.entry(), table.columns());
+    update(_ -> put);
+  }
 
   /**
    * Makes a table for rows that are on their way into another, which the caller must roll back. Its
@@ -202,7 +217,10 @@ private void listColumns(Table table) { Change put = ListedColumns.put(table.ent
   public void drop(TableName name) {
     TableEntry last = entry(name);
     update(
-        catalog -> Retention.noteDrop(catalog, last).and(LoadRecord.drop(catalog, last.folder())).delete(ListedColumns.key(last)));
+        catalog ->
+            Retention.noteDrop(catalog, last)
+                .and(LoadRecord.drop(catalog, last.folder()))
+                .delete(ListedColumns.key(last)));
     staged.record(name, changeOf(name).then(null, Reliance.ROWS, Set.of()));
   }
 
@@ -476,7 +494,8 @@ private void listColumns(Table table) { Change put = ListedColumns.put(table.ent
         name,
         fitsAnyRow ? Reliance.SHAPE : Reliance.ROWS,
         Set.of(),
-        table -> editor.setColumn(table, position, column)); listColumns(existing(name));
+        table -> editor.setColumn(table, position, column));
+    listColumns(existing(name));
   }
 
   private void edit(

@@ -11,6 +11,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.sql.bind.RowPlaces;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -36,10 +37,21 @@ record TracedRows(Query query, TracedSource source, List<Integer> answerColumns)
 
   @Override
   public Delta delta(SourceChanges changes, ScanSource view, Scratch scratch) {
+    List<Query> parts = new ArrayList<>();
+    if (changes.hasMarks()) {
+      scratch
+          .store("deleted rows", source.marked(changes.marked()))
+          .ifPresent(deleted -> parts.add(madeFrom(ViewRows.placesIn(deleted), view)));
+    }
+    if (changes.lostUnmarkedRows()) {
+      parts.add(orphans(changes, view));
+    }
+    if (changes.retries()) {
+      // A source row is computed again whole, so the rows beside a failed one go too.
+      parts.add(madeFrom(failed(changes, view), view));
+    }
     Optional<ScanSource> stale =
-        changes.lostRows() || changes.retries()
-            ? scratch.store("stale rows", stale(changes, view))
-            : Optional.empty();
+        parts.stream().reduce(TracedRows::union).flatMap(all -> scratch.store("stale rows", all));
     return new Delta(
         stale.map(ViewRows::placesIn),
         over(
@@ -48,28 +60,34 @@ record TracedRows(Query query, TracedSource source, List<Integer> answerColumns)
                 : source.rows(changes.added()).rows()));
   }
 
-  private Query stale(SourceChanges changes, ScanSource view) {
+  /** The places of the view's rows that were made from these of the source. */
+  private static Query madeFrom(RowPlaces sources, ScanSource view) {
     var stored = new ViewRows(view);
-    Query orphans =
-        stored.placesOf(
-            traces(stored)
-                .inFiles(Sets.union(changes.gone(), changes.shrunk().firstFiles()))
-                .without(source.rows(changes.shrunk())));
-    if (!changes.retries()) {
-      return orphans;
-    }
-    // A source row is computed again whole, so the rows beside a failed one go too.
-    var others = new ViewRows(view);
-    RowPlaces failed = failed(changes, view);
-    Query retried =
-        others.placesOf(
-            new Rel.Join(
-                JoinKind.SEMI, others.all(), failed.rows(), samePlace(traces(others), failed)));
+    Term same =
+        Logic.and(
+            List.of(
+                Logic.compare(stored.column(Scan.TRACE_NUMBER), "=", sources.position()),
+                Logic.compare(stored.column(Scan.TRACE_FILE), "=", sources.file())));
+    return stored.placesOf(new Rel.Join(JoinKind.SEMI, stored.all(), sources.rows(), same));
+  }
+
+  /**
+   * The places of the view's rows whose source row has left no mark. It compares them with all that
+   * are left.
+   */
+  private Query orphans(SourceChanges changes, ScanSource view) {
+    var stored = new ViewRows(view);
+    return stored.placesOf(
+        traces(stored)
+            .inFiles(Sets.union(changes.gone(), changes.shrunk().firstFiles()))
+            .without(source.rows(changes.shrunk())));
+  }
+
+  private static Query union(Query left, Query right) {
     List<Variable> place =
         List.of(new Variable("file", SqlType.TEXT), new Variable("position", SqlType.BIGINT));
     return new Query(
-        new Rel.SetOperation(Rel.SetKind.UNION, List.of(orphans, retried), place),
-        List.copyOf(place));
+        new Rel.SetOperation(Rel.SetKind.UNION, List.of(left, right), place), List.copyOf(place));
   }
 
   private Rel addedOrFailed(SourceChanges changes, ScanSource view) {

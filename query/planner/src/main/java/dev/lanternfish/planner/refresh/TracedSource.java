@@ -126,6 +126,24 @@ public record TracedSource(
         .inFiles(selection.firstFiles);
   }
 
+  /** Yields the identities of the rows that are marked as deleted, relevant or not. */
+  Query marked(Selection selection) {
+    var isMarked = new Variable("marked", SqlType.BOOLEAN);
+    Rel rows =
+        new Rel.Scan(
+            scan.source(),
+            List.of(file, firstFile, firstPosition, isMarked),
+            List.of(Scan.FILE_PATH, Scan.FIRST_FILE, Scan.FIRST_POSITION, Scan.MARKED));
+    return new Query(
+        Rels.filter(
+            rows,
+            List.of(
+                RowPlaces.isOneOf(file, selection.files),
+                RowPlaces.isOneOf(firstFile, selection.firstFiles),
+                isMarked)),
+        List.of(firstFile, firstPosition));
+  }
+
   private Rel inFiles(Collection<String> files) {
     return new Rel.Filter(scan, Logic.and(List.of(RowPlaces.isOneOf(file, files), relevant)));
   }

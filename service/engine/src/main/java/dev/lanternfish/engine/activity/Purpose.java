@@ -19,18 +19,12 @@ public record Purpose(Kind kind, Map<Integer, ProxyUse.Holder> proxies) {
     RESULT,
     /** To serve another plan. Only its calls count, and a job keeps no pieces of it. */
     SAMPLE,
-    /**
-     * To find or move the rows around a result. A job keeps its pieces, and nothing of it counts.
-     */
+    /** To find or move the rows around a result. It stages no rows, and nothing of it counts. */
     BOOKKEEPING,
     /** To find the calls for batches. Only what it spends counts. */
     SURVEY,
     /** To see which answers are stored. It makes no call, and nothing of it counts. */
     LOOK_UP
-  }
-
-  public boolean runsInPieces() {
-    return kind == Kind.RESULT || kind == Kind.BOOKKEEPING;
   }
 
   public boolean isAside() {

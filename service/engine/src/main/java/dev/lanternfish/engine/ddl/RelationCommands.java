@@ -146,7 +146,9 @@ public final class RelationCommands {
 
   RelationEntry register(QualifiedName name, RelationEntry.Body body) {
     // A job's snapshot has only the relations that it uses.
-Set<Integer> taken = Stream.of(scope.catalog(), scope.caller().definitions()).flatMap(catalog -> catalog.list(Keyspace.RELATIONS).stream())
+    Set<Integer> taken =
+        Stream.of(scope.catalog(), scope.caller().definitions())
+            .flatMap(catalog -> catalog.list(Keyspace.RELATIONS).stream())
             .map(RelationEntry::oid)
             .collect(Collectors.toSet());
     int oid =

@@ -57,7 +57,8 @@ record JobCaller(
   }
 
   @Override
-  public Caller forBuiltInTables() { work.noteReadOfBuiltInTables();
+  public Caller forBuiltInTables() {
+    work.noteReadOfBuiltInTables();
     return new JobCaller(
         catalog, user, viewer, job, work.earliest(), meanings, fresh, files, advancePurchase);
   }

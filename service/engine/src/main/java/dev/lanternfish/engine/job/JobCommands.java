@@ -2,7 +2,6 @@ package dev.lanternfish.engine.job;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Principal;
@@ -23,6 +22,7 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,12 +48,14 @@ public final class JobCommands {
 
   private final StatementScope scope;
   private final Jobs jobs;
-  private final Catalog store; private final JobHistory history;
+  private final Catalog store;
+  private final JobHistory history;
 
   public JobCommands(StatementScope scope, Jobs jobs) {
     this.scope = scope;
     this.jobs = jobs;
-    this.store = scope.services().catalog(); this.history = new JobHistory(scope.services());
+    this.store = scope.services().catalog();
+    this.history = new JobHistory(scope.services());
   }
 
   public Result run(JobStatement statement) {
@@ -99,7 +101,8 @@ public final class JobCommands {
       JobDefinition definition = start(name, wanted, scope.user(), trial);
       var job =
           JobEntry.submitted(name, scope.user(), self(), Instant.now()).dueIn(wanted.deadline());
-      commit(name, 
+      commit(
+          name,
           catalog -> {
             if (!isSubmitted(catalog, name, wanted)) {
               definition.submit(catalog, job, trial);
@@ -122,7 +125,9 @@ public final class JobCommands {
           SqlState.INVALID_TABLE_DEFINITION,
           "search_path begins with pg_temp, so the job's table would end with this session: name its schema");
     }
-    JobDefinition checked = definition.with(meanings); JobBookmark.store(scope.services(), name, checked, trial); return checked;
+    JobDefinition checked = definition.with(meanings);
+    JobBookmark.store(scope.services(), name, checked, trial);
+    return checked;
   }
 
   /** Fails if the name belongs to another statement or another user. */
@@ -167,7 +172,8 @@ public final class JobCommands {
     while (job.isRunning()) {
       JobEntry awaited = job;
       scope.tracked().reportProgressOf(() -> jobs.progress(awaited));
-      scope.tracked().pause(POLL); CatalogView catalog = withJob(store.cached(), name);
+      scope.tracked().pause(POLL);
+      CatalogView catalog = withJob(store.cached(), name);
       // The next run of its schedule may have begun.
       job =
           catalog
@@ -216,7 +222,8 @@ public final class JobCommands {
   private Result cancel(String name) {
     Principal principal = scope.principal();
     Optional<JobEntry> run =
-        commitAndGet(name, 
+        commitAndGet(
+            name,
             catalog -> {
               if (ScheduleCommands.pause(catalog, name, principal)
                   && catalog.get(JobEntry.KEYSPACE, name).filter(JobEntry::isRunning).isEmpty()) {
@@ -236,7 +243,8 @@ public final class JobCommands {
   /** Returns whether it was a paused schedule with no run to finish. */
   private boolean resumeScheduleAlone(String name) {
     Principal principal = scope.principal();
-    return commitAndGet(name, 
+    return commitAndGet(
+        name,
         catalog ->
             catalog.get(JobEntry.KEYSPACE, name).map(JobEntry::failure).isEmpty()
                 && ScheduleCommands.resume(catalog, name, principal));
@@ -258,7 +266,8 @@ public final class JobCommands {
           started
               ? wanted.with(wanted.check(scope, name, job.user(), trial))
               : start(name, wanted, job.user(), trial);
-      commit(name, 
+      commit(
+          name,
           catalog -> {
             JobEntry now = owned(catalog, name, principal);
             refuseUnlessStopped(now);
@@ -294,7 +303,8 @@ public final class JobCommands {
         !before.contains(JobEntry.KEYSPACE, name) && !before.contains(Schedule.KEYSPACE, name);
     if (!scope.skips(ifExists && missing, () -> JobEntry.KEYSPACE.missing(name))) {
       Principal principal = scope.principal();
-      commit(name, 
+      commit(
+          name,
           catalog -> {
             if (!ScheduleCommands.drop(catalog, name, principal)
                 || catalog.contains(JobEntry.KEYSPACE, name)) {
@@ -321,19 +331,25 @@ public final class JobCommands {
   }
 
   /** The catalog as if this job had never moved to the history. */
-private CatalogView withJob(CatalogSnapshot snapshot, String name) { var catalog = new CatalogView(snapshot); history.recall(catalog, name); return catalog; }
+  private CatalogView withJob(CatalogSnapshot snapshot, String name) {
+    var catalog = new CatalogView(snapshot);
+    history.recall(catalog, name);
+    return catalog;
+  }
 
-/** The edit finds the job in the catalog, even if it had moved to the history. */
-private void commit(String name, Edit edit) {
-// Reads the history's file before other commits have to wait for that.
-var _ = withJob(store.cached(), name);
-Edit recall = catalog -> history.recall(catalog, name);
+  /** The edit finds the job in the catalog, even if it had moved to the history. */
+  private void commit(String name, Edit edit) {
+    // Reads the history's file before other commits have to wait for that.
+    var _ = withJob(store.cached(), name);
+    Edit recall = catalog -> history.recall(catalog, name);
     Edit keepRecord = scope.services().tracker().recording(scope.tracked());
     store.commit(
         latest -> {
           scope.tracked().checkNotCancelled();
           scope.caller().checkSession(new CatalogView(latest));
-          Change recalled = recall.changeOf(latest); Change change = edit.changeOf(latest.with(recalled)); return change.isEmpty() ? change : recalled.and(change).and(keepRecord.changeOf(latest));
+          Change recalled = recall.changeOf(latest);
+          Change change = edit.changeOf(latest.with(recalled));
+          return change.isEmpty() ? change : recalled.and(change).and(keepRecord.changeOf(latest));
         });
   }
 

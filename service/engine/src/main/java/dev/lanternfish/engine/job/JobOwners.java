@@ -33,7 +33,8 @@ public final class JobOwners {
     catalog.list(Schedule.RUNS).stream()
         .filter(run -> run.user().equals(user))
         .forEach(run -> catalog.put(Schedule.RUNS, Schedule.key(run), run.ownedBy(heir)));
-    JobHistory.reassign(catalog, user, heir); for (JobEntry job : ownedBy(catalog, user).toList()) {
+    JobHistory.reassign(catalog, user, heir);
+    for (JobEntry job : ownedBy(catalog, user).toList()) {
       catalog.put(JobEntry.KEYSPACE, job.name(), job.ownedBy(heir));
       catalog.update(
           JobDefinition.KEYSPACE,

@@ -58,24 +58,26 @@ final class JobSnapshots {
       Services services, String name, String user, JobDefinition job, SqlTransaction work) {
     String then =
         job.meanings() instanceof ResolvedNames names && names.author() instanceof String author
-            ? holderIn(work.earliest().catalog(), name, job).or(() -> recordedHolder(services, name, job)).orElse(author)
+            ? holderIn(work.earliest().catalog(), name, job)
+                .or(() -> recordedHolder(services, name, job))
+                .orElse(author)
             : user;
     return new Viewer(then, work.earliest().catalog());
   }
 
   /**
    * Empty if the snapshot is older than the SUBMIT. A job's transaction leaves out the records of
-   * jobs, so this reads its bookmark. One at a time, since 1,000 jobs may be handed on at
-   * once.
+   * jobs, so this reads its bookmark. One at a time, since 1,000 jobs may be handed on at once.
    */
   private static synchronized Optional<String> recordedHolder(
       Services services, String name, JobDefinition job) {
     boolean moved = job.moves() != null && job.movesWhole();
     long version = moved ? job.laterVersions().getLast() : job.catalogVersion();
-    return holderIn(new CatalogView(services.catalog().snapshotAt(version)), name, job); }
+    return holderIn(new CatalogView(services.catalog().snapshotAt(version)), name, job);
+  }
 
-private static Optional<String> holderIn(CatalogView snapshot, String name, JobDefinition job) {
-return job.moves() != null && job.movesWhole()
+  private static Optional<String> holderIn(CatalogView snapshot, String name, JobDefinition job) {
+    return job.moves() != null && job.movesWhole()
         ? snapshot.get(JobEntry.KEYSPACE, name).map(JobEntry::user)
         : snapshot.get(Schedule.KEYSPACE, name).map(Schedule::user);
   }

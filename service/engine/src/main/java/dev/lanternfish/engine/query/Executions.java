@@ -105,7 +105,7 @@ public record Executions(StatementScope scope) {
                 plan.plan(),
                 scope.context(looksUp ? ModelSettings.Cache.ONLY : cache(), deferral),
                 rows,
-                purpose.runsInPieces() ? scope.submitter() : new Aside(scope.caller()));
+                purpose.isAside() ? new Aside(scope.caller()) : scope.submitter());
     scope.tracked().attach(plan, execution, purpose);
     return new RowStream() {
       private boolean paced;

@@ -165,9 +165,10 @@ final class RowRefresh {
   }
 
   private TracedView.Delta delta(SourceChanges changes) {
+    String version = lineage + scope.transaction().catalogVersion();
     try (var scratch = new ScratchTables(scope, table)) {
       return view.delta(
-          changes, table.source(), (name, query) -> scratch.store(scope, name, query));
+          changes, table.source(), (name, query) -> scratch.store(scope, name, version, query));
     }
   }
 

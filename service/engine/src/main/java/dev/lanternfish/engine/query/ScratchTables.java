@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.query;
 
 import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
@@ -9,10 +10,12 @@ import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Transaction;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.WrittenFile;
+import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tables that a write needs on its way, among its target's files. Closing rolls them back, but
@@ -21,6 +24,8 @@ import java.util.stream.IntStream;
 public final class ScratchTables implements AutoCloseable {
   /** No schema can have this name. */
   private static final String SCHEMA = "";
+
+  private record KeptFile(long rows, String description) {}
 
   private final SqlTransaction work;
   private final SqlTransaction.Mark before;
@@ -45,15 +50,37 @@ public final class ScratchTables implements AutoCloseable {
     return files.stream().mapToLong(WrittenFile::rows).sum();
   }
 
-  /** Stores the rows of a query that only does bookkeeping. Empty if there are none. */
-  Optional<ScanSource> store(StatementScope scope, String name, Query query) {
+  /**
+   * Stores the rows of a query that only does bookkeeping. Empty if there are none. Each run of a
+   * job gets the same files, so that the pieces which read them still count.
+   *
+   * @param version stands for all that decides the rows
+   */
+  Optional<ScanSource> store(StatementScope scope, String name, String version, Query query) {
     Table table =
         create(
             name,
             IntStream.range(0, query.outputs().size())
                 .mapToObj(i -> new Column("column" + i, query.outputs().get(i).type()))
                 .toList());
-    List<WrittenFile> files = new Queries(scope).writeAside(query, table.writeTarget());
+    byte[] kept =
+        scope
+            .caller()
+            .once(
+                name + version,
+                () ->
+                    Json.write(
+                        new Queries(scope)
+                            .writeAside(query, table.writeTarget()).stream()
+                                .map(
+                                    file ->
+                                        new KeptFile(
+                                            file.rows(), file.description().toStringUtf8()))
+                                .toList()));
+    List<WrittenFile> files =
+        Stream.of(Json.read(kept, KeptFile[].class))
+            .map(file -> new WrittenFile(file.rows, Slices.utf8Slice(file.description)))
+            .toList();
     staged.append(table.name(), files);
     return files.isEmpty() ? Optional.empty() : Optional.of(current(table).source());
   }

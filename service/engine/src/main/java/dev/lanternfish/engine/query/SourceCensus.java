@@ -14,6 +14,7 @@ import dev.lanternfish.tables.spi.Split;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -89,11 +90,28 @@ record SourceCensus(SortedMap<String, Counts> files) {
         .anyMatch(file -> file.getValue() > before.getOrDefault(file.getKey(), Long.MAX_VALUE))) {
       return Optional.empty();
     }
+    // What the counts would be if the new marks were all that had happened.
+    Map<String, Long> afterMarks = new HashMap<>(before);
+    SortedSet<String> markedFiles = new TreeSet<>();
+    earlier.files.forEach(
+        (file, then) -> {
+          if (files.get(file) instanceof Counts counts && !counts.equals(then)) {
+            markedFiles.add(file);
+            then.rows.forEach(
+                (first, rows) ->
+                    afterMarks.merge(first, counts.rows.getOrDefault(first, 0L) - rows, Long::sum));
+          }
+        });
+    Set<String> smaller = difference.entriesDiffering().keySet();
+    SortedSet<String> marked =
+        new TreeSet<>(
+            Sets.filter(smaller, first -> Objects.equals(afterMarks.get(first), now.get(first))));
     return Optional.of(
         new SourceChanges(
             select(difference.entriesOnlyOnRight().keySet()),
             new TreeSet<>(Sets.union(difference.entriesOnlyOnLeft().keySet(), redone)),
-            select(difference.entriesDiffering().keySet()),
+            new TracedSource.Selection(marked, markedFiles),
+            select(Sets.difference(smaller, marked)),
             select(Sets.intersection(retried, now.keySet()))));
   }
 

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
@@ -24,6 +23,7 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.schema.TableColumn;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -148,18 +148,20 @@ public final class StatementCatalog implements BinderCatalog {
   public static Relation.Table stored(Table table) {
     return new Relation.Table(
         new QualifiedName(table.name().schema(), table.name().name()),
-        declared(table.columns()), table.source()); }
+        declared(table.columns()),
+        table.source());
+  }
 
-private static List<ColumnDefinition> declared(List<TableColumn> columns) {
-return columns.stream().map(c -> new ColumnDefinition(c.name(), c.type(), c.notNull(), c.defaultSql())).toList(); }
+  private static List<ColumnDefinition> declared(List<TableColumn> columns) {
+    return columns.stream()
+        .map(c -> new ColumnDefinition(c.name(), c.type(), c.notNull(), c.defaultSql()))
+        .toList();
+  }
 
-  /**
-   * A relation's columns. An external table that cannot be read has those it was defined with.
-   */
+  /** A relation's columns. An external table that cannot be read has those it was defined with. */
   public static List<ColumnDefinition> columns(StatementScope scope, RelationEntry entry) {
     return switch (entry.body()) {
-      case RelationEntry.Stored _ ->
-          declared(scope.transaction().listedColumns(entry));
+      case RelationEntry.Stored _ -> declared(scope.transaction().listedColumns(entry));
       case RelationEntry.External external ->
           definitions(
               scope

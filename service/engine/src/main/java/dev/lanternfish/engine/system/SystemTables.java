@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.system;
 
-import dev.lanternfish.engine.job.JobHistory;
 import com.google.common.base.Strings;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RoleEntry;
@@ -16,6 +15,7 @@ import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.activity.UsageEntry;
 import dev.lanternfish.engine.job.Deadline;
 import dev.lanternfish.engine.job.JobEntry;
+import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Schedule;
 import dev.lanternfish.engine.job.Schedules;
@@ -61,7 +61,9 @@ final class SystemTables {
         queries(),
         plans(),
         callSites(),
-        jobs(), jobHistory(), jobTime(),
+        jobs(),
+        jobHistory(),
+        jobTime(),
         schedules(),
         nodes(),
         usage(),
@@ -91,16 +93,30 @@ final class SystemTables {
   }
 
   private static BuiltInTable<Job> jobs() {
-    return withJobColumns(BuiltInTable.ofJobs("jobs", (scope, jobs) -> jobs.stream().map(job -> new Job(job, Jobs.sql(scope, job))).toList())); }
+    return withJobColumns(
+        BuiltInTable.ofJobs(
+            "jobs",
+            (scope, jobs) ->
+                jobs.stream().map(job -> new Job(job, Jobs.sql(scope, job))).toList()));
+  }
 
-private static BuiltInTable<Job> jobHistory() {
-return withJobColumns(BuiltInTable.inSystem("job_history", scope -> {
-Principal viewer = scope.principal();
-return new JobHistory(scope.services()).all().filter(job -> viewer.oversees(job.entry().user())).map(job -> new Job(job.entry(), job.definition().sql())).toList(); })); }
+  private static BuiltInTable<Job> jobHistory() {
+    return withJobColumns(
+        BuiltInTable.inSystem(
+            "job_history",
+            scope -> {
+              Principal viewer = scope.principal();
+              return new JobHistory(scope.services())
+                  .all()
+                  .filter(job -> viewer.oversees(job.entry().user()))
+                  .map(job -> new Job(job.entry(), job.definition().sql()))
+                  .toList();
+            }));
+  }
 
-private static BuiltInTable<Job> withJobColumns(BuiltInTable<Job> jobs) {
-BuiltInTable<Job> table = jobs
-            .text("name", job -> job.entry().name())
+  private static BuiltInTable<Job> withJobColumns(BuiltInTable<Job> jobs) {
+    BuiltInTable<Job> table =
+        jobs.text("name", job -> job.entry().name())
             .text("state", job -> job.isQueued() ? QueryInfo.State.QUEUED : job.entry().state())
             .bigint(
                 "rows",

@@ -29,7 +29,8 @@ public final class LastSteps {
     }
     boolean done = OldJobs.pinTheirPast(services);
     done &= OldJobs.noteTheirDrops(services);
-    done &= OldDefinitions.complete(services); done &= services.tables().listOldColumns();
+    done &= OldDefinitions.complete(services);
+    done &= services.tables().listOldColumns();
     if (done) {
       services.catalog().commit(_ -> Change.NONE.delete(Upgrade.UNFINISHED));
     }

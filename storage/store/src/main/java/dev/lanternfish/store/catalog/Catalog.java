@@ -1,6 +1,5 @@
 package dev.lanternfish.store.catalog;
 
-import java.util.function.Predicate;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -163,10 +162,13 @@ public final class Catalog {
     return reader.cached();
   }
 
-  /** Stores some keys of a version. From then on {@link #snapshotAt} finds the keys of all its bookmarks, even after pruning, and no others. */
-public void bookmark(long version, Predicate<String> keys) {
-CatalogSnapshot whole = walkBackTo(version);
-log.bookmark(whole.retaining(keys, whole));
+  /**
+   * Stores some keys of a version. From then on {@link #snapshotAt} finds the keys of all its
+   * bookmarks, even after pruning, and no others.
+   */
+  public void bookmark(long version, Predicate<String> keys) {
+    CatalogSnapshot whole = walkBackTo(version);
+    log.bookmark(whole.retaining(keys, whole));
   }
 
   public void deleteBookmarks(LongPredicate versions) {

@@ -30,8 +30,9 @@ final class CatalogLog {
   private static final String CHECKPOINTS = "catalog/checkpoints/";
   private static final String BOOKMARKS = "catalog/bookmarks/";
   private static final Pattern NUMBERED = Pattern.compile("00(\\d{18})\\.json");
-  private static final Pattern BOOKMARK = Pattern.compile(BOOKMARKS + "00(\\d{18})(\\.[0-9a-f-]{36})?\\.json");
-private static final int CHECKPOINTS_KEPT = 3;
+  private static final Pattern BOOKMARK =
+      Pattern.compile(BOOKMARKS + "00(\\d{18})(\\.[0-9a-f-]{36})?\\.json");
+  private static final int CHECKPOINTS_KEPT = 3;
 
   /** Stands in for a pruned entry, and stops a node that knows only format 1. */
   static final byte[] BLANK = "{\"format\":2}".getBytes(US_ASCII);
@@ -158,14 +159,20 @@ private static final int CHECKPOINTS_KEPT = 3;
   }
 
   /** Jobs that share a version each add a file. */
-void bookmark(CatalogSnapshot part) {
-store.put(bookmarkStem(part.version()) + UUID.randomUUID() + ".json", Checkpoint.seal(part)); }
+  void bookmark(CatalogSnapshot part) {
+    store.put(bookmarkStem(part.version()) + UUID.randomUUID() + ".json", Checkpoint.seal(part));
+  }
 
-private static String bookmarkStem(long version) { return bookmarkKey(version).replace(".json", "."); }
+  private static String bookmarkStem(long version) {
+    return bookmarkKey(version).replace(".json", ".");
+  }
 
   /** The keys of all of a version's bookmarks. */
-Optional<CatalogSnapshot> bookmarked(long version) {
-return store.list(bookmarkStem(version)).stream().flatMap(file -> readCopy(file.key(), version).stream()).reduce(CatalogSnapshot::union); }
+  Optional<CatalogSnapshot> bookmarked(long version) {
+    return store.list(bookmarkStem(version)).stream()
+        .flatMap(file -> readCopy(file.key(), version).stream())
+        .reduce(CatalogSnapshot::union);
+  }
 
   CatalogSnapshot requireBookmark(long version) {
     return store.require(key(BOOKMARKS, version), () -> bookmarked(version));
@@ -173,8 +180,11 @@ return store.list(bookmarkStem(version)).stream().flatMap(file -> readCopy(file.
 
   void deleteBookmarks(LongPredicate versions) {
     for (ObjectStore.Listed file : store.list(BOOKMARKS)) {
-Matcher name = BOOKMARK.matcher(file.key());
-if (name.matches() && versions.test(Long.parseLong(name.group(1)))) { store.delete(file.key()); } }
+      Matcher name = BOOKMARK.matcher(file.key());
+      if (name.matches() && versions.test(Long.parseLong(name.group(1)))) {
+        store.delete(file.key());
+      }
+    }
   }
 
   /** Leaves a blank for the first entry of each format. */
@@ -205,7 +215,8 @@ if (name.matches() && versions.test(Long.parseLong(name.group(1)))) { store.dele
     }
   }
 
-  private Optional<CatalogSnapshot> readCopy(String key, long version) { return read(key, Checkpoint.class)
+  private Optional<CatalogSnapshot> readCopy(String key, long version) {
+    return read(key, Checkpoint.class)
         .map(
             copy -> {
               if (copy.version() != version) {
@@ -214,8 +225,6 @@ if (name.matches() && versions.test(Long.parseLong(name.group(1)))) { store.dele
               return copy.snapshot();
             });
   }
-
-  
 
   private List<Long> numbers(String folder) {
     return store.list(folder).stream()

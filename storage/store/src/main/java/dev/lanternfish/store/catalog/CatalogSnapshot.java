@@ -142,11 +142,13 @@ public final class CatalogSnapshot {
   }
 
   /** With the keys of another part of the same version. */
-CatalogSnapshot union(CatalogSnapshot part) {
-SortedMap<String, Versioned> both = new TreeMap<>(entries); both.putAll(part.entries);
-return new CatalogSnapshot(version, lastEntry, both); }
+  CatalogSnapshot union(CatalogSnapshot part) {
+    SortedMap<String, Versioned> both = new TreeMap<>(entries);
+    both.putAll(part.entries);
+    return new CatalogSnapshot(version, lastEntry, both);
+  }
 
-/** This version as the log has it, without the changes that {@link #with} has added. */
+  /** This version as the log has it, without the changes that {@link #with} has added. */
   public CatalogSnapshot committed() {
     return committed == null ? this : committed;
   }

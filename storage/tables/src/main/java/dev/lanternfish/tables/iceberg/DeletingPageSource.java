@@ -48,6 +48,10 @@ final class DeletingPageSource implements PageSource {
 
   private final ParquetFiles parquet;
   private final int visibleChannels;
+
+  /** Whether it gives the deleted rows instead. */
+  private final boolean inverted;
+
   private final RoaringBitmap positions = new RoaringBitmap();
   private final Map<List<Integer>, Keys> keysByFields = new HashMap<>();
   private final PageSource rows;
@@ -59,10 +63,12 @@ final class DeletingPageSource implements PageSource {
       Split split,
       List<RowSelection> selected,
       List<Channel> visible,
+      boolean inverted,
       Loss loss,
       BiFunction<ScanSource.File, Integer, FileColumn> locate,
       Function<FileColumn, Channel> values) {
     this.parquet = parquet;
+    this.inverted = inverted;
     visibleChannels = visible.size();
     List<Channel> channels = new ArrayList<>(visible);
     channels.add(Channel.Hidden.ROW_NUMBER);
@@ -158,11 +164,14 @@ final class DeletingPageSource implements PageSource {
     for (SourcePage next = rows.next(); next != null; next = rows.next()) {
       SourcePage page = next;
       if (!mayHaveDeleted(page)) {
+        if (inverted) {
+          continue;
+        }
         return new LazyPage(page, visibleChannels, page::getBlock);
       }
       int[] kept =
           IntStream.range(0, page.getPositionCount())
-              .filter(position -> !isDeleted(page, position))
+              .filter(position -> isDeleted(page, position) == inverted)
               .toArray();
       if (kept.length > 0) {
         page.selectPositions(kept, 0, kept.length);

@@ -84,6 +84,7 @@ public final class RowIdentity {
                       moved ? stored(COLUMNS.getLast(), footer) : Channel.Hidden.ROW_NUMBER;
                   case Scan.TRACE_FILE -> stored(TRACE_COLUMNS.getFirst(), footer);
                   case Scan.TRACE_NUMBER -> stored(TRACE_COLUMNS.getLast(), footer);
+                  case Scan.MARKED -> new Channel.Constant(SqlType.BOOLEAN, true);
                   default -> Channel.of(position, columns);
                 })
         .toList();

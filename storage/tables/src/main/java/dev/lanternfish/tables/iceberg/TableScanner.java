@@ -337,7 +337,8 @@ public final class TableScanner implements Scanner {
     Expression filter = Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table));
     List<RowSelection> rows =
         parquet.select(scan, split, schema.iceberg(), columns, filter, channels);
-    return split.deletes().isEmpty()
+    boolean marked = scan.columns().contains(Scan.MARKED);
+    return split.deletes().isEmpty() && !marked
         ? parquet.read(split.file(), rows, channels, loss)
         : new DeletingPageSource(
             parquet,
@@ -346,6 +347,7 @@ public final class TableScanner implements Scanner {
             split,
             rows,
             channels,
+            marked,
             loss,
             (file, id) -> locate(table, file, id),
             column -> values(table, split, column));

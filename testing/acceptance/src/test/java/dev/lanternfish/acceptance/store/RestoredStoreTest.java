@@ -4,22 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.lanternfish.engine.job.JobHistory;
-import dev.lanternfish.store.catalog.Catalog;
-import java.time.Instant;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalog;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -50,8 +50,9 @@ class RestoredStoreTest {
       before.run("CREATE TABLE common AS SELECT ai_complete('[tag:common] ' || id) FROM tickets");
       before.run(
           "CREATE MATERIALIZED VIEW digest AS SELECT ai_complete('[tag:view] ' || id) FROM tickets");
-      before.run("SUBMIT JOB finished AS CREATE TABLE copied AS TABLE tickets; WAIT FOR JOB finished");
-before.run("SET max_model_calls = " + ROWS / 2);
+      before.run(
+          "SUBMIT JOB finished AS CREATE TABLE copied AS TABLE tickets; WAIT FOR JOB finished");
+      before.run("SET max_model_calls = " + ROWS / 2);
       stopHalfway(before, "scanned", "tickets");
       stopHalfway(before, "grouped", "(SELECT id FROM tickets GROUP BY id) t");
     }
@@ -66,7 +67,7 @@ before.run("SET max_model_calls = " + ROWS / 2);
     String file = store.list("answers/").getFirst().key();
     store.put(STRAY + file.substring(STRAY.length()), store.get(file).orElseThrow());
 
-new JobHistory(new Catalog(store), store).tidy(Instant.now().plus(Duration.ofHours(2)), 0);
+    new JobHistory(new Catalog(store), store).tidy(Instant.now().plus(Duration.ofHours(2)), 0);
 
     Cli.succeed(
         "restore", "--from=" + folder.resolve("original"), "--store=" + folder.resolve("restored"));
@@ -108,23 +109,31 @@ new JobHistory(new Catalog(store), store).tidy(Instant.now().plus(Duration.ofHou
     assertThat(answered(job) - paid).isLessThan(ROWS);
   }
 
-  @Test void aJobInTheHistoryKeepsItsName() throws SQLException {
-assertThat(sql.rows("SELECT name, rows FROM system.job_history")).containsExactly(List.of("finished", "100"));
-assertThat(sql.rows("WAIT FOR JOB finished")).containsExactly(List.of("finished", "committed", "100"));
-assertThatThrownBy(() -> sql.run("SUBMIT JOB finished AS DELETE FROM copied")).hasFieldOrPropertyWithValue("SQLState", "42710");
-}
+  @Test
+  void aJobInTheHistoryKeepsItsName() throws SQLException {
+    assertThat(sql.rows("SELECT name, rows FROM system.job_history"))
+        .containsExactly(List.of("finished", "100"));
+    assertThat(sql.rows("WAIT FOR JOB finished"))
+        .containsExactly(List.of("finished", "committed", "100"));
+    assertThatThrownBy(() -> sql.run("SUBMIT JOB finished AS DELETE FROM copied"))
+        .hasFieldOrPropertyWithValue("SQLState", "42710");
+  }
 
-@Test void aBackupHasTheHistoryOfJobs() throws Exception {
-Path backup = folder.resolve("backup");
-Cli.succeed("backup", "--store=" + folder.resolve("restored"), "--to=" + backup);
-Cli.succeed("restore", "--from=" + backup, "--store=" + folder.resolve("third"));
-ObjectStore third = new DirectoryStore(folder.resolve("third"));
-var catalog = new Catalog(third);
-catalog.snapshot();
-assertThat(new JobHistory(catalog, third).all()).extracting(job -> job.entry().name()).containsExactly("finished");
-}
+  @Test
+  void aBackupHasTheHistoryOfJobs() throws Exception {
+    Path backup = folder.resolve("backup");
+    Cli.succeed("backup", "--store=" + folder.resolve("restored"), "--to=" + backup);
+    Cli.succeed("restore", "--from=" + backup, "--store=" + folder.resolve("third"));
+    ObjectStore third = new DirectoryStore(folder.resolve("third"));
+    var catalog = new Catalog(third);
+    catalog.snapshot();
+    assertThat(new JobHistory(catalog, third).all())
+        .extracting(job -> job.entry().name())
+        .containsExactly("finished");
+  }
 
-@Test void aJobFindsTheSamplesOfTheRowsThatItScanned() throws SQLException {
+  @Test
+  void aJobFindsTheSamplesOfTheRowsThatItScanned() throws SQLException {
     assertKeepsItsSamples("scanned");
   }
 
