@@ -32,3 +32,9 @@ a group with no new row and the same size has the same rows. The price is that t
 - A plan for three groups swapped a join's sides. Lists break their ties by the left side first, so the next full refresh paid for one group again. Grouped views with both calls and joins are therefore still refreshed in full.
 
 A refresh of only failed rows would have broken `max_model_failure_rate`, so the rows that are kept count towards it, as carried pieces did.
+
+## A wrong guess
+
+The first build always found stale rows by comparing the view with what was left of each first file that had lost rows, packed 64 to a word. The planner cannot know how few words there are, so it shuffled the view, through staged files.
+After 1,000 edits of 40 million rows that took 22 s, where creating the view took 70 s. Now a scan can give just the rows that are marked as deleted, and the view is joined to those. The comparison remains for files that were rewritten before the refresh, and stages nothing.
+[Benchmarks](../docs/internals/benchmarks.md#the-nightly-pipeline) has the present figures.

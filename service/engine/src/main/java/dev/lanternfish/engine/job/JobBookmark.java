@@ -9,6 +9,7 @@ import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.TableEntry;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
@@ -29,11 +30,14 @@ final class JobBookmark {
   private static final List<String> OF_JOBS =
       Stream.concat(Tables.OF_JOBS.stream(), Stream.of("batch/", "batch-order/")).toList();
 
-  /** The same for the number of relations. */
+  /** The same for the number of relations, and of statements that are not yet in the audit. */
   private static final List<String> OF_RELATIONS =
       Stream.concat(
               Tables.OF_TABLES.stream(),
-              Stream.of(Keyspace.RELATIONS.key(""), Provenance.KEYSPACE.key("")))
+              Stream.of(
+                  Keyspace.RELATIONS.key(""),
+                  Provenance.KEYSPACE.key(""),
+                  Change.UNCOUNTED + "record/"))
           .toList();
 
   private JobBookmark() {}

@@ -158,8 +158,7 @@ class JobNamesTest {
 
   @Test
   void aJobPinsTheTablesThatItReadsAboutInTheCatalogs() {
-    eve.query(
-        "SUBMIT JOB j AS CREATE TABLE described AS SELECT column_name FROM information_schema.columns");
+    eve.query("SUBMIT JOB j AS CREATE TABLE described AS SELECT reltuples FROM pg_class");
     assertThat(pinnedTables()).contains(new TableName("eve", "t"), new TableName("public", "t"));
   }
 

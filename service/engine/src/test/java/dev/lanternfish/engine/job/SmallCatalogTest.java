@@ -162,6 +162,17 @@ class SmallCatalogTest {
     assertThat(snapshotOf("wide").list(JobEntry.KEYSPACE)).isEmpty();
   }
 
+  @Test
+  void bookmarksDoNotGrowWithEarlierJobsAndTheirTables() throws Exception {
+    for (int job = 0; job < 10; job++) {
+      node.run("SUBMIT JOB j%1$d AS CREATE TABLE t%1$d AS TABLE t".formatted(job));
+      node.endNextPlan();
+      node.run("WAIT FOR JOB j" + job);
+    }
+    List<ObjectStore.Listed> bookmarks = store.list("catalog/bookmarks/");
+    assertThat(bookmarks.getLast().size()).isLessThan(bookmarks.getFirst().size() + 500);
+  }
+
   private CatalogView snapshotOf(String job) {
     return new CatalogView(
         node.catalog.snapshotAt(

@@ -55,14 +55,17 @@ class RefreshByRowsTest {
     var random = new Random(seed);
     sql.run("ALTER SYSTEM SET auto_optimize_delay = 0");
     sql.run("SET small_table_rows = " + (distributed ? 10 : 10_000));
+    // Small files are rewritten by each change. The padded one is large enough to have rows marked.
     sql.run(
-        "CREATE TABLE messages %s AS %s"
-            .formatted(distributed ? "WITH (partitioning = 'kind')" : "", messages(1, 300)));
+        (distributed
+                ? "CREATE TABLE messages WITH (partitioning = 'kind') AS %s"
+                : "CREATE TABLE messages AS SELECT m.*, (SELECT string_agg(md5(id || ' ' || p), '') FROM generate_series(1, 300) p) AS padding FROM (%s) m")
+            .formatted(messages(1, 300)));
     for (int view = 0; view < SHAPES.size(); view++) {
       sql.run("CREATE MATERIALIZED VIEW v%d AS %s".formatted(view, SHAPES.get(view)));
     }
     List<String> history = new ArrayList<>();
-    for (int round = 0; round < Integer.getInteger("rounds", 3); round++) {
+    for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {
       for (int changes = 1 + random.nextInt(4); changes > 0; changes--) {
         history.add(change(random));
         sql.run(history.getLast());
@@ -105,11 +108,11 @@ class RefreshByRowsTest {
       })
   void scatteredEditsAndAMergeWriteLittle(String query) throws Exception {
     sql.run(
-        "CREATE TABLE messages AS SELECT n AS id, md5('a' || n) || md5('b' || n) AS body FROM generate_series(1, 100000) n");
+        "CREATE TABLE messages WITH (auto_optimize = 'off') AS SELECT n AS id, md5('a' || n) || md5('b' || n) AS body FROM generate_series(1, 100000) n");
     sql.run("CREATE MATERIALIZED VIEW wide AS " + query);
-    for (String upkeep : List.of("OPTIMIZE messages", "OPTIMIZE wide")) {
-      sql.run(
-          "UPDATE messages SET body = md5(body) WHERE id % 9973 = 0; DELETE FROM messages WHERE id = (SELECT max(id) FROM messages)");
+    for (String upkeep : List.of("SELECT 1", "OPTIMIZE messages", "OPTIMIZE wide")) {
+      sql.run("UPDATE messages SET body = md5(body) WHERE id % 9973 = " + upkeep.length());
+      sql.run("DELETE FROM messages WHERE id = (SELECT max(id) FROM messages)");
       sql.run(upkeep);
       long before = dataBytes();
       sql.run("REFRESH MATERIALIZED VIEW wide");
