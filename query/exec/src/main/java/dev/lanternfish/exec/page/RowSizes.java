@@ -56,6 +56,25 @@ public final class RowSizes {
     };
   }
 
+  /** Bounds a view by the longest entry of a small dictionary, and so looks at no row. */
+  private static boolean surelyFit(Page page, int from, int to, long maxBytes) {
+    long bytes = 0;
+    for (int column = 0; column < page.getChannelCount(); column++) {
+      Block block = page.getBlock(column);
+      if (block instanceof DictionaryBlock view && varies(view)) {
+        if (view.getDictionary().getPositionCount() > Math.min(to - from, FIRST_STEP)) {
+          return false;
+        }
+        bytes += (to - from) * widest(new Page(view.getDictionary()));
+      } else if (block instanceof ArrayBlock) {
+        return false;
+      } else {
+        bytes += bytes(block, from, to);
+      }
+    }
+    return bytes <= maxBytes;
+  }
+
   private static boolean varies(Block block) {
     return block.getUnderlyingValueBlock() instanceof VariableWidthBlock
         || block.getUnderlyingValueBlock() instanceof ArrayBlock;
@@ -80,7 +99,7 @@ public final class RowSizes {
    * least, and no later than {@code to}.
    */
   public static int end(Page page, int from, int to, long maxBytes) {
-    int end = from;
+    if (from < to && surelyFit(page, from, to, maxBytes)) { return to; } int end = from;
     long room = maxBytes;
     for (int step = FIRST_STEP; end < to && step > 0; ) {
       step = Math.min(step, to - end);

@@ -1,5 +1,9 @@
 package dev.lanternfish.expr.library;
 
+import io.trino.spi.block.LongArrayBlock;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
 import com.google.common.collect.ImmutableList;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Kernel;
@@ -57,29 +61,58 @@ public enum Distance implements Kernel {
     SqlType type = batch.argument(0).type();
     Block lefts = batch.argument(0).toBlock();
     Block rights = batch.argument(1).toBlock();
-    return Kernel.byRow(
-            row ->
-                between(
-                    Blocks.elements(type, lefts, row.position()),
-                    Blocks.elements(type, rights, row.position())))
-        .apply(batch);
+    Operand fixedLeft = lefts instanceof RunLengthEncodedBlock ? new Operand(type, lefts, 0) : null;
+    Operand fixedRight = rights instanceof RunLengthEncodedBlock ? new Operand(type, rights, 0) : null;
+    return Kernel.byRow(row -> between(
+        fixedLeft != null ? fixedLeft : new Operand(type, lefts, row.position()),
+        fixedRight != null ? fixedRight : new Operand(type, rights, row.position()))).apply(batch);
   }
 
-  private @Nullable Double between(Vector left, Vector right) {
-    Errors.checkDimensions(left.size(), right.size());
-    if (left.nulls() != null || right.nulls() != null) {
+  /** One vector, left where it lies if its elements are flat. */
+  private static final class Operand {
+    final long[] bits;
+    final int offset;
+    final int size;
+    final boolean hasNull;
+    private double squares = -1;
+
+    Operand(SqlType type, Block vectors, int position) {
+      Vector elements = Blocks.elements(type, vectors, position);
+      size = elements.size();
+      hasNull = elements.nulls() != null;
+      if (elements.toBlock() instanceof LongArrayBlock flat) {
+        bits = flat.getRawValues();
+        offset = flat.getRawValuesOffset();
+      } else {
+        bits = elements.longs();
+        offset = 0;
+      }
+    }
+
+    double dot(Operand other) {
+      return Distance.dot(bits, offset, other.bits, other.offset, size);
+    }
+
+    double squares() {
+      if (squares < 0) {
+        squares = dot(this);
+      }
+      return squares;
+    }
+  }
+
+  private @Nullable Double between(Operand a, Operand b) {
+    Errors.checkDimensions(a.size, b.size);
+    if (a.hasNull || b.hasNull) {
       return null;
     }
-    long[] a = left.longs();
-    long[] b = right.longs();
-    int size = left.size();
     return switch (this) {
-      case INNER_PRODUCT -> dot(a, b, size);
-      case NEGATIVE_INNER_PRODUCT -> -dot(a, b, size);
-      case EUCLIDEAN -> Math.sqrt(squaredDifference(a, b, size));
+      case INNER_PRODUCT -> a.dot(b);
+      case NEGATIVE_INNER_PRODUCT -> -a.dot(b);
+      case EUCLIDEAN -> Math.sqrt(squaredDifference(a, b));
       case COSINE, COSINE_SIMILARITY -> {
-        double squares = dot(a, a, size) * dot(b, b, size);
-        double cosine = Math.clamp(dot(a, b, size) / Math.sqrt(squares), -1, 1);
+        double squares = a.squares() * b.squares();
+        double cosine = Math.clamp(a.dot(b) / Math.sqrt(squares), -1, 1);
         yield this == COSINE ? (Double) (1 - cosine) : squares == 0 ? null : (Double) cosine;
       }
     };
@@ -90,28 +123,30 @@ public enum Distance implements Kernel {
    * alike.
    */
   public static double dot(long[] a, long[] b, int size) {
-    double s0 = 0;
-    double s1 = 0;
-    double s2 = 0;
-    double s3 = 0;
-    int i = 0;
-    for (; i + 4 <= size; i += 4) {
-      s0 += at(a, i) * at(b, i);
-      s1 += at(a, i + 1) * at(b, i + 1);
-      s2 += at(a, i + 2) * at(b, i + 2);
-      s3 += at(a, i + 3) * at(b, i + 3);
-    }
-    for (; i < size; i++) {
-      s0 += at(a, i) * at(b, i);
-    }
-    return s0 + s1 + (s2 + s3);
+    return dot(a, 0, b, 0, size);
   }
 
-  private static double squaredDifference(long[] a, long[] b, int size) {
+  private static double dot(long[] a, int aOffset, long[] b, int bOffset, int size) {
+    DoubleVector low = DoubleVector.zero(DoubleVector.SPECIES_128);
+    DoubleVector high = low;
+    int i = 0;
+    for (; i < size - 3; i += 4) {
+      // No helper for the loads: a vector that crosses a call that is not inlined is boxed.
+      low = low.add(LongVector.fromArray(LongVector.SPECIES_128, a, aOffset + i).reinterpretAsDoubles().mul(LongVector.fromArray(LongVector.SPECIES_128, b, bOffset + i).reinterpretAsDoubles()));
+      high = high.add(LongVector.fromArray(LongVector.SPECIES_128, a, aOffset + i + 2).reinterpretAsDoubles().mul(LongVector.fromArray(LongVector.SPECIES_128, b, bOffset + i + 2).reinterpretAsDoubles()));
+    }
+    double first = low.lane(0);
+    for (; i < size; i++) {
+      first += at(a, aOffset + i) * at(b, bOffset + i);
+    }
+    return first + low.lane(1) + (high.lane(0) + high.lane(1));
+  }
+
+
+  private static double squaredDifference(Operand a, Operand b) {
     double sum = 0;
-    for (int i = 0; i < size; i++) {
-      double difference = at(a, i) - at(b, i);
-      sum += difference * difference;
+    for (int i = 0; i < a.size; i++) {
+      double difference = at(a.bits, a.offset + i) - at(b.bits, b.offset + i); sum += difference * difference;
     }
     return sum;
   }

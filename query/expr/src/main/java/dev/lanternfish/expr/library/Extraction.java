@@ -2,6 +2,7 @@ package dev.lanternfish.expr.library;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.ZoneOffset;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -46,8 +47,16 @@ final class Extraction {
   private static final Set<String> CLOCK_FIELDS =
       Set.of("microsecond", "millisecond", "second", "minute", "hour");
 
-  /** A field of one type: its digits for a value, and how many of those come after the point. */
-  private record Field(LongUnaryOperator digits, int scale) {}
+  /**
+   * A field of one type: its digits for a value, and how many of those come after the point.
+   *
+   * @param span the digits change only at multiples of this
+   */
+  private record Field(LongUnaryOperator digits, int scale, long span) {
+    Field(LongUnaryOperator digits, int scale) {
+      this(digits, scale, 1);
+    }
+  }
 
   private Extraction() {}
 
@@ -103,18 +112,17 @@ final class Extraction {
     long[] values = batch.argument(1).longs();
     long[] digits = new long[batch.size()];
     short[] scales = new short[digits.length];
-    boolean constant = batch.argument(0) instanceof ConstantVector;
-    Field field = null;
-    for (int row = 0; row < digits.length; row++) {
-      if (field == null || !constant) {
-        field =
-            field(
-                name((String) requireNonNull(batch.argument(0).get(row))),
-                type,
-                batch.context().timeZone());
+    int step = batch.argument(0) instanceof ConstantVector ? digits.length : 1;
+    for (int from = 0; from < digits.length; from += step) {
+      Field field = field(name((String) requireNonNull(batch.argument(0).get(from))), type, batch.context().timeZone());
+      Arrays.fill(scales, from, from + step, (short) field.scale());
+      for (int row = from; row < from + step; ) {
+        long known = field.digits().applyAsLong(values[row]);
+        long start = field.span() == 1 ? values[row] : values[row] - Math.floorMod(values[row], field.span());
+        do {
+          digits[row++] = known;
+        } while (row < from + step && Long.compareUnsigned(values[row] - start, field.span()) < 0);
       }
-      digits[row] = field.digits().applyAsLong(values[row]);
-      scales[row] = (short) field.scale();
     }
     return new DecimalVector(SqlType.NUMERIC, digits.length, digits, scales, null);
   }
@@ -178,8 +186,7 @@ final class Extraction {
     return new Field(
         kind == Kind.DATE
             ? ofDay
-            : micros -> ofDay.applyAsLong(Times.day(Times.toLocal(micros, zone))),
-        0);
+            : micros -> ofDay.applyAsLong(Times.day(Times.toLocal(micros, zone))), 0, kind != Kind.DATE && zone.normalized().equals(ZoneOffset.UTC) ? Times.startOfDay(1) : 1);
   }
 
   private static Field clockField(String name) {

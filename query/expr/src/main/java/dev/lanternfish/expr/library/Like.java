@@ -2,6 +2,10 @@ package dev.lanternfish.expr.library;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.function.IntPredicate;
+import java.util.Objects;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.CancellationCheck;
@@ -147,14 +151,40 @@ final class Like {
     Vector patterns = batch.argument(1);
     ByteRanges bytes = batch.argument(0).bytes();
     long[] result = new long[batch.size()];
-    Like like = null;
+    Like constant = patterns instanceof ConstantVector && result.length > 0 ? new Like((String) requireNonNull(patterns.get(0)), ignoreCase) : null;
+    IntPredicate candidates = constant == null ? _ -> true : constant.candidates(bytes, result.length);
     for (int row = 0; row < result.length; row++) {
-      if (like == null || !(patterns instanceof ConstantVector)) {
-        like = new Like((String) requireNonNull(patterns.get(row)), ignoreCase);
-      }
-      result[row] = like.matches(bytes.slice(row)) != negated ? 1 : 0;
+      Like like = constant != null ? constant : new Like((String) requireNonNull(patterns.get(row)), ignoreCase);
+      result[row] = (candidates.test(row) && like.matches(bytes.slice(row))) != negated ? 1 : 0;
     }
     return batch.result(result);
+  }
+
+  /**
+   * Tells of ascending rows whether they may match. Texts that lie end to end are searched as one
+   * for the pattern's longest literal.
+   */
+  private IntPredicate candidates(ByteRanges texts, int rows) {
+    Slice literal =
+        segments.stream().limit(segments.size() - 1L).skip(1).map(Segment::literal).filter(Objects::nonNull)
+            .max(Comparator.comparingInt(Slice::length)).orElse(Slices.EMPTY_SLICE);
+    if (ignoreCase || literal.length() == 0 || !Arrays.equals(texts.starts(), 1, rows, texts.ends(), 0, rows - 1)) {
+      return _ -> true;
+    }
+    Slice all = Slices.wrappedBuffer(texts.data(), 0, texts.ends()[rows - 1]);
+    CancellationCheck.spend(all.length() - texts.starts()[0]);
+    return new IntPredicate() {
+      private int found = -1;
+
+      @Override
+      public boolean test(int row) {
+        if (found < texts.starts()[row]) {
+          int next = ByteSearch.indexOf(all, literal, texts.starts()[row]);
+          found = next < 0 ? Integer.MAX_VALUE : next;
+        }
+        return found < texts.ends()[row];
+      }
+    };
   }
 
   private Slice fold(Slice text) {

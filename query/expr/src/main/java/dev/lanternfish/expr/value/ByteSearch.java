@@ -3,15 +3,18 @@ package dev.lanternfish.expr.value;
 import dev.lanternfish.core.CancellationCheck;
 import io.airlift.slice.Slice;
 
-/** Finds bytes within bytes, eight positions at a step. */
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Finds bytes within bytes, as many positions at a step as the processor compares at once. */
 public final class ByteSearch {
-  private static final long ONES = 0x0101_0101_0101_0101L;
+  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
 
   private ByteSearch() {}
 
   /**
    * The first position from {@code start} on that holds the sought bytes, or -1. It compares in
-   * full only where both the first and the last byte fit: in prose, one byte alone fits too often
+   * full only where the first, the middle and the last byte fit: in prose, one byte alone fits too often
    * for its branch to be predicted.
    */
   public static int indexOf(Slice text, Slice sought, int start) {
@@ -19,26 +22,32 @@ public final class ByteSearch {
     if (length == 0) {
       return start;
     }
-    long firsts = sought.getUnsignedByte(0) * ONES;
-    long lasts = sought.getUnsignedByte(length - 1) * ONES;
+    int middle = length / 2;
+    byte first = sought.getByte(0);
+    byte central = sought.getByte(middle);
+    byte last = sought.getByte(length - 1);
+    byte[] bytes = text.byteArray();
     int end = text.length() - length + 1;
+    // A step may read past the text, but not past its array.
+    int steppedEnd = Math.min(end, bytes.length - text.byteArrayOffset() - length - BYTES.length());
     int position = start;
-    for (; position + Long.BYTES <= end; position += Long.BYTES) {
-      long differences =
-          (text.getLongUnchecked(position) ^ firsts)
-              | (text.getLongUnchecked(position + length - 1) ^ lasts);
-      for (long zeros = (differences - ONES) & ~differences & (ONES << 7);
-          zeros != 0;
-          zeros &= zeros - 1) {
-        int candidate = position + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
-        if (text.equals(candidate, length, sought, 0, length)) {
+    for (; position < steppedEnd; position += BYTES.length()) {
+      int at = text.byteArrayOffset() + position;
+      long hits =
+          ByteVector.fromArray(BYTES, bytes, at).eq(first)
+              .and(ByteVector.fromArray(BYTES, bytes, at + middle).eq(central))
+              .and(ByteVector.fromArray(BYTES, bytes, at + length - 1).eq(last))
+              .toLong();
+      for (; hits != 0; hits &= hits - 1) {
+        int candidate = position + Long.numberOfTrailingZeros(hits);
+        if (candidate < end && text.equals(candidate, length, sought, 0, length)) {
           return candidate;
         }
         CancellationCheck.spend(1);
       }
     }
     for (; position < end; position++) {
-      if (text.getByte(position) == (byte) firsts
+      if (text.getByte(position) == first
           && text.equals(position, length, sought, 0, length)) {
         return position;
       }

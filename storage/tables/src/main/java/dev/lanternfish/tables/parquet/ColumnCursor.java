@@ -28,8 +28,7 @@ final class ColumnCursor {
   private long decodedBytes;
 
   ColumnCursor(
-      Field field,
-      RowSelection selection,
+      Field field, boolean ours, RowSelection selection,
       Function<PrimitiveField, ChunkPages> pages,
       AggregatedMemoryContext memory) {
     this.field = field;
@@ -37,7 +36,7 @@ final class ColumnCursor {
     unselectedRows = rows - selection.count();
     decoder =
         FieldDecoder.of(
-            field,
+            field, ours,
             leaf -> {
               leaves.add(pages.apply(leaf));
               return leaves.getLast();

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
+import io.trino.spi.type.ArrayType;
 import com.google.common.collect.Lists;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.Field;
@@ -31,14 +32,20 @@ interface FieldDecoder {
   /** The values, with the levels from which a field around this one finds its own rows. */
   ColumnChunk decode(long firstRow, int rows);
 
-  static FieldDecoder of(
-      Field field, Function<PrimitiveField, ChunkPages> pages, AggregatedMemoryContext memory) {
+  /**
+ * @param ours whether Lanternfish wrote the file
+ */
+static FieldDecoder of(Field field, boolean ours, Function<PrimitiveField, ChunkPages> pages, AggregatedMemoryContext memory) {
     if (field instanceof PrimitiveField leaf) {
       return new Leaf(leaf, pages.apply(leaf), memory);
     }
+    if (ours && field.getType() instanceof ArrayType && ((GroupField) field).getChildren().getFirst().orElseThrow() instanceof PrimitiveField element) {
+      ChunkPages elements = pages.apply(element);
+      return FloatListDecoder.reads(elements.chunk()) ? new FloatListDecoder(elements) : of(field, false, _ -> elements, memory);
+    }
     List<FieldDecoder> children =
         ((GroupField) field)
-            .getChildren().stream().map(child -> of(child.orElseThrow(), pages, memory)).toList();
+            .getChildren().stream().map(child -> of(child.orElseThrow(), false, pages, memory)).toList();
     return (firstRow, rows) -> {
       List<ColumnChunk> parts =
           children.stream().map(child -> child.decode(firstRow, rows)).toList();

@@ -30,10 +30,10 @@ final class FloatLists {
   private static final int PAGE_BYTES = 128 << 10;
 
   // Definition levels.
-  private static final int NULL_LIST = 0;
+  static final int NULL_LIST = 0;
   private static final int EMPTY_LIST = 1;
-  private static final int NULL_ELEMENT = 2;
-  private static final int ELEMENT = 3;
+  static final int NULL_ELEMENT = 2;
+  static final int ELEMENT = 3;
 
   private final List<String> path;
   private final List<Slice> pages = new ArrayList<>();

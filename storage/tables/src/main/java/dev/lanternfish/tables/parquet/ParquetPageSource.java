@@ -249,7 +249,7 @@ final class ParquetPageSource implements PageSource {
 
   private ColumnCursor cursor(BlockMetadata group, int column) {
     return new ColumnCursor(
-        fields.get(column),
+        fields.get(column), !footer.origin().foreign(),
         unread.getFirst(),
         leaf -> {
           ColumnChunkMetadata chunk = chunk(group, leaf);

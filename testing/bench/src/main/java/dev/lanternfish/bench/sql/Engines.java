@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.sql;
 
+import java.util.ArrayList;
+import dev.lanternfish.cli.local.LocalNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lanternfish.cli.demo.Sql;
@@ -15,11 +17,11 @@ import java.util.function.Consumer;
 /** A Lanternfish cluster and an in-process DuckDB that reads the data files of its tables. */
 final class Engines implements AutoCloseable {
   final Sql lanternfish;
-  final Sql duckdb;
+  final Sql duckdb; final List<ProcessHandle> nodes = new ArrayList<>();
   private final Path dir;
 
   Engines(LocalCluster cluster, Path dir) throws IOException, SQLException {
-    this.dir = dir;
+    this.dir = dir; for (LocalNode node : cluster.nodes()) { nodes.add(node.process().orElseThrow()); }
     lanternfish = new Sql(cluster.connect(0));
     duckdb = new Sql(DriverManager.getConnection("jdbc:duckdb:"));
     duckdb.run("SET autoinstall_known_extensions = false");

@@ -1,5 +1,8 @@
 package dev.lanternfish.bench.sql;
 
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.SplittableRandom;
 import dev.lanternfish.bench.tpch.Tpch;
 import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cli.local.LocalCluster;
@@ -24,13 +27,19 @@ import picocli.CommandLine.Option;
 
 @Command(name = "sql", description = "Time ticket scans, small queries and TPC-H beside DuckDB.")
 public final class SqlBench implements Callable<Integer> {
-  private static final int SMALL_QUERY_ROUNDS = 30;
+  private static final int TICKETS_PER_LETTER = 5; private static final int DIMENSIONS = 1536; private static final int SMALL_QUERY_ROUNDS = 30;
 
   @Option(names = "--scale", description = "The TPC-H scale, or 0 to leave it out.")
   double scale = 10;
 
   @Option(names = "--tickets", description = "Rows in the ticket table, or 0 to leave it out.")
   long tickets = 20_000_000;
+
+  @Option(names = "--vectors", description = "Rows in a table of embeddings to search, if any.")
+  long vectors;
+
+  @Option(names = "--look-up-seconds", description = "Fetch tickets by id for twice this long, in place of the ticket queries, and time the second half.")
+  int lookUpSeconds;
 
   @Option(names = "--workers")
   int workers = 1;
@@ -56,7 +65,7 @@ public final class SqlBench implements Callable<Integer> {
   @Nullable Path keep;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, SQLException {
+  public Integer call() throws IOException, InterruptedException, SQLException, ExecutionException {
     try (ScratchCluster scratch = new ScratchCluster()) {
       Path dir = keep == null ? scratch.dir() : Files.createDirectories(keep.toAbsolutePath());
       LocalCluster cluster = new LocalCluster(dir);
@@ -68,11 +77,15 @@ public final class SqlBench implements Callable<Integer> {
               .withWorkerMemory(workerMemory));
       try (Engines engines = new Engines(cluster, dir)) {
         if (tickets > 0) {
-          runTickets(engines);
+          Tickets table = Tickets.of(tickets, 1, 12, Tickets.Placement.NATURAL);
+          engines.load("tickets", "WITH (partitioning = 'month(created_at)')", source -> TicketFiles.of(table).write(new DirectoryStore(source), 0, 1));
+          if (lookUpSeconds > 0) {
+            LookUps.report(cluster, engines, table, Duration.ofSeconds(lookUpSeconds));
+          } else { runTickets(engines); }
         }
         if (scale > 0) {
           runTpch(engines);
-        }
+        } if (vectors > 0) { runSearch(engines); }
       } finally {
         cluster.kill();
       }
@@ -81,11 +94,6 @@ public final class SqlBench implements Callable<Integer> {
   }
 
   private void runTickets(Engines engines) throws IOException, SQLException {
-    TicketFiles files = TicketFiles.of(Tickets.of(tickets, 1, 12, Tickets.Placement.NATURAL));
-    engines.load(
-        "tickets",
-        "WITH (partitioning = 'month(created_at)')",
-        dir -> files.write(new DirectoryStore(dir), 0, 1));
     String lastMonth = "created_at >= timestamp '%s'".formatted(Tickets.previousMonth().atDay(1));
     Map<String, String> scans = new LinkedHashMap<>();
     scans.put(
@@ -100,6 +108,9 @@ public final class SqlBench implements Callable<Integer> {
         "customers",
         "SELECT customer_id, count(*) FROM tickets GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10");
     scans.put("search", "SELECT count(*) FROM tickets WHERE body LIKE '%refund%'");
+    scans.put("search-found", "SELECT count(*) FROM tickets WHERE body LIKE '%charged twice for the kettle%'");
+    engines.load("letters", "", dir -> GeneratedFiles.letters(dir, tickets / TICKETS_PER_LETTER));
+    scans.put("search-varied", "SELECT count(*) FROM letters WHERE letter LIKE '%refund%'");
     scans.put(
         "month-text",
         "SELECT category, avg(length(body)) FROM tickets WHERE "
@@ -112,6 +123,12 @@ public final class SqlBench implements Callable<Integer> {
         "month",
         "SELECT status, count(*) FROM tickets WHERE " + lastMonth + " GROUP BY 1 ORDER BY 1");
     report("small queries", engines, small, SMALL_QUERY_ROUNDS, SMALL_QUERY_ROUNDS);
+  }
+
+  private void runSearch(Engines engines) throws IOException, SQLException {
+    engines.load("vectors", "", dir -> GeneratedFiles.vectors(dir, vectors, DIMENSIONS));
+    List<Double> sought = new SplittableRandom(-1).doubles(DIMENSIONS, -1, 1).boxed().toList();
+    report("exact search", engines, Map.of("nearest", "SELECT id FROM vectors ORDER BY v <=> '%s'::real[] LIMIT 10".formatted(sought)), warmups, runs);
   }
 
   private void runTpch(Engines engines) throws IOException, SQLException {
@@ -132,11 +149,9 @@ public final class SqlBench implements Callable<Integer> {
     for (Map.Entry<String, String> query : queries.entrySet()) {
       if (only.isEmpty() || only.contains(query.getKey())) {
         Timing timing =
-            Timing.of(engines.lanternfish, engines.duckdb, query.getValue(), untimed, timed);
+            Timing.of(engines, engines.duckdb, query.getValue(), untimed, timed);
         timings.add(timing);
-        System.out.printf(
-            "%-10s %5.0f ms, DuckDB %5.0f ms %5.2fx%n",
-            query.getKey(), timing.lanternfishMillis(), timing.otherMillis(), timing.ratio());
+        timing.print(query.getKey());
       }
     }
     timings.stream()
