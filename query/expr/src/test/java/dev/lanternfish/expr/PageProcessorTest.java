@@ -3,6 +3,10 @@ package dev.lanternfish.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.Random;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.core.model.ModelSettings;
@@ -51,6 +55,39 @@ class PageProcessorTest {
     Block texts = Values.block(SqlType.TEXT, Arrays.asList("7", "x", null, "0"));
     assertThat(evaluate(guarded, texts)).containsExactly(true, false, null, false);
     assertThat(evaluate(chosen, texts)).containsExactly(7L, -1L, -1L, 0L);
+  }
+
+  @Test
+  void likeFindsNoMatchAcrossTheEdgeOfTwoTexts() {
+    Random random = new Random(1);
+    for (int round = 0; round < 500; round++) {
+      List<String> texts = IntStream.range(0, 60).mapToObj(_ -> spell(random, "abé", 12)).toList();
+      String pattern = spell(random, "%a", 2) + "%" + spell(random, "aabbéé_%", 6) + "%";
+      String regex = pattern.replace("%", ".*").replace('_', '.');
+      assertThat(evaluate(Functions.call("~~", List.of(TEXT, literal(pattern))), Values.block(SqlType.TEXT, texts).getRegion(3, 50)))
+          .as(pattern).isEqualTo(texts.subList(3, 53).stream().map(text -> text.matches(regex)).toList());
+    }
+  }
+
+  private static String spell(Random random, String letters, int lengthBound) {
+    return random.ints(random.nextInt(lengthBound), 0, letters.length()).mapToObj(i -> letters.substring(i, i + 1)).collect(Collectors.joining());
+  }
+
+  @Test
+  void anInnerProductRoundsAsFourScalarSumsDo() {
+    Random random = new Random(1);
+    for (int size = 0; size < 70; size++) {
+      double[] a = random.doubles(size, -1, 1).toArray();
+      double[] b = random.doubles(size, -1, 1).toArray();
+      double[] sums = new double[4];
+      for (int i = 0; i < size; i++) {
+        sums[i < size - size % 4 ? i % 4 : 0] += a[i] * b[i];
+      }
+      SqlType type = SqlType.arrayOf(SqlType.DOUBLE);
+      Expr product = Functions.call("inner_product", List.of(new Expr.ColumnRef(0, type), new Expr.Constant(type, Arrays.stream(b).boxed().toList())));
+      assertThat(evaluate(product, Values.block(type, Collections.nCopies(2, Arrays.stream(a).boxed().toList()))))
+          .containsOnly(sums[0] + sums[1] + (sums[2] + sums[3]));
+    }
   }
 
   @Test

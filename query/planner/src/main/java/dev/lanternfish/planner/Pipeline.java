@@ -4,6 +4,7 @@ import static dev.lanternfish.planner.Pass.each;
 import static dev.lanternfish.planner.Pass.whole;
 import static dev.lanternfish.planner.Pass.withOutputs;
 
+import dev.lanternfish.planner.calls.EmbedSearchTextOnce;
 import com.google.common.base.VerifyException;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.plan.logical.Query;
@@ -173,6 +174,8 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         PUSH_DOWN_FILTERS,
         each("HashMoreJoins.belowCalls", new HashMoreJoins(estimator, smallRows)::belowCalls),
         each("MatchNearest", rel -> MatchNearest.apply(rel, demand.isPaced())),
+// A job finds its finished pieces only by an unchanged plan.
+each("EmbedSearchTextOnce", rel -> context.workload().job() ? rel : EmbedSearchTextOnce.apply(rel, estimator)),
         PRUNE,
         each("LiftCalls", new LiftCalls()::apply));
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.tables.iceberg.TableTotals;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -63,7 +64,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final Locations locations;
   private final MetadataFiles metadata;
   private final PositionDeletes deletes;
-  private final TableScanner tableScanner;
+  private final ParquetFiles parquet; private final TableScanner tableScanner;
   private final RowFinder rowFinder;
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
@@ -88,7 +89,7 @@ public final class Storage implements Scanner, AutoCloseable {
     this.store = new WatchedStore(store);
     locations = new Locations(this.store, s3);
     metadata = new MetadataFiles(locations);
-    ParquetFiles parquet = new ParquetFiles(locations, cache);
+    parquet = new ParquetFiles(locations, cache);
     FileEstimator estimator = new FileEstimator(parquet);
     deletes = new PositionDeletes(locations, parquet);
     catalogs = new OutsideCatalogs(store, locations, s3, node);
@@ -113,6 +114,16 @@ public final class Storage implements Scanner, AutoCloseable {
   @Override
   public PageSource open(Scan scan, Split split) {
     return scanner(scan).open(scan, split);
+  }
+
+  /** Empty unless the scan reads all of a table whose manifests can stand in for its rows. */
+  public Optional<TableTotals> totals(Scan scan) {
+    return scan.source() instanceof ScanSource.Table table && table.outside() == null ? tableScanner.totals(scan) : Optional.empty();
+  }
+
+  /** Starts to fetch a split's file if it takes one request, and says whether it does. */
+  public boolean fetchIfSmall(Split split) {
+    return parquet.fetchIfSmall(split.file());
   }
 
   @Override

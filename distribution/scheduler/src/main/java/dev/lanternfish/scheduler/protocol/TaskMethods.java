@@ -58,8 +58,11 @@ public final class TaskMethods {
 
   /**
    * @param split null if this task is to read no more
+   * @param spare how many more it may take before it needs them
    */
-  public record NextSplit(@Nullable Split split) {}
+  public record NextSplit(@Nullable Split split, int spare) {
+    public NextSplit(@Nullable Split split) { this(split, 0); }
+  }
 
   /** Says that a task wants only the rows of its scan for which a condition may be true. */
   public static final Method<Narrowing, Boolean> NARROW =

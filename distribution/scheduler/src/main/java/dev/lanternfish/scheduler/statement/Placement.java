@@ -25,6 +25,11 @@ final class Placement {
   interface Splits {
     @Nullable Split next(Placement placement, SplitRequest request);
 
+    /** How many splits the task may take before it needs them. */
+    default int spare(SplitRequest request) {
+      return 0;
+    }
+
     /** Whether {@link #next} may wait for the store. Once false, it stays so. */
     default boolean mayBlock(SplitRequest request) {
       return false;
@@ -142,7 +147,7 @@ final class Placement {
 
   CompletableFuture<TaskMethods.NextSplit> nextSplit(SplitRequest request) {
     Supplier<TaskMethods.NextSplit> next =
-        () -> new TaskMethods.NextSplit(splits.next(this, request));
+        () -> new TaskMethods.NextSplit(splits.next(this, request), splits.spare(request));
     if (!splits.mayBlock(request)) {
       return CompletableFuture.completedFuture(next.get());
     }

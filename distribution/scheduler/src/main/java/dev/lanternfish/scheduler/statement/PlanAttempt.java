@@ -178,6 +178,11 @@ final class PlanAttempt implements Placement.Splits {
     return stages.get(request.fragment()).splits.hasUnlisted();
   }
 
+  @Override
+  public synchronized int spare(SplitRequest request) {
+    return stages.get(request.fragment()).spareSplits();
+  }
+
   /** Lists further splits outside the lock, since that may read the store. */
   @Override
   public @Nullable Split next(Placement placement, SplitRequest request) {

@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.task;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.Consumer;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.OperatorContext;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads splits, asking for each only when it has read the last. It filters and projects too, so a
+ * Reads splits, one after another. It filters and projects too, so a
  * column is decoded only for pages that have a row left.
  *
  * <p>A reader is most of what a waiting statement holds. So a scan that is held up while other
@@ -38,7 +39,7 @@ final class ScanOperator implements SourceOperator {
   private static final long PATIENCE_MILLIS = 10_000;
 
   private final Supplier<CompletableFuture<NextSplit>> splits;
-  private final Function<Split, PageSource> open;
+  private final Function<Split, Supplier<PageSource>> open; private final Consumer<Page> onOutput;
   private final RowFilters filters;
   private final PageProcessor processor;
   private final @Nullable RowKeys rowKeys;
@@ -68,7 +69,7 @@ final class ScanOperator implements SourceOperator {
   ScanOperator(
       OperatorContext context,
       Supplier<CompletableFuture<NextSplit>> splits,
-      Function<Split, PageSource> open,
+      Function<Split, Supplier<PageSource>> open, Consumer<Page> onOutput,
       RowFilters filters,
       PageProcessor processor,
       @Nullable RowKeys rowKeys,
@@ -77,7 +78,7 @@ final class ScanOperator implements SourceOperator {
     this.onClose = onClose;
     this.rowKeys = rowKeys;
     this.splits = splits;
-    this.open = open;
+    this.open = open; this.onOutput = onOutput;
     this.filters = filters;
     this.processor = processor;
     this.meter = meter;
@@ -114,7 +115,7 @@ final class ScanOperator implements SourceOperator {
     if (reader == null) {
       meter.splitEnded(splitRows);
     }
-    return page == null || rowKeys == null ? page : rowKeys.append(page);
+    if (page != null) { onOutput.accept(page); } return page == null || rowKeys == null ? page : rowKeys.append(page);
   }
 
   /** A large reader may have met a full heap only because others had yet to give way to it. */
@@ -181,7 +182,7 @@ final class ScanOperator implements SourceOperator {
       asked = null;
       finished = split == null;
       if (split != null) {
-        reader = new SplitReader(() -> open.apply(split));
+        reader = new SplitReader(open.apply(split));
         reader.reportMemory(this::hold);
         splitRows = split.rows();
         if (rowKeys != null) {

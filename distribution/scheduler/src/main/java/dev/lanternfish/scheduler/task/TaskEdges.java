@@ -2,6 +2,9 @@ package dev.lanternfish.scheduler.task;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Consumer;
+import io.trino.spi.Page;
+import dev.lanternfish.tables.Storage;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -107,11 +110,26 @@ final class TaskEdges implements OperatorPlanner {
         RowKeys.areWanted(spec.fragment(), node) ? List.of() : planner.scanFilters();
     Supplier<CompletableFuture<Scan>> narrowed =
         Suppliers.memoize(() -> NarrowedScan.of(scan, filters, this::announce));
+    int drivers = Math.min(planner.drivers(), spec.size().scanDrivers());
+    Storage storage = site.node().storage();
+    SplitsAhead splits = new SplitsAhead(this::nextSplit, storage::fetchIfSmall, drivers, System::nanoTime);
+    boolean mayNarrow = spec.piece() == null && scan.source() instanceof ScanSource.Table && !RowKeys.areWanted(spec.fragment(), node); List<BestSoFar> best =
+        spec.fragment().root().descendants()
+            .filter(consumer -> mayNarrow && consumer.inputs().equals(List.of(node)))
+            .flatMap(consumer -> BestSoFar.of(consumer, transform).stream())
+            .toList();
     return read(
-        Math.min(planner.drivers(), spec.size().scanDrivers()),
+        drivers,
         spec.size().readerBytes(),
-        () -> turn.thenCompose(_ -> narrowed.get()).thenCompose(_ -> nextSplit()),
-        split -> site.node().storage().open(narrowed.get().join(), split),
+        () -> turn.thenCompose(_ -> narrowed.get()).thenCompose(_ -> splits.get()),
+        split -> {
+          Function<Scan, PageSource> open = some -> storage.open(some, split);
+          for (BestSoFar column : best) {
+            open = column.narrow(open);
+          }
+          return Suppliers.compose(open::apply, () -> narrowed.get().join());
+        },
+        page -> best.forEach(column -> column.observe(page)),
         filters,
         transform,
         node,
@@ -134,14 +152,14 @@ final class TaskEdges implements OperatorPlanner {
   /**
    * Reads splits through a transform.
    *
-   * @param node the top of the transform
+   * @param open gives what opens a split, as often as needed and always with the same rows
+ * @param node the top of the transform
    */
   Pipeline read(
       int drivers,
       long readerBytes,
       Supplier<CompletableFuture<TaskMethods.NextSplit>> splits,
-      Function<Split, PageSource> open,
-      List<ScanFilter> filters,
+      Function<Split, Supplier<PageSource>> open, Consumer<Page> onOutput, List<ScanFilter> filters,
       Transform transform,
       PlanNode node,
       ScanCounts counts) {
@@ -152,8 +170,7 @@ final class TaskEdges implements OperatorPlanner {
             context ->
                 new ScanOperator(
                     context,
-                    splits,
-                    open,
+                    splits, open, onOutput,
                     new RowFilters(filters),
                     transform.compile(context.statement()),
                     keyed

@@ -47,6 +47,13 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
         || projections.stream().anyMatch(Inflation::isPossible);
   }
 
+  /** Whether an output is a column of the input, and the only use of it. */
+  public boolean onlyPassesOn(int output) {
+    return projections.get(output) instanceof Expr.ColumnRef column
+        && (filter == null || !reads(filter, column.index()))
+        && projections.stream().filter(each -> reads(each, column.index())).count() == 1;
+  }
+
   boolean reads(int column) {
     return (filter != null && reads(filter, column))
         || projections.stream().anyMatch(each -> reads(each, column));

@@ -2,6 +2,8 @@ package dev.lanternfish.expr.library;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.shorts.ShortArrayList;
 import java.time.ZoneOffset;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.Kind;
@@ -107,24 +109,30 @@ final class Extraction {
     return row.whole(1) * Double.POSITIVE_INFINITY;
   }
 
-  private static DecimalVector extract(Kernel.Batch batch) {
+  /** Computes a field once for each run of rows that must share it, as those of one day may. */
+  private static Vector extract(Kernel.Batch batch) {
     SqlType type = batch.argument(1).type();
     long[] values = batch.argument(1).longs();
-    long[] digits = new long[batch.size()];
-    short[] scales = new short[digits.length];
-    int step = batch.argument(0) instanceof ConstantVector ? digits.length : 1;
-    for (int from = 0; from < digits.length; from += step) {
+    LongArrayList digits = new LongArrayList();
+    ShortArrayList scales = new ShortArrayList();
+    int[] runOfRow = new int[batch.size()];
+    int step = batch.argument(0) instanceof ConstantVector ? batch.size() : 1;
+    for (int from = 0; from < batch.size(); from += step) {
       Field field = field(name((String) requireNonNull(batch.argument(0).get(from))), type, batch.context().timeZone());
-      Arrays.fill(scales, from, from + step, (short) field.scale());
+      long span = field.span();
       for (int row = from; row < from + step; ) {
-        long known = field.digits().applyAsLong(values[row]);
-        long start = field.span() == 1 ? values[row] : values[row] - Math.floorMod(values[row], field.span());
+        int run = digits.size();
+        digits.add(field.digits().applyAsLong(values[row]));
+        scales.add((short) field.scale());
+        long start = span == 1 ? values[row] : values[row] - Math.floorMod(values[row], span);
         do {
-          digits[row++] = known;
-        } while (row < from + step && Long.compareUnsigned(values[row] - start, field.span()) < 0);
+          runOfRow[row++] = run;
+        } while (row < from + step && Long.compareUnsigned(values[row] - start, span) < 0);
       }
     }
-    return new DecimalVector(SqlType.NUMERIC, digits.length, digits, scales, null);
+    Vector runs = new DecimalVector(SqlType.NUMERIC, digits.size(), digits.elements(), scales.elements(), null);
+    // Grouping by a dictionary's codes is much cheaper than by numerics.
+    return (runs.size() <= batch.size() / 4 ? Vector.of(SqlType.NUMERIC, runs.toBlock()) : runs).select(runOfRow, batch.size());
   }
 
   /** Unlike extract, it takes a date for its midnight. */

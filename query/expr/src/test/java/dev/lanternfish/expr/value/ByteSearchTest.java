@@ -13,7 +13,7 @@ class ByteSearchTest {
   void agreesWithStringSearch() {
     Random random = new Random(1);
     for (int round = 0; round < 20_000; round++) {
-      String text = letters(random, random.nextInt(40));
+      String text = letters(random, random.nextInt(round % 2 == 0 ? 40 : 400));
       String sought = letters(random, random.nextInt(6));
       int start = random.nextInt(text.length() + 1);
       Slice withinMore =

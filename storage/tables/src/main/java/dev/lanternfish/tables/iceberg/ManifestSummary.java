@@ -39,6 +39,17 @@ record ManifestSummary(
     ImmutableIntArray nameHashes) {
   /** Takes one file at least. */
   static ManifestSummary of(TableMetadata table, List<DataFile> files) {
+    return new ManifestSummary(
+        asOneFile(table, files),
+        TableScanner.file(Collections.max(files, Comparator.comparingLong(DataFile::recordCount))),
+        ImmutableIntArray.copyOf(
+            files.stream()
+                .filter(file -> file.fileSizeInBytes() < MergePolicy.SMALL_BYTES)
+                .mapToInt(file -> SmallFiles.partitionOf(table.spec(), file).hashCode())),
+        ImmutableIntArray.copyOf(files.stream().mapToInt(file -> file.location().hashCode())));
+  }
+
+  static DataFile asOneFile(TableMetadata table, List<DataFile> files) {
     Map<Integer, Long> values = new HashMap<>();
     Map<Integer, Long> nulls = new HashMap<>();
     Map<Integer, ByteBuffer> lowers = new HashMap<>();
@@ -65,21 +76,13 @@ record ManifestSummary(
       }
     }
 
-    DataFile largest = Collections.max(files, Comparator.comparingLong(DataFile::recordCount));
     long bytes = files.stream().mapToLong(DataFile::fileSizeInBytes).sum();
     long rows = files.stream().mapToLong(DataFile::recordCount).sum();
-    return new ManifestSummary(
-        DataFiles.builder(PartitionSpec.unpartitioned())
-            .withPath(largest.location())
+    return DataFiles.builder(PartitionSpec.unpartitioned())
+            .withPath(files.getFirst().location())
             .withFileSizeInBytes(bytes)
             .withMetrics(new Metrics(rows, null, values, nulls, null, lowers, uppers))
-            .build(),
-        TableScanner.file(largest),
-        ImmutableIntArray.copyOf(
-            files.stream()
-                .filter(file -> file.fileSizeInBytes() < MergePolicy.SMALL_BYTES)
-                .mapToInt(file -> SmallFiles.partitionOf(table.spec(), file).hashCode())),
-        ImmutableIntArray.copyOf(files.stream().mapToInt(file -> file.location().hashCode())));
+            .build();
   }
 
   int files() {

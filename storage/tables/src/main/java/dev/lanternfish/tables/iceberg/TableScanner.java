@@ -2,6 +2,7 @@ package dev.lanternfish.tables.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
@@ -373,6 +374,10 @@ public final class TableScanner implements Scanner {
               .formatted(field.name()));
     }
     return new Channel.Constant(column.type(), IcebergTypes.initialDefault(field));
+  }
+
+  public Optional<TableTotals> totals(Scan scan) {
+    return isStored(scan) && scan.filter() == null ? TableTotals.read(scan, table(scan), metadata.index()) : Optional.empty();
   }
 
   @Override

@@ -1,5 +1,11 @@
 package dev.lanternfish.tables.parquet;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
@@ -44,7 +50,10 @@ public final class ParquetFiles {
   private static final int CACHED_COLUMN_CHUNKS = 24_000;
 
   private static final int SMALL_FILES_BYTES = 8 << 20;
-  private static final int VERIFIED_AT_ONCE = 4 << 20;
+  /** A reader waits this long for a fetch that is under way, and then makes its own request. */
+private static final long PREFETCH_PATIENCE_MILLIS = 500;
+
+private static final int VERIFIED_AT_ONCE = 4 << 20;
 
   private static final int CACHED_INDEX_BYTES = 16 << 20;
 
@@ -59,7 +68,9 @@ public final class ParquetFiles {
                       + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024)
           .build();
 
-  /** The whole of each remote table file that came with its footer, until its rows are read. */
+  private final Map<ScanSource.File, CompletableFuture<Boolean>> prefetching = new ConcurrentHashMap<>();
+
+/** The whole of each remote table file that came with its footer, until its rows are read. */
   private final Cache<ScanSource.File, Slice> smallFiles =
       Caffeine.newBuilder()
           .maximumWeight(SMALL_FILES_BYTES)
@@ -80,6 +91,13 @@ public final class ParquetFiles {
   }
 
   public Footer footer(ScanSource.File file) {
+    if (prefetching.get(file) instanceof CompletableFuture<?> underWay) {
+      underWay.copy().completeOnTimeout(null, PREFETCH_PATIENCE_MILLIS, TimeUnit.MILLISECONDS).join();
+    }
+    return cachedFooter(file);
+  }
+
+  private Footer cachedFooter(ScanSource.File file) {
     Footer footer = footers.getIfPresent(file);
     if (footer == null) {
       footer = readFooter(file, cacheFor(file));
@@ -97,16 +115,32 @@ public final class ParquetFiles {
           files.stream()
               .filter(file -> isSmall(file) && !footers.asMap().containsKey(file))
               .toList(),
-          this::footer);
+          this::cachedFooter);
     } catch (SqlException _) {
       // The scan may never need that file.
     }
   }
 
+  /** Starts to fetch a file that takes one request, and says whether it is such a file. */
+  public boolean fetchIfSmall(ScanSource.File file) {
+    boolean small = isSmall(file);
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    if (small && !footers.asMap().containsKey(file) && prefetching.putIfAbsent(file, done) == null) {
+      Thread.startVirtualThread(() -> {
+        try {
+          prefetchSmall(List.of(file));
+        } finally {
+          prefetching.remove(file, done);
+          done.complete(true);
+        }
+      });
+    }
+    return small;
+  }
+
   private boolean isSmall(ScanSource.File file) {
     return file.bytes() <= TailReader.TAIL_BYTES
-        && locations.isTableFile(file.uri())
-        && locations.resolve(file).isRemote();
+        && locations.isRemoteTableFile(file.uri());
   }
 
   /** Reads every byte of a file. Without checksums, it shows only that the footer is sound. */
@@ -203,22 +237,7 @@ public final class ParquetFiles {
       List<FileColumn> columns,
       Expression filter,
       List<Channel> channels) {
-    ScanSource.File file = split.file();
-    List<RowSelection> rows =
-        RowSelection.all(RowGroupMetrics.matching(rowGroups(split), schema, columns, filter));
-    if (filter.op() != Expression.Operation.TRUE && !rows.isEmpty()) {
-      Expression bound = Binder.bind(schema.asStruct(), filter, true);
-      Origin origin = footer(file).origin();
-      rows =
-          narrow(
-              file,
-              rows,
-              some ->
-                  ExpressionVisitors.visit(
-                      bound,
-                      new PagePruning(some.rowGroup(), columns, origin, () -> indexes(file))));
-    }
-    if (DrawnRows.condition(scan).orElse(null) instanceof Expr drawn) {
+    ScanSource.File file = split.file(); List<RowSelection> rows = withinBounds(split, schema, columns, filter); if (DrawnRows.condition(scan).orElse(null) instanceof Expr drawn) {
       // The draws read only hidden columns, so no other is opened.
       List<Channel> hidden =
           IntStream.rangeClosed(0, channels.size())
@@ -239,6 +258,18 @@ public final class ParquetFiles {
               });
     }
     return rows;
+  }
+
+  /** The rows of a split that the bounds of row groups and pages do not rule out. */
+  public List<RowSelection> withinBounds(Split split, Schema schema, List<FileColumn> columns, Expression filter) {
+    List<RowSelection> rows = RowSelection.all(RowGroupMetrics.matching(rowGroups(split), schema, columns, filter));
+    if (filter.op() == Expression.Operation.TRUE || rows.isEmpty()) {
+      return rows;
+    }
+    ScanSource.File file = split.file();
+    Expression bound = Binder.bind(schema.asStruct(), filter, true);
+    Origin origin = footer(file).origin();
+    return narrow(file, rows, some -> ExpressionVisitors.visit(bound, new PagePruning(some.rowGroup(), columns, origin, () -> indexes(file))));
   }
 
   private static List<RowSelection> narrow(

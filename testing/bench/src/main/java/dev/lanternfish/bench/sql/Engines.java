@@ -50,7 +50,8 @@ final class Engines implements AutoCloseable {
       lanternfish.run(
           "CREATE TABLE %s %s AS SELECT %s FROM read_parquet(%s)"
               .formatted(table, options, selectList, Sql.literal(source.resolve("*.parquet"))));
-      Files.createSymbolicLink(link, tableWithColumnsOf(source));
+      // DuckDB reads the table's folder, where merged files would lie beside their inputs.
+      lanternfish.run("ALTER TABLE %s SET (auto_optimize = 'off')".formatted(table)); Files.createSymbolicLink(link, tableWithColumnsOf(source));
       MoreFiles.deleteRecursively(source, RecursiveDeleteOption.ALLOW_INSECURE);
     }
     duckdb.run(

@@ -128,7 +128,7 @@ public final class SqlBench implements Callable<Integer> {
   private void runSearch(Engines engines) throws IOException, SQLException {
     engines.load("vectors", "", dir -> GeneratedFiles.vectors(dir, vectors, DIMENSIONS));
     List<Double> sought = new SplittableRandom(-1).doubles(DIMENSIONS, -1, 1).boxed().toList();
-    report("exact search", engines, Map.of("nearest", "SELECT id FROM vectors ORDER BY v <=> '%s'::real[] LIMIT 10".formatted(sought)), warmups, runs);
+    report("exact search", engines, Map.of("nearest", "SELECT id FROM vectors ORDER BY v <=> ARRAY%s::real[] LIMIT 10".formatted(sought)), warmups, runs);
   }
 
   private void runTpch(Engines engines) throws IOException, SQLException {
