@@ -3,10 +3,6 @@ package dev.lanternfish.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Random;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.core.model.ModelSettings;
@@ -23,7 +19,11 @@ import io.trino.spi.block.RunLengthEncodedBlock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PageProcessorTest {
@@ -64,13 +64,20 @@ class PageProcessorTest {
       List<String> texts = IntStream.range(0, 60).mapToObj(_ -> spell(random, "abé", 12)).toList();
       String pattern = spell(random, "%a", 2) + "%" + spell(random, "aabbéé_%", 6) + "%";
       String regex = pattern.replace("%", ".*").replace('_', '.');
-      assertThat(evaluate(Functions.call("~~", List.of(TEXT, literal(pattern))), Values.block(SqlType.TEXT, texts).getRegion(3, 50)))
-          .as(pattern).isEqualTo(texts.subList(3, 53).stream().map(text -> text.matches(regex)).toList());
+      assertThat(
+              evaluate(
+                  Functions.call("~~", List.of(TEXT, literal(pattern))),
+                  Values.block(SqlType.TEXT, texts).getRegion(3, 50)))
+          .as(pattern)
+          .isEqualTo(texts.subList(3, 53).stream().map(text -> text.matches(regex)).toList());
     }
   }
 
   private static String spell(Random random, String letters, int lengthBound) {
-    return random.ints(random.nextInt(lengthBound), 0, letters.length()).mapToObj(i -> letters.substring(i, i + 1)).collect(Collectors.joining());
+    return random
+        .ints(random.nextInt(lengthBound), 0, letters.length())
+        .mapToObj(i -> letters.substring(i, i + 1))
+        .collect(Collectors.joining());
   }
 
   @Test
@@ -84,8 +91,16 @@ class PageProcessorTest {
         sums[i < size - size % 4 ? i % 4 : 0] += a[i] * b[i];
       }
       SqlType type = SqlType.arrayOf(SqlType.DOUBLE);
-      Expr product = Functions.call("inner_product", List.of(new Expr.ColumnRef(0, type), new Expr.Constant(type, Arrays.stream(b).boxed().toList())));
-      assertThat(evaluate(product, Values.block(type, Collections.nCopies(2, Arrays.stream(a).boxed().toList()))))
+      Expr product =
+          Functions.call(
+              "inner_product",
+              List.of(
+                  new Expr.ColumnRef(0, type),
+                  new Expr.Constant(type, Arrays.stream(b).boxed().toList())));
+      assertThat(
+              evaluate(
+                  product,
+                  Values.block(type, Collections.nCopies(2, Arrays.stream(a).boxed().toList()))))
           .containsOnly(sums[0] + sums[1] + (sums[2] + sums[3]));
     }
   }

@@ -4,7 +4,6 @@ import static dev.lanternfish.planner.Pass.each;
 import static dev.lanternfish.planner.Pass.whole;
 import static dev.lanternfish.planner.Pass.withOutputs;
 
-import dev.lanternfish.planner.calls.EmbedSearchTextOnce;
 import com.google.common.base.VerifyException;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.plan.logical.Query;
@@ -12,6 +11,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.Demand;
+import dev.lanternfish.planner.calls.EmbedSearchTextOnce;
 import dev.lanternfish.planner.calls.LiftCalls;
 import dev.lanternfish.planner.calls.MarkCopiedCalls;
 import dev.lanternfish.planner.calls.MatchTestedRandomAnswers;
@@ -174,8 +174,10 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         PUSH_DOWN_FILTERS,
         each("HashMoreJoins.belowCalls", new HashMoreJoins(estimator, smallRows)::belowCalls),
         each("MatchNearest", rel -> MatchNearest.apply(rel, demand.isPaced())),
-// A job finds its finished pieces only by an unchanged plan.
-each("EmbedSearchTextOnce", rel -> context.workload().job() ? rel : EmbedSearchTextOnce.apply(rel, estimator)),
+        // A job finds its finished pieces only by an unchanged plan.
+        each(
+            "EmbedSearchTextOnce",
+            rel -> context.workload().job() ? rel : EmbedSearchTextOnce.apply(rel, estimator)),
         PRUNE,
         each("LiftCalls", new LiftCalls()::apply));
   }

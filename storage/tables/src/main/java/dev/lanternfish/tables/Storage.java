@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.tables.iceberg.TableTotals;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -21,8 +20,10 @@ import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.Partitioner;
 import dev.lanternfish.tables.iceberg.PositionDeletes;
 import dev.lanternfish.tables.iceberg.RowFinder;
+import dev.lanternfish.tables.iceberg.SplitPruning;
 import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.iceberg.TableSink;
+import dev.lanternfish.tables.iceberg.TableTotals;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.RangeCache;
@@ -64,7 +65,8 @@ public final class Storage implements Scanner, AutoCloseable {
   private final Locations locations;
   private final MetadataFiles metadata;
   private final PositionDeletes deletes;
-  private final ParquetFiles parquet; private final TableScanner tableScanner;
+  private final ParquetFiles parquet;
+  private final TableScanner tableScanner;
   private final RowFinder rowFinder;
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
@@ -118,7 +120,16 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** Empty unless the scan reads all of a table whose manifests can stand in for its rows. */
   public Optional<TableTotals> totals(Scan scan) {
-    return scan.source() instanceof ScanSource.Table table && table.outside() == null ? tableScanner.totals(scan) : Optional.empty();
+    return scan.source() instanceof ScanSource.Table table && table.outside() == null
+        ? tableScanner.totals(scan)
+        : Optional.empty();
+  }
+
+  /** Those of a scan's splits that may hold a row that it wants. */
+  public List<Split> prune(Scan scan, List<Split> splits) {
+    return scan.source() instanceof ScanSource.Table table && table.outside() == null
+        ? SplitPruning.apply(scan, splits, metadataOf(table), parquet)
+        : splits;
   }
 
   /** Starts to fetch a split's file if it takes one request, and says whether it does. */

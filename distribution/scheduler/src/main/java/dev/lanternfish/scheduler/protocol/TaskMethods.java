@@ -61,7 +61,9 @@ public final class TaskMethods {
    * @param spare how many more it may take before it needs them
    */
   public record NextSplit(@Nullable Split split, int spare) {
-    public NextSplit(@Nullable Split split) { this(split, 0); }
+    public NextSplit(@Nullable Split split) {
+      this(split, 0);
+    }
   }
 
   /** Says that a task wants only the rows of its scan for which a condition may be true. */

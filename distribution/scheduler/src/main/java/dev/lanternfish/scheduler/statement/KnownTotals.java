@@ -1,17 +1,18 @@
 package dev.lanternfish.scheduler.statement;
+
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
-import java.util.List;
-import java.util.Optional;
 import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ValueRows;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.iceberg.TableTotals;
-import dev.lanternfish.plan.ValueRows;
+import java.util.List;
+import java.util.Optional;
 
 /**
- * Answers count, min and max over a whole table from its manifests. It does so after planning, since
- * a plan's scans also tell what a statement has read.
+ * Answers count, min and max over a whole table from its manifests. It does so after planning,
+ * since a plan's scans also tell what a statement has read.
  */
 final class KnownTotals {
   private KnownTotals() {}
@@ -20,7 +21,10 @@ final class KnownTotals {
   static DistributedPlan substitute(DistributedPlan plan, Storage storage) {
     return new DistributedPlan(
         plan.fragments().stream().map(each -> substitute(each, storage).orElse(each)).toList(),
-        plan.callSites(), plan.limitedSites(), plan.estimatedCalls(), plan.estimatedCallsBySite());
+        plan.callSites(),
+        plan.limitedSites(),
+        plan.estimatedCalls(),
+        plan.estimatedCallsBySite());
   }
 
   private static Optional<Fragment> substitute(Fragment fragment, Storage storage) {
@@ -31,7 +35,15 @@ final class KnownTotals {
         && aggregate.calls().stream().allMatch(TableTotals::mayKnow))) {
       return Optional.empty();
     }
-    return storage.totals(scan).flatMap(totals -> totals.of(aggregate.calls()))
-        .map(row -> new Fragment(fragment.id(), new ValueRows(aggregate.types(), List.of(row)), Fragment.Placement.COORDINATOR, fragment.output()));
+    return storage
+        .totals(scan)
+        .flatMap(totals -> totals.of(aggregate.calls()))
+        .map(
+            row ->
+                new Fragment(
+                    fragment.id(),
+                    new ValueRows(aggregate.types(), List.of(row)),
+                    Fragment.Placement.COORDINATOR,
+                    fragment.output()));
   }
 }

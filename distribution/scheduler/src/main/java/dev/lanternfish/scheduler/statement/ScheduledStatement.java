@@ -14,6 +14,7 @@ import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.Demand;
@@ -206,6 +207,12 @@ final class ScheduledStatement {
         .or(() -> Optional.of("memory: other statements hold it all").filter(_ -> queued));
   }
 
+  /** A job's pieces are known by all of their scan's splits, so none of those is pruned. */
+  private List<Split> listSplits(Scan scan) {
+    List<Split> all = node.storage().splits(scan);
+    return submitter.pieces().isPresent() ? all : node.storage().prune(scan, all);
+  }
+
   /** Blocks the first time. Every attempt reads the same splits. */
   List<Split> splits(Fragment fragment) {
     return splits.computeIfAbsent(
@@ -214,7 +221,7 @@ final class ScheduledStatement {
             fragment
                 .scan()
                 .filter(scan -> !(scan.source() instanceof ScanSource.Coordinator))
-                .map(node.storage()::splits)
+                .map(this::listSplits)
                 .orElse(List.of()));
   }
 

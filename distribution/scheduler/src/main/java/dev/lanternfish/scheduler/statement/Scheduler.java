@@ -64,8 +64,16 @@ public final class Scheduler implements StatementRunner {
   }
 
   @Override
-  public Execution start(DistributedPlan planned, StatementContext context, CoordinatorRows rows, Submitter submitter) {
-    DistributedPlan plan = submitter.pieces().isPresent() ? planned : KnownTotals.substitute(planned, host.node().storage()); ScheduledStatement statement = new ScheduledStatement(this, plan, context, rows, submitter);
+  public Execution start(
+      DistributedPlan planned,
+      StatementContext context,
+      CoordinatorRows rows,
+      Submitter submitter) {
+    DistributedPlan plan =
+        submitter.pieces().isPresent()
+            ? planned
+            : KnownTotals.substitute(planned, host.node().storage());
+    ScheduledStatement statement = new ScheduledStatement(this, plan, context, rows, submitter);
 
     if (submitter.pieces().isPresent() && !StagedPlan.stopsCallsEarly(plan)) {
       return new StagedStatement(statement, submitter, submitter.pieces().get());

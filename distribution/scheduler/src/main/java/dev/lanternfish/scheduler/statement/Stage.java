@@ -1,9 +1,9 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.plan.Limit;
-import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,8 @@ final class Stage {
   final Kind kind;
   final TaskSpec.Size size;
   final List<Slot> slots;
-  final SplitQueue splits; private final boolean readsAhead;
+  final SplitQueue splits;
+  private final boolean readsAhead;
 
   Stage(Fragment fragment, Kind kind, TaskSpec.Size size, List<Peer> nodes, SplitQueue splits) {
     this.fragment = fragment;
@@ -35,7 +36,9 @@ final class Stage {
     this.size = size;
     this.slots =
         nodes.stream().map(node -> new Slot(node, new ArrayList<>(), new ArrayList<>())).toList();
-    this.splits = splits; readsAhead = kind != Kind.SPARING && !fragment.has(ModelCall.class) && !fragment.has(Limit.class);
+    this.splits = splits;
+    readsAhead =
+        kind != Kind.SPARING && !fragment.has(ModelCall.class) && !fragment.has(Limit.class);
   }
 
   Stream<TaskSpec> firstTasksOn(Peer node) {
@@ -45,8 +48,8 @@ final class Stage {
   }
 
   /**
-   * Half of each task's share of the splits that are left, so that all end together. None where
-   * the reader may soon have enough, or rows go on to wait for calls.
+   * Half of each task's share of the splits that are left, so that all end together. None where the
+   * reader may soon have enough, or rows go on to wait for calls.
    */
   int spareSplits() {
     return readsAhead ? splits.size() / (2 * size.tasks()) : 0;

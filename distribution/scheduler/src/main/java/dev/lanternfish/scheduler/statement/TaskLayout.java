@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 final class TaskLayout {
   private static final int MAX_DRIVERS = 32;
   private static final long ROWS_PER_DRIVER = 50_000;
+  private static final long BYTES_PER_ROW = 500;
 
   /** Bounds the plain work of one task, where few of its rows reach its calls. */
   private static final long ROWS_PER_CALLING_TASK = 2_000_000;
@@ -126,9 +127,21 @@ final class TaskLayout {
     return new Stage(
         fragment,
         kind,
-        size(fragment, tasks, rows(tasks), splits.size(), splits),
+        size(
+            fragment,
+            tasks,
+            Math.max(rows(tasks), rowsByBytes(fragment, splits)),
+            splits.size(),
+            splits),
         nodes.subList(0, kind == Stage.Kind.FIXED ? tasks : 1),
         new SplitQueue(splits, able));
+  }
+
+  /** A search of embeddings has few rows, and as much work as many narrow ones. */
+  private static long rowsByBytes(Fragment fragment, List<Split> splits) {
+    return fragment.has(TopK.class) && !fragment.has(ModelCall.class)
+        ? splits.stream().mapToLong(Split::length).sum() / BYTES_PER_ROW
+        : 0;
   }
 
   /** It begins on one worker, and takes its splits in order. */

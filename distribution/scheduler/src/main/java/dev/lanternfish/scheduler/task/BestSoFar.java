@@ -1,30 +1,30 @@
 package dev.lanternfish.scheduler.task;
 
-import dev.lanternfish.plan.Aggregate;
-import java.util.ArrayList;
-import dev.lanternfish.expr.vector.Blocks;
-import java.util.stream.Collectors;
 import dev.lanternfish.core.expr.Expr;
-import java.util.function.Function;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.stream.Transform;
 import dev.lanternfish.expr.library.Functions;
-import dev.lanternfish.tables.parquet.LazyPage;
-import java.util.List;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import io.trino.spi.Page;
-import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.expr.vector.Blocks;
+import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Scan;
-import java.util.Set;
 import dev.lanternfish.plan.SortKey;
-import io.trino.spi.connector.SourcePage;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.TopK;
-import dev.lanternfish.exec.stream.Transform;
-import dev.lanternfish.core.type.Kind;
-import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.tables.parquet.LazyPage;
+import dev.lanternfish.tables.spi.PageSource;
+import io.trino.spi.Page;
+import io.trino.spi.connector.SourcePage;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The best values of one column that a task's scan has put out, where a top-k, a min or a max comes
@@ -33,7 +33,8 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
  */
 final class BestSoFar {
   private static final int MOST_VALUES = 10_000;
-  private static final Set<Kind> KINDS = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
+  private static final Set<Kind> KINDS =
+      Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
 
   private final SortKey order;
   private final Expr.ColumnRef scanned;
@@ -59,15 +60,23 @@ final class BestSoFar {
   static List<BestSoFar> of(PlanNode consumer, Transform transform) {
     List<BestSoFar> found = new ArrayList<>();
     for (int output = 0; output < transform.projections().size(); output++) {
-      if (!(transform.projections().get(output) instanceof Expr.ColumnRef column && KINDS.contains(column.type().kind()))) {
+      if (!(transform.projections().get(output) instanceof Expr.ColumnRef column
+          && KINDS.contains(column.type().kind()))) {
         continue;
       }
-      if (consumer instanceof TopK top && !top.keys().isEmpty() && top.keys().getFirst().column() == output && top.count() > 0 && top.count() <= MOST_VALUES) {
+      if (consumer instanceof TopK top
+          && !top.keys().isEmpty()
+          && top.keys().getFirst().column() == output
+          && top.count() > 0
+          && top.count() <= MOST_VALUES) {
         found.add(new BestSoFar(top.keys().getFirst(), column, top.count(), true));
-      } else if (consumer instanceof Aggregate all && all.keys().isEmpty() && transform.onlyPassesOn(output)) {
+      } else if (consumer instanceof Aggregate all
+          && all.keys().isEmpty()
+          && transform.onlyPassesOn(output)) {
         Set<String> uses = functionsOf(output, all);
         if (uses.equals(Set.of("min")) || uses.equals(Set.of("max"))) {
-          found.add(new BestSoFar(new SortKey(output, uses.contains("max"), false), column, 1, false));
+          found.add(
+              new BestSoFar(new SortKey(output, uses.contains("max"), false), column, 1, false));
         }
       }
     }
@@ -76,7 +85,10 @@ final class BestSoFar {
 
   private static Set<String> functionsOf(int column, Aggregate aggregate) {
     return aggregate.calls().stream()
-        .filter(call -> call.arguments().contains(column) || call.orderBy().stream().anyMatch(key -> key.column() == column))
+        .filter(
+            call ->
+                call.arguments().contains(column)
+                    || call.orderBy().stream().anyMatch(key -> key.column() == column))
         .map(call -> call.filter() == null ? call.function() : "filtered")
         .collect(Collectors.toSet());
   }
@@ -117,10 +129,20 @@ final class BestSoFar {
     if (worst.isEmpty()) {
       return open;
     }
-    Expr asGood = Functions.call(order.descending() ? ">=" : "<=", List.of(scanned, new Expr.Constant(scanned.type(), rank(worst.getAsLong()))));
-    Expr wanted = order.nullsFirst() ? logic(Expr.Form.OR, asGood, logic(Expr.Form.IS_NULL, scanned)) : asGood;
+    Expr asGood =
+        Functions.call(
+            order.descending() ? ">=" : "<=",
+            List.of(scanned, new Expr.Constant(scanned.type(), rank(worst.getAsLong()))));
+    Expr wanted =
+        order.nullsFirst()
+            ? logic(Expr.Form.OR, asGood, logic(Expr.Form.IS_NULL, scanned))
+            : asGood;
     return scan -> {
-      Scan narrowed = new Scan(scan.source(), scan.columns(), scan.filter() == null ? wanted : logic(Expr.Form.AND, scan.filter(), wanted));
+      Scan narrowed =
+          new Scan(
+              scan.source(),
+              scan.columns(),
+              scan.filter() == null ? wanted : logic(Expr.Form.AND, scan.filter(), wanted));
       if (dropsRows) {
         return open.apply(narrowed);
       }
@@ -139,8 +161,15 @@ final class BestSoFar {
     @Override
     public @Nullable SourcePage next() {
       SourcePage page = rows.next();
-      return page == null ? null : new LazyPage(page, page.getChannelCount(),
-          channel -> channel == column.index() ? Blocks.nulls(column.type(), page.getPositionCount()) : page.getBlock(channel));
+      return page == null
+          ? null
+          : new LazyPage(
+              page,
+              page.getChannelCount(),
+              channel ->
+                  channel == column.index()
+                      ? Blocks.nulls(column.type(), page.getPositionCount())
+                      : page.getBlock(channel));
     }
 
     @Override

@@ -135,10 +135,14 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
     boolean ordered =
         spec.fragment().placement() != Fragment.Placement.WORKERS && input.range() == null;
     int readers = input.splits() == null ? spec.size().scanDrivers() : input.splits().size();
-    Function<Split, PageSource> inRange = input.range() instanceof PieceSpec.Range range ? within(range, input, open) : open; return edges.read(
+    Function<Split, PageSource> inRange =
+        input.range() instanceof PieceSpec.Range range ? within(range, input, open) : open;
+    return edges.read(
         ordered ? 1 : Math.clamp(readers, 1, planner.drivers()),
         StagedReader.MEMORY_BYTES,
-        splits, split -> () -> inRange.apply(split), _ -> {},
+        splits,
+        split -> () -> inRange.apply(split),
+        _ -> {},
         List.of(),
         transform,
         node,

@@ -3,7 +3,6 @@ package dev.lanternfish.scheduler.task;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.function.Consumer;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.OperatorContext;
@@ -18,13 +17,14 @@ import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.Page;
 import io.trino.spi.connector.SourcePage;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads splits, one after another. It filters and projects too, so a
- * column is decoded only for pages that have a row left.
+ * Reads splits, one after another. It filters and projects too, so a column is decoded only for
+ * pages that have a row left.
  *
  * <p>A reader is most of what a waiting statement holds. So a scan that is held up while other
  * statements are being turned away parks: it closes its reader, and opens it again when needed. One
@@ -39,7 +39,8 @@ final class ScanOperator implements SourceOperator {
   private static final long PATIENCE_MILLIS = 10_000;
 
   private final Supplier<CompletableFuture<NextSplit>> splits;
-  private final Function<Split, Supplier<PageSource>> open; private final Consumer<Page> onOutput;
+  private final Function<Split, Supplier<PageSource>> open;
+  private final Consumer<Page> onOutput;
   private final RowFilters filters;
   private final PageProcessor processor;
   private final @Nullable RowKeys rowKeys;
@@ -69,7 +70,8 @@ final class ScanOperator implements SourceOperator {
   ScanOperator(
       OperatorContext context,
       Supplier<CompletableFuture<NextSplit>> splits,
-      Function<Split, Supplier<PageSource>> open, Consumer<Page> onOutput,
+      Function<Split, Supplier<PageSource>> open,
+      Consumer<Page> onOutput,
       RowFilters filters,
       PageProcessor processor,
       @Nullable RowKeys rowKeys,
@@ -78,7 +80,8 @@ final class ScanOperator implements SourceOperator {
     this.onClose = onClose;
     this.rowKeys = rowKeys;
     this.splits = splits;
-    this.open = open; this.onOutput = onOutput;
+    this.open = open;
+    this.onOutput = onOutput;
     this.filters = filters;
     this.processor = processor;
     this.meter = meter;
@@ -115,7 +118,10 @@ final class ScanOperator implements SourceOperator {
     if (reader == null) {
       meter.splitEnded(splitRows);
     }
-    if (page != null) { onOutput.accept(page); } return page == null || rowKeys == null ? page : rowKeys.append(page);
+    if (page != null) {
+      onOutput.accept(page);
+    }
+    return page == null || rowKeys == null ? page : rowKeys.append(page);
   }
 
   /** A large reader may have met a full heap only because others had yet to give way to it. */

@@ -2,14 +2,14 @@ package dev.lanternfish.scheduler.task;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lanternfish.scheduler.protocol.TaskMethods.NextSplit;
+import dev.lanternfish.store.Requests;
+import dev.lanternfish.tables.spi.Split;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import dev.lanternfish.tables.spi.Split;
 import java.util.function.Supplier;
-import dev.lanternfish.scheduler.protocol.TaskMethods.NextSplit;
-import dev.lanternfish.store.Requests;
 
 /**
  * Asks for a task's splits before its drivers need them, while they are quickly read and the
@@ -32,7 +32,11 @@ final class SplitsAhead implements Supplier<CompletableFuture<NextSplit>> {
   /**
    * @param fetchIfSmall starts to fetch a split's file if it is small, and says whether it is
    */
-  SplitsAhead(Supplier<CompletableFuture<NextSplit>> ask, Predicate<Split> fetchIfSmall, int drivers, LongSupplier nanos) {
+  SplitsAhead(
+      Supplier<CompletableFuture<NextSplit>> ask,
+      Predicate<Split> fetchIfSmall,
+      int drivers,
+      LongSupplier nanos) {
     this.ask = ask;
     this.fetchIfSmall = fetchIfSmall;
     this.drivers = drivers;
@@ -43,7 +47,8 @@ final class SplitsAhead implements Supplier<CompletableFuture<NextSplit>> {
   @Override
   public synchronized CompletableFuture<NextSplit> get() {
     long now = nanos.getAsLong();
-    int ahead = Math.min(spare, small ? Requests.AT_ONCE : now - lastNanos < QUICK_NANOS ? drivers : 0);
+    int ahead =
+        Math.min(spare, small ? Requests.AT_ONCE : now - lastNanos < QUICK_NANOS ? drivers : 0);
     lastNanos = now;
     while (asked.size() <= ahead) {
       asked.add(ask.get().thenApply(this::note));

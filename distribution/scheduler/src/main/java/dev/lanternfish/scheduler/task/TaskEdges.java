@@ -2,9 +2,6 @@ package dev.lanternfish.scheduler.task;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Consumer;
-import io.trino.spi.Page;
-import dev.lanternfish.tables.Storage;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -36,14 +33,17 @@ import dev.lanternfish.scheduler.exchange.RemoteInlet;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
+import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -112,9 +112,16 @@ final class TaskEdges implements OperatorPlanner {
         Suppliers.memoize(() -> NarrowedScan.of(scan, filters, this::announce));
     int drivers = Math.min(planner.drivers(), spec.size().scanDrivers());
     Storage storage = site.node().storage();
-    SplitsAhead splits = new SplitsAhead(this::nextSplit, storage::fetchIfSmall, drivers, System::nanoTime);
-    boolean mayNarrow = spec.piece() == null && scan.source() instanceof ScanSource.Table && !RowKeys.areWanted(spec.fragment(), node); List<BestSoFar> best =
-        spec.fragment().root().descendants()
+    SplitsAhead splits =
+        new SplitsAhead(this::nextSplit, storage::fetchIfSmall, drivers, System::nanoTime);
+    boolean mayNarrow =
+        spec.piece() == null
+            && scan.source() instanceof ScanSource.Table
+            && !RowKeys.areWanted(spec.fragment(), node);
+    List<BestSoFar> best =
+        spec.fragment()
+            .root()
+            .descendants()
             .filter(consumer -> mayNarrow && consumer.inputs().equals(List.of(node)))
             .flatMap(consumer -> BestSoFar.of(consumer, transform).stream())
             .toList();
@@ -153,13 +160,15 @@ final class TaskEdges implements OperatorPlanner {
    * Reads splits through a transform.
    *
    * @param open gives what opens a split, as often as needed and always with the same rows
- * @param node the top of the transform
+   * @param node the top of the transform
    */
   Pipeline read(
       int drivers,
       long readerBytes,
       Supplier<CompletableFuture<TaskMethods.NextSplit>> splits,
-      Function<Split, Supplier<PageSource>> open, Consumer<Page> onOutput, List<ScanFilter> filters,
+      Function<Split, Supplier<PageSource>> open,
+      Consumer<Page> onOutput,
+      List<ScanFilter> filters,
       Transform transform,
       PlanNode node,
       ScanCounts counts) {
@@ -170,7 +179,9 @@ final class TaskEdges implements OperatorPlanner {
             context ->
                 new ScanOperator(
                     context,
-                    splits, open, onOutput,
+                    splits,
+                    open,
+                    onOutput,
                     new RowFilters(filters),
                     transform.compile(context.statement()),
                     keyed

@@ -2,15 +2,15 @@ package dev.lanternfish.scheduler.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.tables.spi.Split;
-import org.junit.jupiter.api.Test;
 import dev.lanternfish.scheduler.protocol.TaskMethods.NextSplit;
+import dev.lanternfish.tables.spi.Split;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SplitsAheadTest {
   private final List<CompletableFuture<NextSplit>> requests = new ArrayList<>();
@@ -21,7 +21,9 @@ class SplitsAheadTest {
             requests.add(new CompletableFuture<>());
             return requests.getLast();
           },
-          split -> split.file().bytes() < 100, 2, () -> nanos);
+          split -> split.file().bytes() < 100,
+          2,
+          () -> nanos);
 
   private static Split split(long bytes) {
     return Split.whole(new ScanSource.File("file", bytes, 0), 1);
@@ -35,8 +37,15 @@ class SplitsAheadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 99, 1, 2", "1000, 99, 500, 0", "1000, 0, 1, 0", "10, 99, 500, 32", "10, 5, 500, 5"})
-  void onlySpareSplitsThatAreQuickOrSmallAreTakenAhead(long bytes, int spare, long millis, int ahead) {
+  @CsvSource({
+    "1000, 99, 1, 2",
+    "1000, 99, 500, 0",
+    "1000, 0, 1, 0",
+    "10, 99, 500, 32",
+    "10, 5, 500, 5"
+  })
+  void onlySpareSplitsThatAreQuickOrSmallAreTakenAhead(
+      long bytes, int spare, long millis, int ahead) {
     var _ = secondAfter(new NextSplit(split(bytes), spare), millis);
 
     assertThat(requests).hasSize(2 + ahead);

@@ -99,7 +99,10 @@ public final class RowSizes {
    * least, and no later than {@code to}.
    */
   public static int end(Page page, int from, int to, long maxBytes) {
-    if (from < to && surelyFit(page, from, to, maxBytes)) { return to; } int end = from;
+    if (from < to && surelyFit(page, from, to, maxBytes)) {
+      return to;
+    }
+    int end = from;
     long room = maxBytes;
     for (int step = FIRST_STEP; end < to && step > 0; ) {
       step = Math.min(step, to - end);

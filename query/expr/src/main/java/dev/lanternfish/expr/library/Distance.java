@@ -1,9 +1,5 @@
 package dev.lanternfish.expr.library;
 
-import io.trino.spi.block.LongArrayBlock;
-import io.trino.spi.block.RunLengthEncodedBlock;
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.LongVector;
 import com.google.common.collect.ImmutableList;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Kernel;
@@ -12,8 +8,12 @@ import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.Vector;
 import io.trino.spi.block.Block;
+import io.trino.spi.block.LongArrayBlock;
+import io.trino.spi.block.RunLengthEncodedBlock;
 import java.util.Arrays;
 import java.util.Optional;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
 import org.jspecify.annotations.Nullable;
 
 /** Measures between two vectors, under pgvector's names. Each is NULL if an element is. */
@@ -62,10 +62,14 @@ public enum Distance implements Kernel {
     Block lefts = batch.argument(0).toBlock();
     Block rights = batch.argument(1).toBlock();
     Operand fixedLeft = lefts instanceof RunLengthEncodedBlock ? new Operand(type, lefts, 0) : null;
-    Operand fixedRight = rights instanceof RunLengthEncodedBlock ? new Operand(type, rights, 0) : null;
-    return Kernel.byRow(row -> between(
-        fixedLeft != null ? fixedLeft : new Operand(type, lefts, row.position()),
-        fixedRight != null ? fixedRight : new Operand(type, rights, row.position()))).apply(batch);
+    Operand fixedRight =
+        rights instanceof RunLengthEncodedBlock ? new Operand(type, rights, 0) : null;
+    return Kernel.byRow(
+            row ->
+                between(
+                    fixedLeft != null ? fixedLeft : new Operand(type, lefts, row.position()),
+                    fixedRight != null ? fixedRight : new Operand(type, rights, row.position())))
+        .apply(batch);
   }
 
   /** One vector, left where it lies if its elements are flat. */
@@ -132,8 +136,20 @@ public enum Distance implements Kernel {
     int i = 0;
     for (; i < size - 3; i += 4) {
       // No helper for the loads: a vector that crosses a call that is not inlined is boxed.
-      low = low.add(LongVector.fromArray(LongVector.SPECIES_128, a, aOffset + i).reinterpretAsDoubles().mul(LongVector.fromArray(LongVector.SPECIES_128, b, bOffset + i).reinterpretAsDoubles()));
-      high = high.add(LongVector.fromArray(LongVector.SPECIES_128, a, aOffset + i + 2).reinterpretAsDoubles().mul(LongVector.fromArray(LongVector.SPECIES_128, b, bOffset + i + 2).reinterpretAsDoubles()));
+      low =
+          low.add(
+              LongVector.fromArray(LongVector.SPECIES_128, a, aOffset + i)
+                  .reinterpretAsDoubles()
+                  .mul(
+                      LongVector.fromArray(LongVector.SPECIES_128, b, bOffset + i)
+                          .reinterpretAsDoubles()));
+      high =
+          high.add(
+              LongVector.fromArray(LongVector.SPECIES_128, a, aOffset + i + 2)
+                  .reinterpretAsDoubles()
+                  .mul(
+                      LongVector.fromArray(LongVector.SPECIES_128, b, bOffset + i + 2)
+                          .reinterpretAsDoubles()));
     }
     double first = low.lane(0);
     for (; i < size; i++) {
@@ -142,11 +158,11 @@ public enum Distance implements Kernel {
     return first + low.lane(1) + (high.lane(0) + high.lane(1));
   }
 
-
   private static double squaredDifference(Operand a, Operand b) {
     double sum = 0;
     for (int i = 0; i < a.size; i++) {
-      double difference = at(a.bits, a.offset + i) - at(b.bits, b.offset + i); sum += difference * difference;
+      double difference = at(a.bits, a.offset + i) - at(b.bits, b.offset + i);
+      sum += difference * difference;
     }
     return sum;
   }

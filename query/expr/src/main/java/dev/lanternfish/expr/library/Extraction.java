@@ -2,9 +2,6 @@ package dev.lanternfish.expr.library;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.shorts.ShortArrayList;
-import java.time.ZoneOffset;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -18,9 +15,12 @@ import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.DecimalVector;
 import dev.lanternfish.expr.vector.LongVector;
 import dev.lanternfish.expr.vector.Vector;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.shorts.ShortArrayList;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
 import java.util.Arrays;
 import java.util.List;
@@ -118,7 +118,11 @@ final class Extraction {
     int[] runOfRow = new int[batch.size()];
     int step = batch.argument(0) instanceof ConstantVector ? batch.size() : 1;
     for (int from = 0; from < batch.size(); from += step) {
-      Field field = field(name((String) requireNonNull(batch.argument(0).get(from))), type, batch.context().timeZone());
+      Field field =
+          field(
+              name((String) requireNonNull(batch.argument(0).get(from))),
+              type,
+              batch.context().timeZone());
       long span = field.span();
       for (int row = from; row < from + step; ) {
         int run = digits.size();
@@ -130,9 +134,12 @@ final class Extraction {
         } while (row < from + step && Long.compareUnsigned(values[row] - start, span) < 0);
       }
     }
-    Vector runs = new DecimalVector(SqlType.NUMERIC, digits.size(), digits.elements(), scales.elements(), null);
+    Vector runs =
+        new DecimalVector(
+            SqlType.NUMERIC, digits.size(), digits.elements(), scales.elements(), null);
     // Grouping by a dictionary's codes is much cheaper than by numerics.
-    return (runs.size() <= batch.size() / 4 ? Vector.of(SqlType.NUMERIC, runs.toBlock()) : runs).select(runOfRow, batch.size());
+    return (runs.size() <= batch.size() / 4 ? Vector.of(SqlType.NUMERIC, runs.toBlock()) : runs)
+        .select(runOfRow, batch.size());
   }
 
   /** Unlike extract, it takes a date for its midnight. */
@@ -194,7 +201,9 @@ final class Extraction {
     return new Field(
         kind == Kind.DATE
             ? ofDay
-            : micros -> ofDay.applyAsLong(Times.day(Times.toLocal(micros, zone))), 0, kind != Kind.DATE && zone.normalized().equals(ZoneOffset.UTC) ? Times.startOfDay(1) : 1);
+            : micros -> ofDay.applyAsLong(Times.day(Times.toLocal(micros, zone))),
+        0,
+        kind != Kind.DATE && zone.normalized().equals(ZoneOffset.UTC) ? Times.startOfDay(1) : 1);
   }
 
   private static Field clockField(String name) {

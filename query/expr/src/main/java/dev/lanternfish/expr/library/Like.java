@@ -2,10 +2,6 @@ package dev.lanternfish.expr.library;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.function.IntPredicate;
-import java.util.Objects;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.CancellationCheck;
@@ -23,7 +19,11 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.airlift.slice.Slices;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE and ILIKE, matched on UTF-8 bytes without backtracking past a {@code %}. */
@@ -151,10 +151,17 @@ final class Like {
     Vector patterns = batch.argument(1);
     ByteRanges bytes = batch.argument(0).bytes();
     long[] result = new long[batch.size()];
-    Like constant = patterns instanceof ConstantVector && result.length > 0 ? new Like((String) requireNonNull(patterns.get(0)), ignoreCase) : null;
-    IntPredicate candidates = constant == null ? _ -> true : constant.candidates(bytes, result.length);
+    Like constant =
+        patterns instanceof ConstantVector && result.length > 0
+            ? new Like((String) requireNonNull(patterns.get(0)), ignoreCase)
+            : null;
+    IntPredicate candidates =
+        constant == null ? _ -> true : constant.candidates(bytes, result.length);
     for (int row = 0; row < result.length; row++) {
-      Like like = constant != null ? constant : new Like((String) requireNonNull(patterns.get(row)), ignoreCase);
+      Like like =
+          constant != null
+              ? constant
+              : new Like((String) requireNonNull(patterns.get(row)), ignoreCase);
       result[row] = (candidates.test(row) && like.matches(bytes.slice(row))) != negated ? 1 : 0;
     }
     return batch.result(result);
@@ -166,9 +173,16 @@ final class Like {
    */
   private IntPredicate candidates(ByteRanges texts, int rows) {
     Slice literal =
-        segments.stream().limit(segments.size() - 1L).skip(1).map(Segment::literal).filter(Objects::nonNull)
-            .max(Comparator.comparingInt(Slice::length)).orElse(Slices.EMPTY_SLICE);
-    if (ignoreCase || literal.length() == 0 || !Arrays.equals(texts.starts(), 1, rows, texts.ends(), 0, rows - 1)) {
+        segments.stream()
+            .limit(segments.size() - 1L)
+            .skip(1)
+            .map(Segment::literal)
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingInt(Slice::length))
+            .orElse(Slices.EMPTY_SLICE);
+    if (ignoreCase
+        || literal.length() == 0
+        || !Arrays.equals(texts.starts(), 1, rows, texts.ends(), 0, rows - 1)) {
       return _ -> true;
     }
     Slice all = Slices.wrappedBuffer(texts.data(), 0, texts.ends()[rows - 1]);

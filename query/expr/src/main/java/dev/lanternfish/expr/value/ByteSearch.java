@@ -2,7 +2,6 @@ package dev.lanternfish.expr.value;
 
 import dev.lanternfish.core.CancellationCheck;
 import io.airlift.slice.Slice;
-
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -14,8 +13,8 @@ public final class ByteSearch {
 
   /**
    * The first position from {@code start} on that holds the sought bytes, or -1. It compares in
-   * full only where the first, the middle and the last byte fit: in prose, one byte alone fits too often
-   * for its branch to be predicted.
+   * full only where the first, the middle and the last byte fit: in prose, one byte alone fits too
+   * often for its branch to be predicted.
    */
   public static int indexOf(Slice text, Slice sought, int start) {
     int length = sought.length();
@@ -34,7 +33,8 @@ public final class ByteSearch {
     for (; position < steppedEnd; position += BYTES.length()) {
       int at = text.byteArrayOffset() + position;
       long hits =
-          ByteVector.fromArray(BYTES, bytes, at).eq(first)
+          ByteVector.fromArray(BYTES, bytes, at)
+              .eq(first)
               .and(ByteVector.fromArray(BYTES, bytes, at + middle).eq(central))
               .and(ByteVector.fromArray(BYTES, bytes, at + length - 1).eq(last))
               .toLong();
@@ -47,8 +47,7 @@ public final class ByteSearch {
       }
     }
     for (; position < end; position++) {
-      if (text.getByte(position) == first
-          && text.equals(position, length, sought, 0, length)) {
+      if (text.getByte(position) == first && text.equals(position, length, sought, 0, length)) {
         return position;
       }
     }

@@ -1,15 +1,16 @@
 package dev.lanternfish.planner.calls;
-import dev.lanternfish.plan.logical.Assignment;
-import dev.lanternfish.planner.cost.Estimator;
-import dev.lanternfish.plan.JoinKind;
-import java.util.List;
-import dev.lanternfish.planner.algebra.Logic;
+
 import dev.lanternfish.core.model.ModelFunction;
-import java.util.Optional;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Embeds the constant text of a search apart from the rows searched, which then need not each pass
@@ -29,7 +30,8 @@ public final class EmbedSearchTextOnce {
   private EmbedSearchTextOnce() {}
 
   public static Rel apply(Rel rel, Estimator estimator) {
-    return Rels.rewrite(rel, node -> node instanceof Rel.Sort sort ? rewrite(sort, estimator) : node);
+    return Rels.rewrite(
+        rel, node -> node instanceof Rel.Sort sort ? rewrite(sort, estimator) : node);
   }
 
   private static Rel rewrite(Rel.Sort sort, Estimator estimator) {
@@ -47,16 +49,24 @@ public final class EmbedSearchTextOnce {
   /** It looks only within functions, which compute every argument for every row. */
   private static Optional<Term> sought(Term key) {
     if (key instanceof Term.ModelAnswer call) {
-      return Optional.of(key).filter(_ -> call.function() == ModelFunction.EMBED && call.model().reuseAnswers()
-          && call.arguments().stream().allMatch(Term.Literal.class::isInstance));
+      return Optional.of(key)
+          .filter(
+              _ ->
+                  call.function() == ModelFunction.EMBED
+                      && call.model().reuseAnswers()
+                      && call.arguments().stream().allMatch(Term.Literal.class::isInstance));
     }
-    return key instanceof Term.Call ? key.arguments().stream().flatMap(each -> sought(each).stream()).findFirst() : Optional.empty();
+    return key instanceof Term.Call
+        ? key.arguments().stream().flatMap(each -> sought(each).stream()).findFirst()
+        : Optional.empty();
   }
 
   private static boolean readsManyRows(Rel rows, Estimator estimator) {
     return switch (rows) {
       case Rel.Scan scan -> estimator.of(scan).rows() > MANY_ROWS;
-      case Rel.Filter _, Rel.Compute _ -> Rels.terms(rows).stream().noneMatch(Terms::hasCalls) && readsManyRows(((Rel.Unary) rows).input(), estimator);
+      case Rel.Filter _, Rel.Compute _ ->
+          Rels.terms(rows).stream().noneMatch(Terms::hasCalls)
+              && readsManyRows(((Rel.Unary) rows).input(), estimator);
       default -> false;
     };
   }

@@ -79,10 +79,10 @@ record ManifestSummary(
     long bytes = files.stream().mapToLong(DataFile::fileSizeInBytes).sum();
     long rows = files.stream().mapToLong(DataFile::recordCount).sum();
     return DataFiles.builder(PartitionSpec.unpartitioned())
-            .withPath(files.getFirst().location())
-            .withFileSizeInBytes(bytes)
-            .withMetrics(new Metrics(rows, null, values, nulls, null, lowers, uppers))
-            .build();
+        .withPath(files.getFirst().location())
+        .withFileSizeInBytes(bytes)
+        .withMetrics(new Metrics(rows, null, values, nulls, null, lowers, uppers))
+        .build();
   }
 
   int files() {

@@ -2,7 +2,6 @@ package dev.lanternfish.tables.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
@@ -35,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -377,7 +377,9 @@ public final class TableScanner implements Scanner {
   }
 
   public Optional<TableTotals> totals(Scan scan) {
-    return isStored(scan) && scan.filter() == null ? TableTotals.read(scan, table(scan), metadata.index()) : Optional.empty();
+    return isStored(scan) && scan.filter() == null
+        ? TableTotals.read(scan, table(scan), metadata.index())
+        : Optional.empty();
   }
 
   @Override

@@ -97,7 +97,11 @@ public final class Locations implements AutoCloseable {
 
   /** The same, if this store is over a network. It opens no other store, and never fails. */
   public boolean isRemoteTableFile(String uri) {
-    return resolver == null && Location.isRemote(own) && uri.startsWith(own.uri("")) && !uri.contains("..") && isTableFile(uri);
+    return resolver == null
+        && Location.isRemote(own)
+        && uri.startsWith(own.uri(""))
+        && !uri.contains("..")
+        && isTableFile(uri);
   }
 
   /** A bucket, with the node's own credentials. */

@@ -28,7 +28,9 @@ final class ColumnCursor {
   private long decodedBytes;
 
   ColumnCursor(
-      Field field, boolean ours, RowSelection selection,
+      Field field,
+      boolean ours,
+      RowSelection selection,
       Function<PrimitiveField, ChunkPages> pages,
       AggregatedMemoryContext memory) {
     this.field = field;
@@ -36,7 +38,8 @@ final class ColumnCursor {
     unselectedRows = rows - selection.count();
     decoder =
         FieldDecoder.of(
-            field, ours,
+            field,
+            ours,
             leaf -> {
               leaves.add(pages.apply(leaf));
               return leaves.getLast();

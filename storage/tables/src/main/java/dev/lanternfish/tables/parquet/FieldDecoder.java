@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.parquet;
 
-import io.trino.spi.type.ArrayType;
 import com.google.common.collect.Lists;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.Field;
@@ -19,6 +18,7 @@ import io.trino.spi.block.ArrayBlock;
 import io.trino.spi.block.Bitmap;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RowBlock;
+import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.RowType;
 import java.util.List;
@@ -33,19 +33,30 @@ interface FieldDecoder {
   ColumnChunk decode(long firstRow, int rows);
 
   /**
- * @param ours whether Lanternfish wrote the file
- */
-static FieldDecoder of(Field field, boolean ours, Function<PrimitiveField, ChunkPages> pages, AggregatedMemoryContext memory) {
+   * @param ours whether Lanternfish wrote the file
+   */
+  static FieldDecoder of(
+      Field field,
+      boolean ours,
+      Function<PrimitiveField, ChunkPages> pages,
+      AggregatedMemoryContext memory) {
     if (field instanceof PrimitiveField leaf) {
       return new Leaf(leaf, pages.apply(leaf), memory);
     }
-    if (ours && field.getType() instanceof ArrayType && ((GroupField) field).getChildren().getFirst().orElseThrow() instanceof PrimitiveField element) {
+    if (ours
+        && field.getType() instanceof ArrayType
+        && ((GroupField) field).getChildren().getFirst().orElseThrow()
+            instanceof PrimitiveField element) {
       ChunkPages elements = pages.apply(element);
-      return FloatListDecoder.reads(elements.chunk()) ? new FloatListDecoder(elements) : of(field, false, _ -> elements, memory);
+      return FloatListDecoder.reads(elements.chunk())
+          ? new FloatListDecoder(elements)
+          : of(field, false, _ -> elements, memory);
     }
     List<FieldDecoder> children =
         ((GroupField) field)
-            .getChildren().stream().map(child -> of(child.orElseThrow(), false, pages, memory)).toList();
+            .getChildren().stream()
+                .map(child -> of(child.orElseThrow(), false, pages, memory))
+                .toList();
     return (firstRow, rows) -> {
       List<ColumnChunk> parts =
           children.stream().map(child -> child.decode(firstRow, rows)).toList();

@@ -1,35 +1,36 @@
 package dev.lanternfish.tables.parquet;
 
-import io.trino.spi.block.ArrayBlock;
-import java.util.ArrayList;
-import io.trino.spi.block.Bitmap;
-import io.trino.spi.block.Block;
-import java.nio.ByteOrder;
-import io.trino.parquet.metadata.ColumnChunkMetadata;
-import java.io.IOException;
-import java.util.List;
-import io.trino.spi.block.LongArrayBlock;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import com.google.common.base.Preconditions;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceInput;
 import io.airlift.slice.Slices;
+import io.trino.parquet.DataPageV1;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
+import io.trino.parquet.reader.ColumnChunk;
+import io.trino.spi.block.ArrayBlock;
+import io.trino.spi.block.Bitmap;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.LongArrayBlock;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import io.trino.parquet.DataPageV1;
-import io.trino.parquet.reader.ColumnChunk;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes what {@link FloatLists} wrote. It takes levels by the run, and floats straight from the
  * page, where Trino's decoder makes two levels for every number.
  */
 final class FloatListDecoder implements FieldDecoder {
-  private static final VarHandle FLOATS = MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle FLOATS =
+      MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int[] NO_LEVELS = {};
 
   private final ChunkPages pages;
@@ -47,7 +48,8 @@ final class FloatListDecoder implements FieldDecoder {
 
   /** Whether a list's elements in one of our files were written that way. Others are compressed. */
   static boolean reads(ColumnChunkMetadata chunk) {
-    return chunk.getCodec() == CompressionCodecName.UNCOMPRESSED && chunk.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.FLOAT;
+    return chunk.getCodec() == CompressionCodecName.UNCOMPRESSED
+        && chunk.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.FLOAT;
   }
 
   @Override
@@ -65,7 +67,11 @@ final class FloatListDecoder implements FieldDecoder {
       offsets[row + 1] = offsets[row] + Math.max(0, length);
       valid[row >>> 6] |= (length < 0 ? 0L : 1L) << row;
     }
-    return new ColumnChunk(ArrayBlock.fromElementBlock(rows, Optional.of(valid), offsets, widen(elements, offsets[rows])), NO_LEVELS, NO_LEVELS);
+    return new ColumnChunk(
+        ArrayBlock.fromElementBlock(
+            rows, Optional.of(valid), offsets, widen(elements, offsets[rows])),
+        NO_LEVELS,
+        NO_LEVELS);
   }
 
   /** Adds a list's elements, and returns how many they are, or -1 if it is NULL. */
@@ -84,7 +90,12 @@ final class FloatListDecoder implements FieldDecoder {
       if (definitions.level < FloatLists.NULL_ELEMENT) {
         return definitions.level == FloatLists.NULL_LIST ? -1 : 0;
       }
-      elements.add(new Elements(count, definitions.level == FloatLists.ELEMENT ? floats.readSlice(count * Float.BYTES) : null));
+      elements.add(
+          new Elements(
+              count,
+              definitions.level == FloatLists.ELEMENT
+                  ? floats.readSlice(count * Float.BYTES)
+                  : null));
       left -= count;
     }
     return length;
@@ -92,7 +103,10 @@ final class FloatListDecoder implements FieldDecoder {
 
   private static Block widen(List<Elements> runs, int count) {
     long[] doubles = new long[count];
-    long[] valid = runs.stream().allMatch(run -> run.floats != null) ? null : new long[Bitmap.wordsForBits(count)];
+    long[] valid =
+        runs.stream().allMatch(run -> run.floats != null)
+            ? null
+            : new long[Bitmap.wordsForBits(count)];
     int first = 0;
     for (Elements run : runs) {
       if (run.floats != null) {
@@ -108,7 +122,8 @@ final class FloatListDecoder implements FieldDecoder {
 
   private static void widen(byte[] floats, int start, long[] doubles, int first, int count) {
     for (int i = 0; i < count; i++) {
-      doubles[first + i] = Double.doubleToRawLongBits((float) FLOATS.get(floats, start + i * Float.BYTES));
+      doubles[first + i] =
+          Double.doubleToRawLongBits((float) FLOATS.get(floats, start + i * Float.BYTES));
     }
   }
 

@@ -80,8 +80,13 @@ final class PagePruning extends ExpressionVisitors.ExpressionVisitor<RoaringBitm
   @Override
   public <T> RoaringBitmap predicate(BoundPredicate<T> predicate) {
     if (predicate.op() == Expression.Operation.IS_NULL) {
-      List<FileColumn> tested = columns.stream().filter(column -> column.field().fieldId() == predicate.ref().fieldId()).toList();
-      return RowGroupMetrics.of(List.of(rowGroup), tested).nullValueCounts().containsValue(0L) ? alwaysFalse() : alwaysTrue();
+      List<FileColumn> tested =
+          columns.stream()
+              .filter(column -> column.field().fieldId() == predicate.ref().fieldId())
+              .toList();
+      return RowGroupMetrics.of(List.of(rowGroup), tested).nullValueCounts().containsValue(0L)
+          ? alwaysFalse()
+          : alwaysTrue();
     }
     Object literal =
         predicate.isLiteralPredicate() ? predicate.asLiteralPredicate().literal().value() : null;

@@ -1,11 +1,5 @@
 package dev.lanternfish.tables.parquet;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
@@ -31,7 +25,11 @@ import io.trino.parquet.reader.MetadataReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -50,10 +48,11 @@ public final class ParquetFiles {
   private static final int CACHED_COLUMN_CHUNKS = 24_000;
 
   private static final int SMALL_FILES_BYTES = 8 << 20;
-  /** A reader waits this long for a fetch that is under way, and then makes its own request. */
-private static final long PREFETCH_PATIENCE_MILLIS = 500;
 
-private static final int VERIFIED_AT_ONCE = 4 << 20;
+  /** A reader waits this long for a fetch that is under way, and then makes its own request. */
+  private static final long PREFETCH_PATIENCE_MILLIS = 500;
+
+  private static final int VERIFIED_AT_ONCE = 4 << 20;
 
   private static final int CACHED_INDEX_BYTES = 16 << 20;
 
@@ -68,9 +67,10 @@ private static final int VERIFIED_AT_ONCE = 4 << 20;
                       + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024)
           .build();
 
-  private final Map<ScanSource.File, CompletableFuture<Boolean>> prefetching = new ConcurrentHashMap<>();
+  private final Map<ScanSource.File, CompletableFuture<Boolean>> prefetching =
+      new ConcurrentHashMap<>();
 
-/** The whole of each remote table file that came with its footer, until its rows are read. */
+  /** The whole of each remote table file that came with its footer, until its rows are read. */
   private final Cache<ScanSource.File, Slice> smallFiles =
       Caffeine.newBuilder()
           .maximumWeight(SMALL_FILES_BYTES)
@@ -92,7 +92,10 @@ private static final int VERIFIED_AT_ONCE = 4 << 20;
 
   public Footer footer(ScanSource.File file) {
     if (prefetching.get(file) instanceof CompletableFuture<?> underWay) {
-      underWay.copy().completeOnTimeout(null, PREFETCH_PATIENCE_MILLIS, TimeUnit.MILLISECONDS).join();
+      underWay
+          .copy()
+          .completeOnTimeout(null, PREFETCH_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
     }
     return cachedFooter(file);
   }
@@ -125,22 +128,24 @@ private static final int VERIFIED_AT_ONCE = 4 << 20;
   public boolean fetchIfSmall(ScanSource.File file) {
     boolean small = isSmall(file);
     CompletableFuture<Boolean> done = new CompletableFuture<>();
-    if (small && !footers.asMap().containsKey(file) && prefetching.putIfAbsent(file, done) == null) {
-      Thread.startVirtualThread(() -> {
-        try {
-          prefetchSmall(List.of(file));
-        } finally {
-          prefetching.remove(file, done);
-          done.complete(true);
-        }
-      });
+    if (small
+        && !footers.asMap().containsKey(file)
+        && prefetching.putIfAbsent(file, done) == null) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              prefetchSmall(List.of(file));
+            } finally {
+              prefetching.remove(file, done);
+              done.complete(true);
+            }
+          });
     }
     return small;
   }
 
   private boolean isSmall(ScanSource.File file) {
-    return file.bytes() <= TailReader.TAIL_BYTES
-        && locations.isRemoteTableFile(file.uri());
+    return file.bytes() <= TailReader.TAIL_BYTES && locations.isRemoteTableFile(file.uri());
   }
 
   /** Reads every byte of a file. Without checksums, it shows only that the footer is sound. */
@@ -237,7 +242,9 @@ private static final int VERIFIED_AT_ONCE = 4 << 20;
       List<FileColumn> columns,
       Expression filter,
       List<Channel> channels) {
-    ScanSource.File file = split.file(); List<RowSelection> rows = withinBounds(split, schema, columns, filter); if (DrawnRows.condition(scan).orElse(null) instanceof Expr drawn) {
+    ScanSource.File file = split.file();
+    List<RowSelection> rows = withinBounds(split, schema, columns, filter);
+    if (DrawnRows.condition(scan).orElse(null) instanceof Expr drawn) {
       // The draws read only hidden columns, so no other is opened.
       List<Channel> hidden =
           IntStream.rangeClosed(0, channels.size())
@@ -261,15 +268,22 @@ private static final int VERIFIED_AT_ONCE = 4 << 20;
   }
 
   /** The rows of a split that the bounds of row groups and pages do not rule out. */
-  public List<RowSelection> withinBounds(Split split, Schema schema, List<FileColumn> columns, Expression filter) {
-    List<RowSelection> rows = RowSelection.all(RowGroupMetrics.matching(rowGroups(split), schema, columns, filter));
+  public List<RowSelection> withinBounds(
+      Split split, Schema schema, List<FileColumn> columns, Expression filter) {
+    List<RowSelection> rows =
+        RowSelection.all(RowGroupMetrics.matching(rowGroups(split), schema, columns, filter));
     if (filter.op() == Expression.Operation.TRUE || rows.isEmpty()) {
       return rows;
     }
     ScanSource.File file = split.file();
     Expression bound = Binder.bind(schema.asStruct(), filter, true);
     Origin origin = footer(file).origin();
-    return narrow(file, rows, some -> ExpressionVisitors.visit(bound, new PagePruning(some.rowGroup(), columns, origin, () -> indexes(file))));
+    return narrow(
+        file,
+        rows,
+        some ->
+            ExpressionVisitors.visit(
+                bound, new PagePruning(some.rowGroup(), columns, origin, () -> indexes(file))));
   }
 
   private static List<RowSelection> narrow(
@@ -279,6 +293,12 @@ private static final int VERIFIED_AT_ONCE = 4 << 20;
     } catch (RuntimeException e) {
       throw failure(file, e);
     }
+  }
+
+  /** Fetches the footers and page indexes that are not yet known, side by side. */
+  public void prefetchIndexes(List<ScanSource.File> files) {
+    Requests.forEach(
+        files.stream().filter(file -> !indexes.asMap().containsKey(file)).toList(), this::indexes);
   }
 
   PageIndexes indexes(ScanSource.File file) {

@@ -249,7 +249,8 @@ final class ParquetPageSource implements PageSource {
 
   private ColumnCursor cursor(BlockMetadata group, int column) {
     return new ColumnCursor(
-        fields.get(column), !footer.origin().foreign(),
+        fields.get(column),
+        !footer.origin().foreign(),
         unread.getFirst(),
         leaf -> {
           ColumnChunkMetadata chunk = chunk(group, leaf);

@@ -65,7 +65,9 @@ class SelectiveWorkTest {
       })
   void aJoinToAFewKeysReadsAsLittleAsAFilterOnThem(String join) throws SQLException {
     String query = "SELECT DISTINCT big.id, part FROM big %s ORDER BY 1";
-    long filtered = scannedRows(query.formatted("WHERE id IN (7, 399999)"));
+    String keys =
+        join.endsWith("(code)") ? "code IN ('k0000007', 'k0399999')" : "id IN (7, 399999)";
+    long filtered = scannedRows(query.formatted("WHERE " + keys));
 
     assertThat(sql.rows(query.formatted(join)))
         .containsExactly(List.of("7", "7"), List.of("399999", "999"));

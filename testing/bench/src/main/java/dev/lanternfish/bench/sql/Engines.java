@@ -1,27 +1,31 @@
 package dev.lanternfish.bench.sql;
 
-import java.util.ArrayList;
-import dev.lanternfish.cli.local.LocalNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalCluster;
+import dev.lanternfish.cli.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** A Lanternfish cluster and an in-process DuckDB that reads the data files of its tables. */
 final class Engines implements AutoCloseable {
   final Sql lanternfish;
-  final Sql duckdb; final List<ProcessHandle> nodes = new ArrayList<>();
+  final Sql duckdb;
+  final List<ProcessHandle> nodes = new ArrayList<>();
   private final Path dir;
 
   Engines(LocalCluster cluster, Path dir) throws IOException, SQLException {
-    this.dir = dir; for (LocalNode node : cluster.nodes()) { nodes.add(node.process().orElseThrow()); }
+    this.dir = dir;
+    for (LocalNode node : cluster.nodes()) {
+      nodes.add(node.process().orElseThrow());
+    }
     lanternfish = new Sql(cluster.connect(0));
     duckdb = new Sql(DriverManager.getConnection("jdbc:duckdb:"));
     duckdb.run("SET autoinstall_known_extensions = false");
@@ -51,7 +55,8 @@ final class Engines implements AutoCloseable {
           "CREATE TABLE %s %s AS SELECT %s FROM read_parquet(%s)"
               .formatted(table, options, selectList, Sql.literal(source.resolve("*.parquet"))));
       // DuckDB reads the table's folder, where merged files would lie beside their inputs.
-      lanternfish.run("ALTER TABLE %s SET (auto_optimize = 'off')".formatted(table)); Files.createSymbolicLink(link, tableWithColumnsOf(source));
+      lanternfish.run("ALTER TABLE %s SET (auto_optimize = 'off')".formatted(table));
+      Files.createSymbolicLink(link, tableWithColumnsOf(source));
       MoreFiles.deleteRecursively(source, RecursiveDeleteOption.ALLOW_INSECURE);
     }
     duckdb.run(

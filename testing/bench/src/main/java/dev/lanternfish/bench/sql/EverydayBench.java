@@ -125,7 +125,8 @@ public final class EverydayBench implements Callable<Integer> {
       String[] parts = line.split(" +", 3);
       if (only.isEmpty() || only.contains(parts[0])) {
         Timing timing =
-            Timing.of(engines,
+            Timing.of(
+                engines,
                 parts[1].equals("DuckDB") ? engines.duckdb : postgres,
                 parts[2].replace("DIR", dir.toString()),
                 warmups,

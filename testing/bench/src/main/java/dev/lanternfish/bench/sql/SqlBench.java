@@ -1,8 +1,5 @@
 package dev.lanternfish.bench.sql;
 
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.SplittableRandom;
 import dev.lanternfish.bench.tpch.Tpch;
 import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cli.local.LocalCluster;
@@ -16,18 +13,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "sql", description = "Time ticket scans, small queries and TPC-H beside DuckDB.")
 public final class SqlBench implements Callable<Integer> {
-  private static final int TICKETS_PER_LETTER = 5; private static final int DIMENSIONS = 1536; private static final int SMALL_QUERY_ROUNDS = 30;
+  private static final int TICKETS_PER_LETTER = 5;
+  private static final int DIMENSIONS = 1536;
+  private static final int SMALL_QUERY_ROUNDS = 30;
 
   @Option(names = "--scale", description = "The TPC-H scale, or 0 to leave it out.")
   double scale = 10;
@@ -38,7 +40,10 @@ public final class SqlBench implements Callable<Integer> {
   @Option(names = "--vectors", description = "Rows in a table of embeddings to search, if any.")
   long vectors;
 
-  @Option(names = "--look-up-seconds", description = "Fetch tickets by id for twice this long, in place of the ticket queries, and time the second half.")
+  @Option(
+      names = "--look-up-seconds",
+      description =
+          "Fetch tickets by id for twice this long, in place of the ticket queries, and time the second half.")
   int lookUpSeconds;
 
   @Option(names = "--workers")
@@ -78,14 +83,22 @@ public final class SqlBench implements Callable<Integer> {
       try (Engines engines = new Engines(cluster, dir)) {
         if (tickets > 0) {
           Tickets table = Tickets.of(tickets, 1, 12, Tickets.Placement.NATURAL);
-          engines.load("tickets", "WITH (partitioning = 'month(created_at)')", source -> TicketFiles.of(table).write(new DirectoryStore(source), 0, 1));
+          engines.load(
+              "tickets",
+              "WITH (partitioning = 'month(created_at)')",
+              source -> TicketFiles.of(table).write(new DirectoryStore(source), 0, 1));
           if (lookUpSeconds > 0) {
             LookUps.report(cluster, engines, table, Duration.ofSeconds(lookUpSeconds));
-          } else { runTickets(engines); }
+          } else {
+            runTickets(engines);
+          }
         }
         if (scale > 0) {
           runTpch(engines);
-        } if (vectors > 0) { runSearch(engines); }
+        }
+        if (vectors > 0) {
+          runSearch(engines);
+        }
       } finally {
         cluster.kill();
       }
@@ -108,7 +121,9 @@ public final class SqlBench implements Callable<Integer> {
         "customers",
         "SELECT customer_id, count(*) FROM tickets GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10");
     scans.put("search", "SELECT count(*) FROM tickets WHERE body LIKE '%refund%'");
-    scans.put("search-found", "SELECT count(*) FROM tickets WHERE body LIKE '%charged twice for the kettle%'");
+    scans.put(
+        "search-found",
+        "SELECT count(*) FROM tickets WHERE body LIKE '%charged twice for the kettle%'");
     engines.load("letters", "", dir -> GeneratedFiles.letters(dir, tickets / TICKETS_PER_LETTER));
     scans.put("search-varied", "SELECT count(*) FROM letters WHERE letter LIKE '%refund%'");
     scans.put(
@@ -128,7 +143,14 @@ public final class SqlBench implements Callable<Integer> {
   private void runSearch(Engines engines) throws IOException, SQLException {
     engines.load("vectors", "", dir -> GeneratedFiles.vectors(dir, vectors, DIMENSIONS));
     List<Double> sought = new SplittableRandom(-1).doubles(DIMENSIONS, -1, 1).boxed().toList();
-    report("exact search", engines, Map.of("nearest", "SELECT id FROM vectors ORDER BY v <=> ARRAY%s::real[] LIMIT 10".formatted(sought)), warmups, runs);
+    report(
+        "exact search",
+        engines,
+        Map.of(
+            "nearest",
+            "SELECT id FROM vectors ORDER BY v <=> ARRAY%s::real[] LIMIT 10".formatted(sought)),
+        warmups,
+        runs);
   }
 
   private void runTpch(Engines engines) throws IOException, SQLException {
@@ -148,8 +170,7 @@ public final class SqlBench implements Callable<Integer> {
     List<Timing> timings = new ArrayList<>();
     for (Map.Entry<String, String> query : queries.entrySet()) {
       if (only.isEmpty() || only.contains(query.getKey())) {
-        Timing timing =
-            Timing.of(engines, engines.duckdb, query.getValue(), untimed, timed);
+        Timing timing = Timing.of(engines, engines.duckdb, query.getValue(), untimed, timed);
         timings.add(timing);
         timing.print(query.getKey());
       }

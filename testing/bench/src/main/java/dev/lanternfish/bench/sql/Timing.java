@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The median times and mean CPU times of one query on two engines, whose answers always agreed. */
-record Timing(double lanternfishMillis, double otherMillis, long nodesCpuMillis, long ownCpuMillis) {
+record Timing(
+    double lanternfishMillis, double otherMillis, long nodesCpuMillis, long ownCpuMillis) {
   /** DuckDB averages and divides decimals as doubles. */
   private static final double TOLERANCE = 1e-9;
 
@@ -27,7 +28,11 @@ record Timing(double lanternfishMillis, double otherMillis, long nodesCpuMillis,
     List<ProcessHandle> self = List.of(ProcessHandle.current());
     long nodesCpu = 0;
     long ownCpu = 0;
-    for (int round = 0; round < warmups + runs; round++) { if (round == warmups) { nodesCpu = cpuMillis(engines.nodes); ownCpu = cpuMillis(self); }
+    for (int round = 0; round < warmups + runs; round++) {
+      if (round == warmups) {
+        nodesCpu = cpuMillis(engines.nodes);
+        ownCpu = cpuMillis(self);
+      }
       List<@Nullable Object> actual = run(engines.lanternfish, query, ours);
       List<@Nullable Object> expected = run(other, query, theirs);
       checkState(
@@ -39,15 +44,22 @@ record Timing(double lanternfishMillis, double otherMillis, long nodesCpuMillis,
     }
     return new Timing(
         Quantiles.median().compute(ours.subList(warmups, ours.size())),
-        Quantiles.median().compute(theirs.subList(warmups, theirs.size())), (cpuMillis(engines.nodes) - nodesCpu) / runs, (cpuMillis(self) - ownCpu) / runs); }
+        Quantiles.median().compute(theirs.subList(warmups, theirs.size())),
+        (cpuMillis(engines.nodes) - nodesCpu) / runs,
+        (cpuMillis(self) - ownCpu) / runs);
+  }
 
   static long cpuMillis(List<ProcessHandle> processes) {
-    return processes.stream().mapToLong(each -> each.info().totalCpuDuration().orElseThrow().toMillis()).sum();
+    return processes.stream()
+        .mapToLong(each -> each.info().totalCpuDuration().orElseThrow().toMillis())
+        .sum();
   }
 
   /** For a query that was timed beside DuckDB, which runs in this process. */
   void print(String name) {
-    System.out.printf("%-13s %5.0f ms, DuckDB %5.0f ms %5.2fx; CPU %5d ms, DuckDB %5d ms%n", name, lanternfishMillis, otherMillis, ratio(), nodesCpuMillis, ownCpuMillis);
+    System.out.printf(
+        "%-13s %5.0f ms, DuckDB %5.0f ms %5.2fx; CPU %5d ms, DuckDB %5d ms%n",
+        name, lanternfishMillis, otherMillis, ratio(), nodesCpuMillis, ownCpuMillis);
   }
 
   double ratio() {
