@@ -13,4 +13,11 @@ An entry without the number, as from an earlier release or a restore, is read as
 
 By itself, after 150 commits on MinIO 30 ms away, this took the first collection from 9.5 s to 3.4 s, and the second from 4.2 s to 1.9 s (`bench feed`, one run each).
 
-**What still grows.** A sweep reads each log entry of the day, and lists every file.
+## A record of what was freed
+
+That still read each log entry of the day, in every sweep. Now a sweep stores the versions that the commits since the last sweep replaced (`FreedVersions`), and later sweeps on any coordinator read that one object instead.
+The commits could have written it, but that is a request more for each, and the log already has the facts. A cache in memory would be lost at each restart. If a record is lost or damaged, the log is read as before.
+
+After 20,000 commits, the first collection took 7.7 s and the second, with the record, 4.8 s. On the same rows loaded at once they took 2.2 s and 1.9 s (one run each, on an overloaded machine).
+
+**What still grows.** A sweep lists every file, a thousand to a request, since only that finds the files of failed writes. We take that to be why the second collection misses its target of twice the time. Deleting by the record alone, with a listing once a day, was not built.

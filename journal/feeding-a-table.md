@@ -24,9 +24,33 @@ Each row is one run of `bench feed`, on 8 cores of a machine that was running te
 
 The reading of small files was not measured by itself.
 
+## Quicker groups, and turns
+
+A version's manifest, manifest list and metadata file are now written side by side, which saves two round trips. The committer used to pause for up to 250 ms after each group, for other coordinators. That pause is gone.
+With both changes, 20,000 commits ran at 52.4 a second, with a p99 of 1.6 s, and 1.2 s for another table, at a load of up to 54. The code before reached 52.3 over 2,000 commits at a load of 14.
+Those runs cannot be compared, so neither change has a measured gain.
+
+We guessed that no pause is needed if the loser of a race tries again without reading the head once more. That was wrong. Each row is one run with two coordinators, at a load of 40 to 60. The old pause was not measured there.
+
+| | commits a second | p99 | another table's p99 |
+|---|---|---|---|
+| A quicker second try, and no pause | 30.2 | 21.8 s | 9.4 s |
+| And `Turns`: a pause after two entries in a row, for any table, only if there are other coordinators | 23.7 | 6.3 s | 3.1 s |
+| And appends join a group that must write its snapshot again | 37.0 | 4.3 s | 2.4 s |
+
+## Planning at 100,000 files
+
+The first run at that size ran the coordinator out of memory (Z1080). Now a scan that may stop early lists its splits one manifest at a time, and a summary holds hashes of its files' names, so an `UPDATE` decodes only the manifests of its own files.
+A filter that leaves nearly all files of three manifests is taken to do so in the rest, for estimates only.
+
+| CPU of a whole query | look-up | `LIMIT 1` | with a filter |
+|---|---|---|---|
+| Lazy listing | 98 ms | 28 ms | 64 ms |
+| And manifests cached by recency | 59 ms | 33 ms | 40 ms |
+
+A profile had shown each look-up decoding its manifest twice: Caffeine turned it away as rarely used, between the statistics and the splits.
+
 ## What is left
 
-The targets of 50 commits a second, 2 s and 1 s are missed. The median insert takes 1.2 s, which would be two groups with their pauses. After each group the committer pauses for up to 250 ms, so that another coordinator can win an entry.
-The guess that all writers would join the next group in that time seems wrong. Neither a shorter pause nor two busy coordinators have been measured.
-
-Splits are not listed lazily. The list for a whole table is cached, so the first `LIMIT` after each commit still goes through every file. A worker still opens one split after another.
+Another table's 1 s is missed, and two coordinators are slower than one. Sending a table's appends to one coordinator would avoid their races.
+A look-up still decodes a manifest of a thousand files. A filter that summaries cannot judge decodes them all, and so does the planner's sample of a whole table.
