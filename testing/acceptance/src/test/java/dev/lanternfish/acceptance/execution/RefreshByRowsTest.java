@@ -1,6 +1,7 @@
 package dev.lanternfish.acceptance.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
@@ -190,6 +191,20 @@ class RefreshByRowsTest {
     assertThat(how("threads")).startsWith("Refresh: in full this time");
     sql.run("REFRESH MATERIALIZED VIEW threads");
     assertThat(rig.calls() - before).isEqualTo(6);
+  }
+
+  @Test
+  void aJobThatRefreshesGroupsIsResumedAfterItsTableIsVacuumed() throws Exception {
+    String query = SHAPES.get(3);
+    sql.run("CREATE TABLE messages AS " + messages(1, 200));
+    sql.run("CREATE MATERIALIZED VIEW resumed AS " + query);
+    sql.run("DELETE FROM messages WHERE id <= 20; SET max_model_calls = 5");
+    sql.run("SUBMIT JOB halted AS REFRESH MATERIALIZED VIEW resumed");
+    assertThatThrownBy(() -> sql.run("WAIT FOR JOB halted"))
+        .hasFieldOrPropertyWithValue("SQLState", "53400");
+    sql.run("VACUUM resumed RETAIN '0 hours'");
+    sql.run("RESET max_model_calls; RESUME JOB halted; WAIT FOR JOB halted");
+    assertThat(sql.rows("TABLE resumed")).containsExactlyInAnyOrderElementsOf(sql.rows(query));
   }
 
   @Test

@@ -37,10 +37,9 @@ public final class PipelineBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     try (var scratch = new ScratchCluster();
-        var gateway = FakeModelProcess.start("--tail-share", "0", "--quota", "15000");
+        var gateway = startGateway();
         var sql = new Sql(scratch.start(workers, 1).connect(0))) {
-      OvernightJob.defineModel(
-          sql, gateway.client().url(), "requests_per_second = 15000, http = '2'", 1);
+      defineModel(sql, gateway);
       sql.run(
           "CREATE TABLE accounts AS SELECT id, 'plan ' || id % 3 AS plan FROM generate_series(0, 999) AS id");
       sql.run("CREATE TABLE tickets AS " + TICKETS.formatted("id % " + texts, 1, rows));
@@ -54,6 +53,15 @@ public final class PipelineBench implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  static FakeModelProcess startGateway() throws IOException, InterruptedException {
+    return FakeModelProcess.start("--tail-share", "0", "--quota", "15000");
+  }
+
+  static void defineModel(Sql sql, FakeModelProcess gateway) throws SQLException {
+    OvernightJob.defineModel(
+        sql, gateway.client().url(), "requests_per_second = 15000, http = '2'", 1);
   }
 
   private void refresh(Steps steps) throws SQLException {

@@ -4,9 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
-import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.cli.local.FakeModelProcess;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.fakemodel.FakeModelClient;
 import dev.lanternfish.store.DirectoryStore;
@@ -47,10 +45,9 @@ public final class RefreshBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     try (var scratch = new ScratchCluster();
-        var gateway = FakeModelProcess.start("--tail-share", "0", "--quota", "15000");
+        var gateway = PipelineBench.startGateway();
         var sql = new Sql(scratch.start(workers, 1).connect(0))) {
-      OvernightJob.defineModel(
-          sql, gateway.client().url(), "requests_per_second = 15000, http = '2'", 1);
+      PipelineBench.defineModel(sql, gateway);
       sql.run("SET model_hedging = 'off'");
       // Merges in the background would count as the refresh's bytes.
       sql.run(
