@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
@@ -56,6 +57,7 @@ final class Http2Connection extends Http2FrameAdapter implements Connection {
     final Exchange exchange;
     @Nullable Http2Headers headers;
     @Nullable ReplyBody body;
+    int droppedBytes;
 
     Stream(Exchange exchange) {
       this.exchange = exchange;
@@ -355,12 +357,24 @@ final class Http2Connection extends Http2FrameAdapter implements Connection {
     } else if (last) {
       finish(id, stream, data);
     } else if (discarded) {
-      writer.grant(id, consumed);
+      giveBack(id, stream, consumed);
     } else {
       body(id, stream).add(data);
-      writer.grant(id, padding);
+      giveBack(id, stream, padding);
     }
     return consumed;
+  }
+
+  /**
+   * Returns the window of bytes that were not kept, but seldom: servers limit the rate of such
+   * frames.
+   */
+  private void giveBack(int id, Stream stream, int bytes) {
+    stream.droppedBytes += bytes;
+    if (stream.droppedBytes >= Http2CodecUtil.DEFAULT_WINDOW_SIZE / 2) {
+      writer.grant(id, stream.droppedBytes);
+      stream.droppedBytes = 0;
+    }
   }
 
   private ReplyBody body(int id, Stream stream) {
