@@ -24,3 +24,30 @@ Not built, and probably better: draw the training rows from a few row groups, si
 - **Near the end, a second coordinator took the job from a live one.** The analysts' waits had risen to 13 to 27 s in the minute before. The cause was not found.
 - **About 100 million rows were then in no recorded piece,** and were done again from stored answers in about a minute. At the planned kill it was about 35 million.
 - **`DROP MODEL` took 27 s** to erase about 60 million answers.
+
+## Why half of the cores were idle
+
+At 60,000 requests a second, 40 million rows took as long as at 15,000. I read each thread's CPU time in a quarter of that rig: 5 million rows on two workers and eight cores, with a quarter of the quota used.
+
+| In one worker, at 85,000 rows a second | Cores |
+|---|--:|
+| The one thread that makes calls | 0.75 to 0.84, and it also stands still for the collector |
+| Drivers, of which the one call driver is about four fifths | 0.72 |
+| Garbage collection | 0.5 |
+| Stored answers, with RocksDB's flushes | 0.45 |
+
+So two single threads bound a worker, whatever its cores: first the calls thread, and then the call driver. The fake gateway took another 1.5 of the eight cores.
+Of the 41 s, 3.8 passed before the first call and 6 more in learning.
+
+| Change | By itself |
+|---|---|
+| A call with a proxy gets a driver for every two cores | 2 million easy rows on one worker: 30.9 s with one driver and 26.8 s with four, at the same CPU. That is one run each on a busy machine, so it shows little more than that it does no harm |
+| A piece reports at once that it has started all its rows. Pieces of 100,000 rows last under a second here, and a report took up to 0.4 s | Not measured apart |
+| Features fold bytes through a table, and count in a local variable | For 500 bytes of real text, the best of 41 rounds: 4.2 to 3.4 microseconds. A loop with no branch took 3.3, but had a larger share of the profile on made-up tickets, and was removed |
+| The coordinator makes features and scores on all cores | Not measured apart |
+
+Two ideas were measured and not built:
+
+- **Reading ahead compressed text.** Copying, spooling and reading back 500 bytes took 0.4 to 0.7 microseconds, of the 40 that a row cost in that rig. Pieces are sized and reported by decoded rows, so all that would have to change for under 2%.
+- **Training on runs of neighbouring rows.** A sample now reads only its rows' pages, and runs of 8 would need about a third as many. But on the banking and support files together, with 8,000 training rows and four seeds,
+  the proxy left 51.1% of the rows to the model with single rows, 52.9% with runs of 8 and 58.0% with runs of 32. On 2 billion rows, one point is 20 million rows, and the saving would be about 3 GB of reading.

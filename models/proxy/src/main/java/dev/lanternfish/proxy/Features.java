@@ -38,8 +38,6 @@ final class Features {
 
   private final long[] seen = new long[SLOTS / Long.SIZE];
   private final int[] slots = new int[3 * MOST_BYTES];
-  private final int[] runs = new int[MOST_BYTES + 1];
-  private final int[] words = new int[MOST_BYTES / 2 + 1];
 
   /** A value for each text, in their order. It uses all cores. */
   static <T> List<T> map(List<Slice> texts, Mapper<T> mapper) {
@@ -57,39 +55,25 @@ final class Features {
   int[] of(Slice text) {
     byte[] bytes = text.byteArray();
     int end = text.byteArrayOffset() + Math.min(text.length(), MOST_BYTES);
-    int runCount = 0;
-    int wordCount = 0;
+    int count = add(0, 0);
+    int previousWord = 0;
     int word = 0;
     int run = ' ';
-    // The ends of words cannot be predicted, so this counts with 0 and 1 where it would branch.
-    int wasInWord = 0;
     for (int i = text.byteArrayOffset(); i < end; i++) {
       int letter = FOLDED[bytes[i] & 0xFF] & 0xFF;
-      int inWord = (' ' - letter) >>> 31;
-      int kept = inWord | wasInWord;
-      run = run << (kept * Byte.SIZE) | letter;
-      runs[runCount] = run;
-      runCount += kept;
-      words[wordCount] = word;
-      wordCount += wasInWord & ~inWord;
-      word = (Integer.rotateLeft(word ^ letter, 11) * MIX | 1) & -inWord;
-      wasInWord = inWord;
+      if (letter != ' ') {
+        run = run << Byte.SIZE | letter;
+        count = addRun(run, count);
+        word = Integer.rotateLeft(word ^ letter, 11) * MIX | 1;
+      } else if (word != 0) {
+        run = run << Byte.SIZE | ' ';
+        count = addWord(word, previousWord, addRun(run, count));
+        previousWord = word;
+        word = 0;
+      }
     }
-    if (wasInWord == 1) {
-      runs[runCount++] = run << Byte.SIZE | ' ';
-      words[wordCount++] = word;
-    }
-    return distinctSlots(runCount, wordCount);
-  }
-
-  private int[] distinctSlots(int runCount, int wordCount) {
-    int count = add(0, 0);
-    for (int i = 0; i < runCount; i++) {
-      count = add(FIRST_RUN_SLOT + (runs[i] * MIX >>> SHIFT), count);
-    }
-    for (int i = 0, previous = 0; i < wordCount; previous = words[i++]) {
-      count = add(words[i] * MIX >>> SHIFT, count);
-      count = add((Integer.rotateLeft(previous, 15) + words[i] + 1) * MIX >>> SHIFT, count);
+    if (word != 0) {
+      count = addWord(word, previousWord, addRun(run << Byte.SIZE | ' ', count));
     }
     for (int i = 0; i < count; i++) {
       seen[slots[i] >>> 6] = 0;
@@ -107,6 +91,15 @@ final class Features {
       return lower;
     }
     return b >= '0' && b <= '9' ? '0' : ' ';
+  }
+
+  private int addRun(int run, int count) {
+    return add(FIRST_RUN_SLOT + (run * MIX >>> SHIFT), count);
+  }
+
+  private int addWord(int word, int previous, int count) {
+    int pair = Integer.rotateLeft(previous, 15) + word + 1;
+    return add(pair * MIX >>> SHIFT, add(word * MIX >>> SHIFT, count));
   }
 
   /** Adds a slot to so many, unless it is among them, and returns how many there are then. */

@@ -113,6 +113,8 @@ final class HostedTasks {
   private void start() {
     if (started.compareAndSet(false, true)) {
       tasks.forEach(task -> task.start(pool));
+      // The coordinator opens the next piece when it hears of this.
+      exhausted().thenRunAsync(() -> waitingPoll.complete(null), Thread::startVirtualThread);
     }
   }
 

@@ -97,12 +97,16 @@ final class CallOperator implements Operator {
   private CompletableFuture<?> blocked = NOT_BLOCKED;
   private CompletableFuture<?> nextRaise = NOT_BLOCKED;
 
+  /**
+   * @param drivers how many of the task's run this node, and so share its memory and its quota
+   */
   CallOperator(
       OperatorContext context,
       ModelCall node,
       ClientDemand demand,
       GateFailures.@Nullable Listener gate,
-      CallEnvironment environment) {
+      CallEnvironment environment,
+      int drivers) {
     this.gate = gate;
     this.node = node;
     this.demand = demand;
@@ -116,7 +120,8 @@ final class CallOperator implements Operator {
         new LimitWindow(node.keepOrder(), !ahead, filters || ahead ? environment.slack() : 0);
     memory = context.memory();
     maxBytes =
-        Math.max(MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE));
+        Math.max(
+            MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE / drivers));
     route = new Route(node, context.statement(), environment.proxies());
     errors =
         new ErrorPolicy(
@@ -129,7 +134,7 @@ final class CallOperator implements Operator {
     caller = environment.callers().get();
     spool = new Spool(context.task().spillDirectory());
     disk = context.task().memory().newDiskBuffer(context.task().spillDirectory());
-    backlogs = new Backlogs(node, caller, environment.tasks(), settings.subBatch());
+    backlogs = new Backlogs(node, caller, environment.tasks() * drivers, settings.subBatch());
     asker =
         new Asker(
             caller,

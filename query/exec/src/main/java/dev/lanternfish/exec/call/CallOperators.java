@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
  * Plans a {@link ModelCall}: a bounded buffer ends the local pipeline, and a call pipeline starts.
  */
 public final class CallOperators implements OperatorPlanner {
+  private static final int MOST_DRIVERS = 4;
+
   private final CallEnvironment environment;
 
   private final GateFailures gateFailures;
@@ -45,19 +47,30 @@ public final class CallOperators implements OperatorPlanner {
     }
     // Rows in a buffer would be hidden from the node below that counts those under way.
     boolean counted = call.input().isPaced() || call.input() instanceof GroupGate;
-    Pipeline pipeline = counted ? input : planner.buffer(input);
+
     GateFailures.Listener gate =
         call.input() instanceof GroupGate below ? gateFailures.of(below) : null;
     boolean paced = call.pace() != Pace.NONE;
     boolean bounded = paced || call.limit() != Limit.ALL || demand.rows() != Limit.ALL;
+    // A proxy answers faster than any quota would, so one driver's core would set the pace.
+    int drivers =
+        call.hasProxy() && !counted && !bounded && !call.keepOrder()
+            ? Math.clamp(planner.drivers() / 2, 1, MOST_DRIVERS)
+            : 1;
+    Pipeline pipeline = counted ? input : planner.buffer(input, drivers);
     for (ModelCall phase : bounded ? phases(call) : List.of(call)) {
       pipeline.then(
           CallOperator.MINIMUM_BYTES,
           context ->
               new CallOperator(
-                  context, phase, paced ? new ClientDemand(0) : demand, gate, environment));
+                  context,
+                  phase,
+                  paced ? new ClientDemand(0) : demand,
+                  gate,
+                  environment,
+                  drivers));
     }
-    return Optional.of(pipeline);
+    return Optional.of(drivers == 1 ? pipeline : planner.gather(pipeline));
   }
 
   private static boolean isLimited(PlanNode node) {

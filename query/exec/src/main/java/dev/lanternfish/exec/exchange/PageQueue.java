@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A queue from some drivers to one, bounded in bytes and pages. */
+/** A queue between drivers, bounded in bytes and pages. Any reader that leaves ends it for all. */
 public final class PageQueue implements Inlet, Outlet {
   /** Narrow rows fit a byte bound by the hundred thousand, and each may have cost a call. */
   private static final int MAX_PAGES = 16;

@@ -49,7 +49,7 @@ public final class FirstMatchOperators implements OperatorPlanner {
             OpenGroups open = requireNonNull(groups.get(gate));
             Pipeline input = planner.plan(gate.input());
             // A buffer would hide from paced calls below how many rows the gate still wants.
-            yield (gate.input().isPaced() ? input : planner.buffer(input))
+            yield (gate.input().isPaced() ? input : planner.buffer(input, 1))
                 .then(Pipeline.HOLDING_BYTES, context -> new GateOperator(gate, open, context));
           }
           default -> null;

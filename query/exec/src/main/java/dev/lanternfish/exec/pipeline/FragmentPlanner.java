@@ -67,15 +67,15 @@ public final class FragmentPlanner implements TaskPlanner {
   }
 
   @Override
-  public Pipeline buffer(Pipeline input) {
+  public Pipeline buffer(Pipeline input, int readers) {
     Supplier<List<PageQueue>> queue = queues(1, input.drivers());
     end(input.then(_ -> new ExchangeSink.ToAll(queue.get())));
-    return new Pipeline(1).then(_ -> new ExchangeSource(queue.get().getFirst()));
+    return new Pipeline(readers).then(_ -> new ExchangeSource(queue.get().getFirst()));
   }
 
   @Override
   public Pipeline gather(Pipeline input) {
-    return input.drivers() == 1 ? input : buffer(input);
+    return input.drivers() == 1 ? input : buffer(input, 1);
   }
 
   @Override

@@ -23,8 +23,8 @@ public interface TaskPlanner {
   /** The pipeline that puts out a node's rows. */
   Pipeline plan(PlanNode node);
 
-  /** All the rows, in one new driver, behind a buffer that is bounded in bytes. */
-  Pipeline buffer(Pipeline input);
+  /** All the rows, behind a buffer that is bounded in bytes. Each page goes to one new driver. */
+  Pipeline buffer(Pipeline input, int readers);
 
   /** All the rows, in one driver. */
   Pipeline gather(Pipeline input);

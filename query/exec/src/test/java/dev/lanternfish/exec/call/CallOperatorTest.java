@@ -13,6 +13,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.expr.Expr.ColumnRef;
+import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Gateway;
@@ -30,7 +31,11 @@ import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.ModelCall.Step;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.proxy.Headroom;
+import dev.lanternfish.proxy.Learner;
 import dev.lanternfish.proxy.ProxyCache;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.net.URI;
 import java.time.Duration;
@@ -63,6 +68,8 @@ class CallOperatorTest {
   private ModelSettings settings = ModelSettings.DEFAULT;
   private LongFunction<String> body = Long::toString;
   private ClientDemand demand = ClientDemand.all();
+  private int drivers = 1;
+  private byte[] storedProxy = {};
   private TestTask task;
 
   private static Model modelAt(String gateway) {
@@ -120,9 +127,9 @@ class CallOperatorTest {
     task =
         new TestTask(
             settings,
-            1,
-            _ ->
-                LongStream.range(0, rows / PAGE_ROWS)
+            drivers,
+            driver ->
+                LongStream.range(0, driver == 0 ? rows / PAGE_ROWS : 0)
                     .peek(_ -> scanned.addAndGet(PAGE_ROWS))
                     .mapToObj(
                         page ->
@@ -146,7 +153,7 @@ class CallOperatorTest {
                 SLACK,
                 _ -> demand,
                 Map.of(),
-                new ProxyCache(_ -> new byte[0]),
+                new ProxyCache(_ -> storedProxy),
                 counters)));
   }
 
@@ -180,6 +187,53 @@ class CallOperatorTest {
     assertThat(task.readAll())
         .containsExactlyInAnyOrderElementsOf(summaries(LongStream.range(0, 5000)));
     assertThat(caller.calls()).isEqualTo(5000);
+  }
+
+  /** Its words tell whether a text is "even", though not for one that is a number. */
+  private static byte[] proxyOfEvenTexts() {
+    List<Slice> texts =
+        IntStream.range(0, 1000)
+            .mapToObj(
+                i -> Slices.utf8Slice(i % 5 == 0 ? "" + i : (i % 2 == 0 ? "even" : "odd") + "!"))
+            .toList();
+    var teacher =
+        new Learner.Teacher() {
+          @Override
+          public void ask(List<Slice> asked, Learner.Answers answers) {
+            IntStream.range(0, asked.size()).forEach(i -> answers.accept(i, 1 - i % 2));
+          }
+
+          @Override
+          public void checkNotCancelled() {}
+        };
+    return new Learner(teacher, 2, new Agreement(0.99, 0), Headroom.NONE)
+        .learn(
+            texts,
+            List.of(),
+            texts.stream().map(text -> Slices.utf8Slice(text.toStringUtf8() + "?")).toList(),
+            null)
+        .orElseThrow()
+        .encode();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallWithAProxyRunsOnSeveralDriversUnlessItKeepsOrder(boolean ordered) throws Exception {
+    drivers = 6;
+    storedProxy = proxyOfEvenTexts();
+    body = id -> id % 3 == 0 ? "" + (100 + id % 800) : id % 2 == 0 ? "even" : "odd";
+    Ask ask = multiplesOf(2, 2).asks().getFirst();
+    var step =
+        new Step(
+            List.of(new Ask(ask.site().withProxy("key"), null, ask.arguments())),
+            new ColumnRef(2, BOOLEAN));
+
+    start(6000, List.of(step), List.of(0), ordered, Limit.ALL);
+
+    assertThat(task.readAll().stream().map(List::getFirst).sorted().toList())
+        .isEqualTo(LongStream.range(0, 3000).mapToObj(half -> 2 * half).toList());
+    assertThat(caller.calls()).isEqualTo(2000);
+    await().until(() -> caller.closes.get() == (ordered ? 1 : 3));
   }
 
   @Test

@@ -73,12 +73,7 @@ public final class ProxyBench implements Callable<Integer> {
 
   private void measure(Path file, Sql sql, FakeModelClient gateway) throws SQLException {
     gateway.configure(Map.of("labels_csv", file.toString(), "median", "5ms", "tail_share", 0));
-    sql.run(
-        """
-        DROP TABLE IF EXISTS t, labels;
-        CREATE TABLE t AS SELECT *, row_number() OVER (ORDER BY random()) <= %d AS later FROM read_csv(%s);
-        CREATE TABLE labels AS SELECT label AS name FROM t UNION SELECT 'x' || g FROM generate_series(1, %d) g"""
-            .formatted(laterRows, Sql.literal(file), extraLabels));
+    load(file, sql);
     checkState(
         sql.number(AGREED.formatted("", "true")) == 1, "the model must give the file's labels");
     List<Part> parts =
@@ -87,12 +82,23 @@ public final class ProxyBench implements Callable<Integer> {
       parts.add(new Part("the later rows", "later"));
     }
     for (int run = 0; run < runs; run++) {
+      // The rows of a new table have new draws.
+      load(file, sql);
       sql.run("CLEAR MODEL CACHE");
       for (Part part : parts) {
         part.classify(sql, gateway);
       }
     }
     parts.forEach(Part::print);
+  }
+
+  private void load(Path file, Sql sql) throws SQLException {
+    sql.run(
+        """
+        DROP TABLE IF EXISTS t, labels;
+        CREATE TABLE t AS SELECT *, row_number() OVER (ORDER BY random()) <= %d AS later FROM read_csv(%s);
+        CREATE TABLE labels AS SELECT label AS name FROM t UNION SELECT 'x' || g FROM generate_series(1, %d) g"""
+            .formatted(laterRows, Sql.literal(file), extraLabels));
   }
 
   /** The rows of one statement, and how its runs went. */
