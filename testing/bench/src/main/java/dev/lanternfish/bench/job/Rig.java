@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.job;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lanternfish.cli.demo.DigestCheck;
 import dev.lanternfish.cli.demo.JobReport;
 import dev.lanternfish.cli.demo.OvernightJob;
@@ -13,6 +15,7 @@ import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.fakemodel.FakeModelClient;
 import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.sql.DriverManager;
@@ -31,13 +34,13 @@ final class Rig implements AutoCloseable {
   final String password;
 
   private final RigOptions options;
-  private final ScratchCluster scratch;
+  private final ScratchCluster scratch = new ScratchCluster();
   private final @Nullable FakeModelProcess ownGateway;
   private final String url;
 
   Rig(RigOptions options) throws IOException, InterruptedException, SQLException {
     this.options = options;
-    scratch = new ScratchCluster(options.nodeEnvironment());
+
     if (options.gateway == null) {
       ownGateway = FakeModelProcess.start();
       gateway = ownGateway.client();
@@ -51,7 +54,7 @@ final class Rig implements AutoCloseable {
       ClusterShape shape =
           ClusterShape.onFreePorts(scratch.dir(), options.workers, options.coordinators)
               .withWorkerMemory(options.workerMemory);
-      cluster().up(shape);
+      start(shape);
       List<String> hosts = new ArrayList<>();
       for (int i = 0; i < options.coordinators; i++) {
         hosts.add("127.0.0.1:" + (shape.port() + i));
@@ -66,6 +69,25 @@ final class Rig implements AutoCloseable {
         options.prepared
             ? new OvernightJob(options.tickets(), "tickets", options.extent, options.variant())
             : prepare();
+  }
+
+  private void start(ClusterShape shape) throws IOException, InterruptedException {
+    if (options.nodesOf == null) {
+      cluster().up(shape);
+      return;
+    }
+    var launcher =
+        new ProcessBuilder(
+            options.nodesOf.resolve("lanternfish").toString(),
+            "cluster",
+            "up",
+            "--dir=" + scratch.dir(),
+            "--port=" + shape.port(),
+            "--workers=" + shape.workers(),
+            "--coordinators=" + shape.coordinators(),
+            "--worker-memory=" + shape.workerMemory());
+    launcher.redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT);
+    checkState(launcher.start().waitFor() == 0, "%s started no cluster", options.nodesOf);
   }
 
   private OvernightJob prepare() throws SQLException {

@@ -118,16 +118,11 @@ public final class RigOptions {
 
   @Option(
       names = "--nodes-of",
-      description = "Another built checkout, whose code the local nodes run instead.")
+      description =
+          "Another checkout, whose launcher starts the local cluster. No node may restart.")
   @Nullable Path nodesOf;
 
   Extent extent = Extent.LAST_MONTH;
-
-  Map<String, String> nodeEnvironment() {
-    return nodesOf == null
-        ? Map.of()
-        : Map.of("CLASSPATH", nodesOf.toAbsolutePath() + "/service/cli/target/lib/*");
-  }
 
   Tickets tickets() {
     return new Tickets(
