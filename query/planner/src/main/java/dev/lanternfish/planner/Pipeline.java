@@ -20,6 +20,7 @@ import dev.lanternfish.planner.calls.PaceCalls;
 import dev.lanternfish.planner.calls.RaiseCostlyExists;
 import dev.lanternfish.planner.calls.SkipDroppedGroups;
 import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
+import dev.lanternfish.planner.calls.StreamHeldSides;
 import dev.lanternfish.planner.calls.StreamLargeGroups;
 import dev.lanternfish.planner.calls.StreamSharedGroups;
 import dev.lanternfish.planner.calls.SubqueryByRow;
@@ -170,6 +171,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("StreamLargeGroups", rel -> StreamLargeGroups.apply(rel, estimator)),
         whole("StreamSharedGroups", rel -> StreamSharedGroups.apply(rel, estimator)),
         each("SkipUnjoinedGroups", SkipUnjoinedGroups::apply),
+        withDemand("StreamHeldSides", new StreamHeldSides(estimator)::apply),
         withDemand("DeferCalls", (rel, wanted) -> DeferCalls.apply(rel, wanted, estimator)),
         PUSH_DOWN_FILTERS,
         each("HashMoreJoins.belowCalls", new HashMoreJoins(estimator, smallRows)::belowCalls),

@@ -186,8 +186,9 @@ public sealed interface Rel {
    *
    * @param position numbers the rows
    * @param lacking how many of the rows that follow by that number are wanted, at least
+   * @param wanted {@code number <= count}, true for every row that is kept and for the first
    */
-  record Cutoff(Rel input, Term position, Term lacking) implements Unary {}
+  record Cutoff(Rel input, Term position, Term lacking, Term wanted) implements Unary {}
 
   record Window(Rel input, List<Term> partitionBy, List<Ordering> orderBy, List<WindowValue> calls)
       implements Unary {}

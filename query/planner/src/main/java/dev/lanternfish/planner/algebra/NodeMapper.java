@@ -80,7 +80,11 @@ record NodeMapper(
       case Rel.Limit limit ->
           new Rel.Limit(input, limit.offset(), limit.count(), limit.passesDemand());
       case Rel.Cutoff cutoff ->
-          new Rel.Cutoff(input, terms.apply(cutoff.position()), terms.apply(cutoff.lacking()));
+          new Rel.Cutoff(
+              input,
+              terms.apply(cutoff.position()),
+              terms.apply(cutoff.lacking()),
+              terms.apply(cutoff.wanted()));
       case Rel.Window window ->
           new Rel.Window(
               input,

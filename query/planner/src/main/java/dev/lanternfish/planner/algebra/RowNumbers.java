@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Writes and recognises "the first few rows of each partition". */
 public final class RowNumbers {
@@ -57,19 +58,25 @@ public final class RowNumbers {
 
   /** An integer that no passing number exceeds, and that follows from the partition's keys. */
   public static Optional<Term> boundOfPartition(Rel.Window window, Term condition) {
+    return bounds(window, condition)
+        .filter(
+            bound ->
+                Terms.variables(bound).stream()
+                    .allMatch(
+                        used -> window.partitionBy().contains(used) && !used.type().hasSpellings()))
+        .findFirst();
+  }
+
+  /** Integers that no passing number exceeds. Each is NULL where it would fail. */
+  public static Stream<Term> bounds(Rel.Window window, Term condition) {
     return upperBounds(window, condition).stream()
         .map(test -> test.arguments().getLast())
         .filter(
             bound ->
                 Set.of(SqlType.INTEGER, SqlType.BIGINT).contains(bound.type())
                     && !Terms.hasCalls(bound)
-                    && !Terms.isVolatile(bound)
-                    && Terms.variables(bound).stream()
-                        .allMatch(
-                            used ->
-                                window.partitionBy().contains(used) && !used.type().hasSpellings()))
-        .map(Terms::orNull)
-        .findFirst();
+                    && !Terms.isVolatile(bound))
+        .map(Terms::orNull);
   }
 
   private static List<Term.Call> upperBounds(Rel.Window window, Term condition) {

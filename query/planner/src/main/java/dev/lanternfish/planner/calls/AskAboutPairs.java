@@ -178,7 +178,7 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
 
   private Rel decorrelated(Rel left, Rel right, List<Term> conjuncts) {
     Rel.Join lateral = Rels.rejoin(join, left, right, conjuncts);
-    return Rels.isLateral(lateral) ? DomainJoin.apply(lateral, estimator) : lateral;
+    return Rels.isLateral(lateral) ? DomainJoin.apply(lateral) : lateral;
   }
 
   private Rel oneRowIfAnyPasses(CostlyConditions conditions) {

@@ -9,10 +9,13 @@ import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.GatedCalls;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -172,6 +175,9 @@ public record Demand(
       return blocked("a join's other side is too large to hold in one place");
     }
     List<Ordering> keys = knownIn(side, order);
+    if (keys.isEmpty() && join.kind() == JoinKind.INNER) {
+      keys = knownIn(side, substitute(order, equalColumns(join, other, side)));
+    }
     if (full && !keys.isEmpty()) {
       // The other side's rows without a partner come last, with NULL in this side's columns.
       if (keys.getFirst().nullsFirst() || !(keys.getFirst().value() instanceof Variable)) {
@@ -182,6 +188,19 @@ public record Demand(
     return keys.isEmpty() && !order.isEmpty()
         ? blocked(reason + " starts with the other side of a join")
         : (join.kind().keepsEveryLeftRow() ? this : inexact()).keeping(keys);
+  }
+
+  /** The columns of one side of an inner join that have the same value as one of the other. */
+  private static List<Assignment> equalColumns(Rel.Join join, Rel from, Rel to) {
+    List<Assignment> equal = new ArrayList<>();
+    for (Term conjunct : Logic.conjuncts(join.condition())) {
+      if (Equality.between(conjunct, Rels.variables(from), Rels.variables(to)).orElse(null)
+              instanceof Equality(Variable column, Variable value, _)
+          && column.type().equals(value.type())) {
+        equal.add(new Assignment(column, value));
+      }
+    }
+    return equal;
   }
 
   /** The rows are sorted into their groups. A gate has to do that anyway. */

@@ -64,7 +64,7 @@ public record SubqueryByRow(Estimator estimator) {
                             || node instanceof Rel.Aggregate)
             && canMove(join)
             && isWorthListing(join.left(), join.right());
-    return pays ? DomainJoin.onLeftRows(join, estimator) : Optional.empty();
+    return pays ? DomainJoin.onLeftRows(join) : Optional.empty();
   }
 
   private static List<Variable> linking(Rel rows, Rel partners) {

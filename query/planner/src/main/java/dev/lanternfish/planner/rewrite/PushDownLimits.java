@@ -5,7 +5,6 @@ import com.google.common.math.LongMath;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
-import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -13,7 +12,6 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -65,42 +63,13 @@ public final class PushDownLimits {
     if (limit.count() == Long.MAX_VALUE || !Rels.hasCalls(rows)) {
       return rows;
     }
-    if (rows instanceof Rel.SetOperation union) {
-      return new Rel.SetOperation(
-          union.kind(),
-          union.branches().stream()
-              .map(branch -> firstOfBranch(union, branch, limit, order))
-              .toList(),
-          union.variables());
-    }
     return withoutFruitlessRows(rows)
         .filter(join -> orders(order, join.left()))
-        .<Rel>map(join -> Rels.rejoin(join, first(join.left(), limit, order), join.right()))
-        .orElse(rows);
-  }
-
-  /**
-   * The calls in a group or a subquery cannot wait until after the union, so they get a LIMIT of
-   * their own.
-   */
-  private static Query firstOfBranch(
-      Rel.SetOperation union, Query branch, Rel.Limit limit, List<Ordering> order) {
-    boolean holdsCalls =
-        Rels.nodes(branch.rel()).stream()
-            .anyMatch(
-                node ->
-                    ((node instanceof Rel.Aggregate || node instanceof Rel.Window)
-                            && Rels.hasCalls(node))
-                        || Rels.subqueries(node).stream().anyMatch(Terms::hasCalls));
-    Map<Variable, Term> columns = union.columnsOf(branch);
-    List<Ordering> own =
-        order.stream().map(key -> key.withValue(Terms.substitute(key.value(), columns))).toList();
-    return holdsCalls
-            && orders(own, branch.rel())
-            && !Rels.hasAtMostOneRow(branch.rel())
-            && Rels.free(union).isEmpty()
-        ? new Query(first(branch.rel(), limit, own), branch.outputs())
-        : branch;
+        .<Rel>map(
+            join -> Rels.rejoin(join, first(join.left(), limit.rowsRead(), order), join.right()))
+        .orElseGet(
+            () ->
+                new WantedRows(limit.rowsRead(), order, List.of(), List.of()).limitBranches(rows));
   }
 
   /** The same rows, as a join in which each left row gives at least one. */
@@ -139,9 +108,9 @@ public final class PushDownLimits {
                     && Rels.variables(rel).containsAll(Terms.variables(key.value())));
   }
 
-  private static Rel first(Rel input, Rel.Limit limit, List<Ordering> order) {
+  static Rel first(Rel input, long count, List<Ordering> order) {
     Rel sorted = order.isEmpty() ? input : new Rel.Sort(input, order);
-    return push(new Rel.Limit(sorted, 0, limit.rowsRead()), sorted);
+    return push(new Rel.Limit(sorted, 0, count), sorted);
   }
 
   private static Rel belowValues(Rel input, Set<Variable> needed, UnaryOperator<Rel> topK) {

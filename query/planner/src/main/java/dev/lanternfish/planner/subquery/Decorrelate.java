@@ -27,11 +27,7 @@ public record Decorrelate(Estimator estimator) {
 
   public Rel apply(Rel rel) {
     return Rels.rewrite(
-        rel,
-        node ->
-            node instanceof Rel.Join join
-                ? decorrelate(join, lateral -> DomainJoin.apply(lateral, estimator))
-                : node);
+        rel, node -> node instanceof Rel.Join join ? decorrelate(join, DomainJoin::apply) : node);
   }
 
   /**
@@ -44,7 +40,7 @@ public record Decorrelate(Estimator estimator) {
       case Rel.Join join when join.kind() != JoinKind.FULL && join.kind().keepsEveryLeftRow() ->
           decorrelate(
               Rels.rejoin(join, applyToWhole(join.left()), apply(join.right())),
-              lateral -> DomainJoin.apply(Domain.withPredicatesSettled(lateral), estimator));
+              lateral -> DomainJoin.apply(Domain.withPredicatesSettled(lateral)));
       default -> apply(rel);
     };
   }

@@ -13,7 +13,6 @@ import dev.lanternfish.planner.algebra.ModelPredicates;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -101,11 +100,6 @@ final class Domain {
     }
     return new Bound(
         byRow ? new Rel.Compute(copy, keys) : new Rel.Aggregate(copy, keys, List.of()), values);
-  }
-
-  /** How many values are expected. */
-  double size(Estimator estimator) {
-    return estimator.of(source).distinct(List.copyOf(keys));
   }
 
   List<Variable> outer() {

@@ -15,13 +15,10 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.EmptyGroups;
 import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.planner.algebra.ModelPredicates;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.cost.Estimator;
-import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.subquery.Domain.Bound;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,26 +36,22 @@ import java.util.stream.Stream;
  * method of Neumann and Kemper's "Unnesting Arbitrary Queries".
  */
 public final class DomainJoin {
-  /** To spare calls, any rows may be sorted this many times. */
-  private static final double FEW_SORTS = 16;
-
-  /** This many rows are sorted in about a second. */
-  private static final double FEW_SORTED_ROWS = 1_000_000;
-
   private final Domain domain;
-  private final Estimator estimator;
+
+  /** Whether the outer values may be read more than once. */
+  private final boolean rereadable;
 
   /** The rounds of the recursions that now carry the outer values, and at which position. */
   private final Map<Variable, Integer> rounds = new HashMap<>();
 
   private final Map<List<Object>, Bound> boundShared = new HashMap<>();
 
-  private DomainJoin(Domain domain, Estimator estimator) {
+  private DomainJoin(Domain domain, boolean rereadable) {
     this.domain = domain;
-    this.estimator = estimator;
+    this.rereadable = rereadable;
   }
 
-  public static Rel apply(Rel.Join lateral, Estimator estimator) {
+  public static Rel apply(Rel.Join lateral) {
     boolean byRow =
         Rels.draws(lateral.right())
             || Domain.outer(lateral).stream().anyMatch(value -> isSlowToCompare(value.type()));
@@ -69,7 +62,7 @@ public final class DomainJoin {
     List<Variable> more = left == lateral.left() ? List.of() : Rels.defined(left);
     Rel.Join join = Rels.rejoin(lateral, left, lateral.right());
     join = Rels.rejoin(join, Domain.rereadableLeft(join, more), join.right());
-    DomainJoin rule = new DomainJoin(new Domain(join, more, byRow), estimator);
+    DomainJoin rule = new DomainJoin(new Domain(join, more, byRow), true);
     if (join.kind() == JoinKind.LEFT
         && join.condition().equals(Logic.TRUE)
         && join.right() instanceof Rel.Aggregate aggregate
@@ -89,7 +82,7 @@ public final class DomainJoin {
    * Runs the right side of an inner join on the left rows themselves, so that nothing is joined
    * back and the rows can stream. Empty if that would read them more than once.
    */
-  public static Optional<Rel> onLeftRows(Rel.Join join, Estimator estimator) {
+  public static Optional<Rel> onLeftRows(Rel.Join join) {
     Rel base = join.right();
     while (base instanceof Rel.Unary node && !Rels.free(base).isEmpty()) {
       if (node instanceof Rel.Aggregate aggregate && aggregate.keys().isEmpty()) {
@@ -103,7 +96,9 @@ public final class DomainJoin {
     Rel left = new Rel.Numbered(join.left(), new Variable("row", SqlType.BYTEA));
     List<Variable> columns = List.copyOf(Rels.variables(left));
     Bound rows =
-        new DomainJoin(new Domain(Rels.rejoin(join, left, join.right()), columns, true), estimator)
+        new DomainJoin(
+                new Domain(Rels.rejoin(join, left, join.right()), columns, true),
+                Sharing.canCopy(join.left()) && !Rels.hasCalls(join.left()))
             .bind(join.right());
     Rel named =
         Rels.compute(
@@ -178,35 +173,29 @@ public final class DomainJoin {
                     IntStream.range(first, first + values.size()).boxed().toList())),
             values);
       }
-      case Rel.Unary unary -> {
-        if (unary instanceof Rel.Filter(Rel.Window window, Term condition)
-            && stopsCalls(window, condition)) {
-          yield over(unary, over(window, bind(window.input())));
-        }
-        yield over(unary, bind(unary.input()));
-      }
+      case Rel.Cutoff cutoff -> bind(new Rel.Filter(cutoff.input(), cutoff.wanted()));
+      case Rel.Filter filter
+          when CountedWindow.of(filter).flatMap(this::counted).orElse(null) instanceof Rel rows ->
+          over(filter, bind(rows));
+      case Rel.Unary unary -> over(unary, bind(unary.input()));
       case Rel.Scan _, Rel.Rows _ ->
           throw new IllegalStateException("a leaf uses an outer variable");
     };
   }
 
-  /**
-   * Whether the outer values bound a window's numbers. It then runs for each, though it uses none.
-   */
-  private boolean stopsCalls(Rel.Window window, Term condition) {
-    Rel.Window forEach =
-        new Rel.Window(
-            window.input(), List.copyOf(domain.keys()), window.orderBy(), window.calls());
-    return window.partitionBy().isEmpty()
-        && Rels.hasCalls(PruneUnused.apply(window.input(), List.of()))
-        && RowNumbers.boundOfPartition(forEach, condition).isPresent()
-        && canSortForEachValue(window.input());
-  }
-
-  private boolean canSortForEachValue(Rel rows) {
-    double sorts = domain.size(estimator);
-    return sorts <= FEW_SORTS
-        || sorts * estimator.of(ModelPredicates.leftOut(rows)).rows() <= FEW_SORTED_ROWS;
+  /** A window that uses no outer value runs once, for the largest count that any of them has. */
+  private Optional<Rel> counted(CountedWindow rows) {
+    if (isCorrelated(rows.window())) {
+      return Optional.of(rows.withCountFirst());
+    }
+    if (!rereadable || !Sharing.canCopy(rows.counts())) {
+      return Optional.empty();
+    }
+    Map<Variable, Variable> renamed = new HashMap<>();
+    Rel all = bind(Rels.copy(rows.counts(), renamed)).rel();
+    return Rels.free(all).isEmpty()
+        ? Optional.of(rows.upToLargest(all, requireNonNull(renamed.get(rows.count().variable()))))
+        : Optional.empty();
   }
 
   private Bound over(Rel.Unary node, Bound input) {
@@ -230,7 +219,6 @@ public final class DomainJoin {
                   window.calls()),
               values);
       case Rel.Limit limit -> new Bound(limitEach(limit, partition), values);
-      case Rel.Cutoff cutoff -> new Bound(cutoff.input(), values);
       default -> new Bound(node, values);
     };
   }

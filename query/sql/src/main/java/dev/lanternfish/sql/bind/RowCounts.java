@@ -9,12 +9,10 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A query's OFFSET and LIMIT. */
@@ -76,7 +74,7 @@ final class RowCounts {
     }
     Term skip = checkedOffset(skipped.variable());
     Term keep = checkedCount(kept.variable());
-    Rel rows = new Rel.Compute(withinOuterCounts(numbered, rank), List.of(skipped, kept));
+    Rel rows = new Rel.Compute(numbered, List.of(skipped, kept));
     Term taken = typing.call("-", position, skip);
     Term lacking =
         Terms.choose(
@@ -96,26 +94,21 @@ final class RowCounts {
                   Terms.and(List.of(within, Terms.compare(">=", taken, keep))), Terms.bigint(1)),
               lacking);
     }
-    return new Rel.Filter(new Rel.Cutoff(rows, position, lacking), within);
+    return new Rel.Filter(
+        new Rel.Cutoff(
+            rows, position, lacking, upToLast(rank, skipped.variable(), kept.variable())),
+        within);
   }
 
-  /**
-   * Where the counts are made of outer columns, a test of this plain form lets each outer row's
-   * calls stop. It leaves the first row, which raises any error.
-   */
-  private Rel withinOuterCounts(Rel numbered, Term rank) {
-    List<Term> inputs = Stream.of(offset, count).flatMap(Terms::inputs).toList();
-    if (inputs.isEmpty() || !inputs.stream().allMatch(Variable.class::isInstance)) {
-      return numbered;
-    }
-    Term sum = typing.call("+", Terms.coalesce(List.of(offset, Terms.bigint(0))), count);
+  /** A test that cannot fail. It leaves the first row, which raises any error of the counts. */
+  private Term upToLast(Term rank, Term skipped, Term kept) {
+    Term sum = typing.call("+", Terms.coalesce(List.of(skipped, Terms.bigint(0))), kept);
     Term last =
         Terms.coalesce(
             List.of(
                 new Term.Special(Expr.Form.TRY, List.of(sum), SqlType.BIGINT),
                 Terms.bigint(Long.MAX_VALUE)));
-    return new Rel.Filter(
-        numbered, Terms.compare("<=", rank, typing.call("greatest", last, Terms.bigint(1))));
+    return Terms.compare("<=", rank, typing.call("greatest", last, Terms.bigint(1)));
   }
 
   private static Term checkedOffset(Term value) {

@@ -6,7 +6,6 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.Stats;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.List;
@@ -84,7 +83,6 @@ class LimitTest {
         "SELECT id FROM (SELECT id FROM few WHERE ai_filter(body, 'one?')) a FULL JOIN (SELECT id FROM few WHERE ai_filter(body, 'other?')) b USING (id)",
         "SELECT id FROM few f WHERE EXISTS (SELECT FROM few WHERE id = f.id AND ai_filter(body, 'any?')) UNION SELECT 0"
       })
-  @KnownBug("Z410")
   void aLimitStopsCallsOnBothSidesOfAFullJoinAndInASubqueryOfAUnion(String query) throws Exception {
     cluster.gateway().configure(Map.of("true_percent", 100));
     sql.run("CREATE TEMP TABLE few AS SELECT id, body FROM tickets WHERE id <= 2000");

@@ -338,7 +338,6 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("K9")
   void aCountMadeOfManyOuterValuesStopsCalls() throws Exception {
     sql.run(
         "SELECT count(*) FROM many c, LATERAL (SELECT id FROM many WHERE ai_filter(body, 'Is it?') ORDER BY id LIMIT c.id % 3) o");
@@ -347,7 +346,6 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("K9")
   void aCountThatASubqueryLooksUpForEachRowStopsCalls() throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(
         "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM many WHERE ai_filter(body, 'Is it?') LIMIT (SELECT max(id) FROM tickets WHERE id <= n)) m");
@@ -397,7 +395,6 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("M8")
   void aLimitStopsTheSamplesOfASubquery() throws Exception {
     assertThat(
             sql.rows(
