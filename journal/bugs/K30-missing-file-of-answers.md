@@ -1,8 +1,9 @@
 # K30. A missing file of answers goes unnoticed
-Status: open
+Status: fixed
 Found by: an independent tester (a model), reproducing what the documents admit
 Test: `DamageTest.aMissingFileOfAnswersIsNamed`
 
-Nothing lists the files under `answers/`, so one that is deleted looks like one that expired or was merged. Its answers are bought again, and `verify` passes.
+Nothing listed the files under `answers/`, so one that was deleted looked like one that expired or was merged. Its answers were bought again, and `verify` passed.
 
-No fix was tried. It needs a record of which files should exist, which every upload, merge and expiry would have to keep right.
+Each namespace now has a [manifest](../compacted-answers.md), and `verify` names any file in it that is missing. A segment is entered once its writer has
+finished it, so those of the last ten minutes are not covered. A statement still buys a missing file's answers again.

@@ -54,8 +54,7 @@ final class Requests implements Rpc.Receiver {
     BiFunction<Peer, byte[], CompletableFuture<?>> decoding =
         (from, json) ->
             CompletableFuture.completedFuture(json)
-                .thenComposeAsync(
-                    _ -> handler.apply(from, Json.read(json, method.request())), executor);
+                .thenComposeAsync(_ -> handler.apply(from, method.decodeRequest(json)), executor);
     if (handlers.putIfAbsent(method.name(), decoding) != null) {
       throw new IllegalStateException("two handlers for " + method.name());
     }
@@ -75,7 +74,7 @@ final class Requests implements Rpc.Receiver {
                       link.peer(), "no response to %s in %d ms".formatted(method.name(), millis)));
       var timer = timers.schedule(expire, millis, TimeUnit.MILLISECONDS);
       response.whenComplete((_, _) -> timer.cancel(false));
-      send(link, Kind.REQUEST, id, method.name(), Json.write(request));
+      send(link, Kind.REQUEST, id, method.name(), method.encodeRequest(request));
     } catch (RuntimeException e) {
       response.completeExceptionally(e);
     }

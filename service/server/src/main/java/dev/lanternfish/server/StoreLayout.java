@@ -14,9 +14,9 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.backup.BackupLayout;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What a backup holds besides tables. Ledgers belong to one running cluster, and jobs' pieces and
@@ -27,7 +27,9 @@ public final class StoreLayout {
 
   public static final BackupLayout CURRENT =
       new BackupLayout(
-          List.of(ANSWERS, VectorSpace.FOLDER, JobHistory.FOLDER),
+          Stream.concat(
+                  Stream.of(VectorSpace.FOLDER, JobHistory.FOLDER), AnswerFiles.FOLDERS.stream())
+              .toList(),
           StoreLayout::isOurs,
           StoreLayout::knownTo,
           AnswerFiles::series,

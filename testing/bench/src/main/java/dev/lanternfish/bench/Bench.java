@@ -17,6 +17,7 @@ import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.job.WholeTableBench;
 import dev.lanternfish.bench.sql.EverydayBench;
 import dev.lanternfish.bench.sql.SqlBench;
+import dev.lanternfish.bench.storage.AnswersBench;
 import dev.lanternfish.bench.storage.FeedBench;
 import dev.lanternfish.bench.storage.StorageBench;
 import dev.lanternfish.cli.Main;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Command;
       EmbeddingsBench.class,
       StorageBench.class,
       FeedBench.class,
+      AnswersBench.class,
       AnalystsBench.class,
       SharesBench.class,
       CoordinatorBench.class,

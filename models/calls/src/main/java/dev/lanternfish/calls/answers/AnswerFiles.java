@@ -1,25 +1,59 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
+import java.util.Arrays;
 
-/** The files of answers in a store. None is ever overwritten, but small ones are merged away. */
+/** The files of answers in a store. None is ever overwritten, but they are merged into others. */
 public final class AnswerFiles {
+  /** Answers move from the first to the second. */
+  public static final ImmutableList<String> FOLDERS =
+      ImmutableList.of(CacheNamespace.ROOT, CacheNamespace.RUNS);
+
+  private static final int VERIFIED_AT_ONCE = 1 << 20;
+
   private AnswerFiles() {}
 
   public static boolean isOurs(String key) {
-    return Segment.Name.parse(key).isPresent();
+    return Segment.Name.parse(key).isPresent() || Manifest.isOurs(key);
   }
 
-  /** Reads a whole file, and fails with its name if it is damaged. Other keys pass. */
+  /**
+   * Reads a whole file, and fails with its name if it is damaged. A manifest also fails with the
+   * names of missing files. Other keys pass.
+   */
   public static void verify(ObjectStore store, ObjectStore.Listed file) {
-    if (isOurs(file.key()) && !new SegmentReader(store, file).isSound()) {
-      throw StoreException.damaged(store.uri(file.key()), null);
+    String key = file.key();
+    if (Manifest.isOurs(key)) {
+      Manifest.verify(store, key, System.currentTimeMillis());
+    } else if (isOurs(key)
+        && !(CacheNamespace.isRun(key)
+            ? isSoundRun(store, file)
+            : new SegmentReader(store, file).isSound())) {
+      throw StoreException.damaged(store.uri(key), null);
     }
   }
 
-  /** What a file shares with any that it is merged into. Another key is a series by itself. */
+  private static boolean isSoundRun(ObjectStore store, ObjectStore.Listed file) {
+    RunDirectory directory = RunDirectory.read(store, file);
+    byte[] end = directory.encode();
+    return Arrays.equals(end, Records.fetch(store, file, file.size() - end.length, end.length))
+        && directory.blocks.stream()
+            .map(block -> Records.fetch(store, file, block.offset(), block.bytes()))
+            .allMatch(record -> Records.is(Records.Kind.FINGERPRINTS, record))
+        && Iterators.size(new SortedAnswers(store, file, VERIFIED_AT_ONCE).of(Segment.allShards()))
+            == directory.pages.stream().mapToInt(RunDirectory.Page::count).sum();
+  }
+
+  /**
+   * What a file shares with any in its folder that it is merged into. Another key is a series by
+   * itself.
+   */
   public static String series(String key) {
-    return Segment.Name.parse(key).map(name -> String.valueOf(name.series())).orElse(key);
+    return CacheNamespace.isRun(key)
+        ? key.substring(0, key.lastIndexOf('/'))
+        : Segment.Name.parse(key).map(name -> String.valueOf(name.series())).orElse(key);
   }
 }

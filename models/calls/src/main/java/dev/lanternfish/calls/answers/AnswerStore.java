@@ -242,7 +242,7 @@ public final class AnswerStore implements AutoCloseable {
   public static void retire(ObjectStore store, CacheNamespace namespace, Runnable eraseOnWorkers) {
     Retirements.mark(store, namespace.id());
     eraseOnWorkers.run();
-    Retirements.eraseSegments(store, namespace.id());
+    Retirements.eraseFiles(store, namespace.id());
   }
 
   /** The generation of the index that the gates have loaded their shards into. */

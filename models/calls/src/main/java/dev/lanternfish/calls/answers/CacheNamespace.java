@@ -12,6 +12,7 @@ import java.util.Optional;
 /** The answers of one generation of one model, which are loaded and erased together. */
 public record CacheNamespace(long id, String gateway, String pool) {
   static final String ROOT = "answers/v1/";
+  static final String RUNS = "answers/v2/";
 
   public static CacheNamespace of(Model model) {
     return new CacheNamespace(
@@ -67,6 +68,19 @@ public record CacheNamespace(long id, String gateway, String pool) {
   /** Where a namespace's segments are in the store. */
   static String prefix(long id) {
     return ROOT + hex(id) + "/";
+  }
+
+  /** Where its runs and its manifest are. */
+  static String runPrefix(long id) {
+    return RUNS + hex(id) + "/";
+  }
+
+  static boolean isRun(String key) {
+    return key.startsWith(RUNS);
+  }
+
+  static long ofFile(String key) {
+    return HexFormat.fromHexDigitsToLong(key, RUNS.length(), key.lastIndexOf('/'));
   }
 
   public static String hex(long id) {

@@ -9,19 +9,22 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,15 +32,22 @@ import org.slf4j.LoggerFactory;
 public final class DiskAnswers implements AnswerDisk {
   private static final Logger LOG = LoggerFactory.getLogger(DiskAnswers.class);
 
+  /** Less than another worker waits for a reply. */
+  private static final long READ_FOR_A_PEER_MILLIS = 2000;
+
   private final AnswerStore.Limits limits;
   private final ObjectStore store;
   private final AnswerStore.Node node;
   private final LocalAnswers local;
+  private final RunCache runs;
   private final Upkeep upkeep;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("answers").daemon().factory());
   private final AtomicLong unwrittenBytes = new AtomicLong();
   private volatile IntConsumer indexListener = _ -> {};
+
+  /** The index that the loop has loaded its shards into. Only the loop uses it. */
+  private int announcedGeneration;
 
   public DiskAnswers(
       Path directory, AnswerStore.Limits limits, ObjectStore store, AnswerStore.Node node) {
@@ -46,16 +56,21 @@ public final class DiskAnswers implements AnswerDisk {
     this.node = node;
     try {
       local = new LocalAnswers(directory, limits.nativeBytes(), limits.diskBytes());
-    } catch (IOException | RocksDBException e) {
+    } catch (IOException e) {
       throw new SqlException(
           SqlState.IO_ERROR, "cannot keep answers in " + directory + ": " + e.getMessage(), e);
     }
+    runs = new RunCache(store, directory, limits.diskBytes() / 2);
     upkeep =
         new Upkeep(
-            store,
-            local,
-            () -> node.loop().execute(() -> indexListener.accept(local.index.generation())));
+            store, node.membership(), local, runs, () -> node.loop().execute(this::announceIndex));
     node.membership().watch(Resource.DISK, thread);
+  }
+
+  private void announceIndex() {
+    int generation = local.index.generation();
+    indexListener.accept(generation);
+    announcedGeneration = generation;
   }
 
   @Override
@@ -109,13 +124,61 @@ public final class DiskAnswers implements AnswerDisk {
 
   @Override
   public CompletableFuture<List<@Nullable Stored>> read(long namespace, List<CallKey> keys) {
+    int generation = announcedGeneration;
+    return CompletableFuture.supplyAsync(() -> findHere(namespace, keys, generation), thread)
+        .thenCompose(found -> completeFromRuns(namespace, keys, found))
+        .thenApply(found -> keys.stream().<@Nullable Stored>map(found::get).toList());
+  }
+
+  /** What this node has bought may be in a run already, of which the asker knows nothing. */
+  private CompletableFuture<Map<CallKey, Stored>> completeFromRuns(
+      long namespace, List<CallKey> keys, List<Found> found) {
+    Map<CallKey, Stored> known = new HashMap<>();
+    Set<CallKey> unread = new HashSet<>();
+    for (int i = 0; i < keys.size(); i++) {
+      switch (found.get(i)) {
+        case Found.Here(Stored stored) -> known.put(keys.get(i), stored);
+        case Found.MaybeReplaced(Stored stored) -> {
+          known.put(keys.get(i), stored);
+          unread.add(keys.get(i));
+        }
+        case Found.InStore _ -> unread.add(keys.get(i));
+        case Found.Nowhere _ -> {}
+      }
+    }
+    if (unread.isEmpty()) {
+      return CompletableFuture.completedFuture(known);
+    }
     return CompletableFuture.supplyAsync(
-        () ->
-            local.get(namespace, keys, System.currentTimeMillis()).stream()
-                .<@Nullable Stored>map(
-                    found -> found instanceof Found.Here here ? here.stored() : null)
-                .toList(),
-        thread);
+            () -> runs.of(namespace).read(unread, known), Thread::startVirtualThread)
+        .completeOnTimeout(known, READ_FOR_A_PEER_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> known);
+  }
+
+  /** Looks among the segments' answers and then in the runs, which is the way that answers move. */
+  private List<Found> findHere(long namespace, List<CallKey> keys, int generation) {
+    List<Found> found = local.get(namespace, keys, System.currentTimeMillis());
+    boolean complete = local.index.isSound(generation);
+    Runs compacted = runs.of(namespace);
+    for (int i = 0; i < keys.size(); i++) {
+      // An index that has failed may lack the replacement of an answer in a run.
+      if (found.get(i) instanceof Found.InStore
+          || (found.get(i) instanceof Found.Nowhere && !complete)) {
+        continue;
+      }
+      Stored own = found.get(i) instanceof Found.Here here ? here.stored() : null;
+      Entry newer = compacted.find(keys.get(i), Stored.timeOf(own));
+      if (RunCopy.UNREAD.equals(newer)) {
+        found.set(
+            i,
+            own == null
+                ? new Found.InStore(ReadThrough.inRuns(keys.get(i)))
+                : new Found.MaybeReplaced(own));
+      } else if (newer != null) {
+        found.set(i, new Found.Here(newer.stored()));
+      }
+    }
+    return found;
   }
 
   @Override
@@ -131,7 +194,7 @@ public final class DiskAnswers implements AnswerDisk {
 
   @Override
   public boolean isImpaired() {
-    return local.index.hasFailedLately();
+    return local.index.hasFailedLately() || runs.hasFailedLately();
   }
 
   @Override
@@ -159,6 +222,7 @@ public final class DiskAnswers implements AnswerDisk {
     thread.close();
     upkeep.close();
     local.close();
+    runs.close();
   }
 
   private final class NamespaceReader implements Reader {
@@ -170,10 +234,18 @@ public final class DiskAnswers implements AnswerDisk {
     NamespaceReader(CacheNamespace namespace, Consumer<Lookup> again) {
       id = namespace.id();
       var listing = new SegmentListing(store, id);
-      loader = new SegmentLoader(store, local, id, listing);
+      loader = new SegmentLoader(store, local, runs, id, listing);
+      upkeep.compactor.watch(namespace, loader);
       series = new SeriesReader(store, local, id, listing);
       var relay = new RelayedReads(node.rpc(), node.membership(), namespace);
-      readThrough = new ReadThrough(node.loop(), ReadThrough.ROUND, series, relay, again);
+      readThrough =
+          new ReadThrough(
+              node.loop(),
+              ReadThrough.ROUND,
+              this::readStore,
+              () -> runs.of(id).fetches(),
+              relay,
+              again);
     }
 
     @Override
@@ -194,50 +266,58 @@ public final class DiskAnswers implements AnswerDisk {
     @Override
     public CompletableFuture<RelayedReads.Found> readFor(RelayedReads.Wanted wanted) {
       return CompletableFuture.supplyAsync(
-          () -> RelayedReads.serve(wanted, series), Thread::startVirtualThread);
+          () -> {
+            upkeep.noteUse(id);
+            runs.of(id).refresh();
+            return RelayedReads.serve(wanted, this::readStore);
+          },
+          Thread::startVirtualThread);
     }
 
     @Override
     public void lookUp(List<Lookup> lookups) {
+      int generation = announcedGeneration;
       List<CallKey> keys = List.copyOf(Lists.transform(lookups, Lookup::key));
       thread.execute(
           () -> {
             upkeep.noteUse(id);
-            List<Found> found = find(keys);
+            List<Found> found = findHere(id, keys, generation);
             node.loop().execute(() -> answer(lookups, found));
           });
     }
 
     @Override
     public CompletableFuture<AnswerPage> find(CallKey[] keys) {
+      int generation = announcedGeneration;
       return CompletableFuture.supplyAsync(
           () -> {
             upkeep.noteUse(id);
             var page = new AnswerPage(new Stored[keys.length], new BitSet());
-            List<Found> found = find(Arrays.asList(keys));
+            List<Found> found = findHere(id, Arrays.asList(keys), generation);
             for (int i = 0; i < keys.length; i++) {
               page.answers()[i] = found.get(i) instanceof Found.Here here ? here.stored() : null;
-              page.stragglers().set(i, found.get(i) instanceof Found.InStore);
+              page.stragglers()
+                  .set(i, page.answers()[i] == null && !(found.get(i) instanceof Found.Nowhere));
             }
             return page;
           },
           thread);
     }
 
-    /** What only an earlier release's files have is stored when it is first used. */
-    private List<Found> find(List<CallKey> keys) {
-      List<Found> found = local.get(id, keys, System.currentTimeMillis());
-      List<Entry> rescued = new ArrayList<>();
-      for (int i = 0; i < keys.size(); i++) {
-        if (found.get(i) instanceof Found.Nowhere
-            && local.index.oldAnswer(id, keys.get(i)) instanceof Stored old) {
-          found.set(i, new Found.Here(old));
-          rescued.add(Entry.of(keys.get(i), old));
-        }
+    /** Blocks. A series that lacks a key may have been compacted since the runs were listed. */
+    private Map<CallKey, Stored> readStore(long inSeries, Set<CallKey> keys) {
+      if (ReadThrough.isInRuns(inSeries)) {
+        return runs.of(id).read(keys, Map.of());
       }
-      if (!rescued.isEmpty()) {
-        upkeep.writer.add(id, rescued);
+      Map<CallKey, Stored> found = series.read(inSeries, keys);
+      if (found.size() < keys.size()) {
+        runs.of(id).refresh();
       }
+      found = runs.of(id).read(keys, found);
+      // A run's answer does not stand in for a newer one that is damaged.
+      found
+          .entrySet()
+          .removeIf(each -> local.isReplaced(id, each.getKey(), each.getValue().storedAtMillis()));
       return found;
     }
 
@@ -245,6 +325,9 @@ public final class DiskAnswers implements AnswerDisk {
       for (int i = 0; i < asked.size(); i++) {
         switch (found.get(i)) {
           case Found.Here(Stored stored) -> asked.get(i).found(stored);
+          case Found.MaybeReplaced(Stored stored) ->
+              readThrough.add(
+                  ReadThrough.inRuns(asked.get(i).key()), new NewerOf(asked.get(i), stored));
           case Found.InStore(long inSeries) -> readThrough.add(inSeries, asked.get(i));
           case Found.Nowhere _ when local.index.hasFailed() -> asked.get(i).unknown();
           case Found.Nowhere _ -> asked.get(i).found(null);

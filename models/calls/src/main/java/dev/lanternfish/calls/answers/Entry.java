@@ -1,10 +1,17 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.wire.CallKey;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** An answer with its key, as the record that every file holds. */
 record Entry(byte[] bytes) {
@@ -16,6 +23,17 @@ record Entry(byte[] bytes) {
 
   /** A bit of the expiry that no time reaches, for {@link Stored#replaces}. */
   private static final long REPLACES = 1L << 62;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** By position, then by key, and then the newest first. */
+  static final Comparator<Entry> RUN_ORDER =
+      (one, other) -> {
+        int order = Long.compare(one.position(), other.position());
+        order = order == 0 ? one.compareKey(other) : order;
+        return order == 0 ? Long.compare(other.storedAtMillis(), one.storedAtMillis()) : order;
+      };
 
   static Entry of(CallKey key, Stored stored) {
     ByteBuffer out = ByteBuffer.allocate(VALUE + stored.value().length).position(KEY);
@@ -36,9 +54,7 @@ record Entry(byte[] bytes) {
         Records.Kind.ANSWER,
         record -> {
           if (record.remaining() >= VALUE) {
-            byte[] copy = new byte[record.remaining()];
-            record.get(copy);
-            into.add(new Entry(copy));
+            into.add(copyOf(record));
           }
         });
   }
@@ -49,12 +65,45 @@ record Entry(byte[] bytes) {
     return entries;
   }
 
+  /** Hands over the wanted entries and removes their keys. Says whether nothing was damaged. */
+  @CanIgnoreReturnValue
+  static boolean pick(byte[] bytes, Set<CallKey> wanted, Consumer<Entry> found) {
+    return Records.scan(
+        bytes,
+        Records.Kind.ANSWER,
+        record -> {
+          if (record.remaining() >= VALUE && wanted.remove(CallKey.read(record.position(KEY)))) {
+            found.accept(copyOf(record));
+          }
+        });
+  }
+
+  private static Entry copyOf(ByteBuffer record) {
+    byte[] copy = new byte[record.limit()];
+    record.get(0, copy);
+    return new Entry(copy);
+  }
+
+  static byte[] concat(List<Entry> entries) {
+    ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(size(entries)));
+    entries.forEach(entry -> out.put(entry.bytes));
+    return out.array();
+  }
+
   static long size(List<Entry> entries) {
     return entries.stream().mapToLong(entry -> entry.bytes.length).sum();
   }
 
   CallKey key() {
     return CallKey.read(ByteBuffer.wrap(bytes, KEY, CallKey.BYTES));
+  }
+
+  long position() {
+    return RunDirectory.position(longAt(KEY), longAt(KEY + Long.BYTES));
+  }
+
+  int compareKey(Entry other) {
+    return Arrays.compare(bytes, KEY, STORED_AT, other.bytes, KEY, STORED_AT);
   }
 
   long storedAtMillis() {
@@ -79,6 +128,6 @@ record Entry(byte[] bytes) {
   }
 
   private long longAt(int offset) {
-    return ByteBuffer.wrap(bytes).getLong(offset);
+    return (long) LONGS.get(bytes, offset);
   }
 }

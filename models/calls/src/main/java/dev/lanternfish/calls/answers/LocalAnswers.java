@@ -4,23 +4,22 @@ import com.google.common.collect.Lists;
 import dev.lanternfish.calls.wire.CallKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What this node has of the answers: the latest in memory, as many as fit on its disk, and an index
- * of all. Methods block.
+ * What this node has of the answers that are not in runs yet: the latest in memory, as many as fit
+ * on its disk, and an index of all. Methods block.
  */
 final class LocalAnswers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalAnswers.class);
@@ -30,6 +29,9 @@ final class LocalAnswers implements AutoCloseable {
   /** What a look-up found. */
   sealed interface Found {
     record Here(Stored stored) implements Found {}
+
+    /** A run may have a newer one. */
+    record MaybeReplaced(Stored stored) implements Found {}
 
     record InStore(long series) implements Found {}
 
@@ -45,34 +47,25 @@ final class LocalAnswers implements AutoCloseable {
   private final Object restoring = new Object();
   private boolean closed;
 
-  LocalAnswers(Path directory, long memoryBytes, long diskBytes)
-      throws IOException, RocksDBException {
+  LocalAnswers(Path directory, long memoryBytes, long diskBytes) throws IOException {
     Files.createDirectories(directory);
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     this.diskBytes = diskBytes;
     long fileBytes = Math.min(LARGEST_FILE, diskBytes / 16);
     values = new ValueFiles(directory.resolve("values"), fileBytes, diskBytes);
-    index = AnswerIndex.open(directory, memoryBytes * 2 / 3);
-    recent = new RecentAnswers(memoryBytes / 3);
+    values.evictIf(_ -> true);
+    OldIndex.migrate(directory, values);
+    index = new AnswerIndex(directory.resolve("index"));
+    recent = new RecentAnswers(memoryBytes * 2 / 3);
     indexSpools();
   }
 
   synchronized List<Found> get(long namespace, List<CallKey> keys, long nowMillis) {
-    List<@Nullable Entry> inMemory = new ArrayList<>(keys.size());
-    List<byte[]> older = new ArrayList<>();
-    for (CallKey key : keys) {
-      byte[] indexKey = AnswerIndex.key(namespace, Fingerprint.bitsOf(key));
-      byte[] record = closed ? null : recent.get(indexKey);
-      inMemory.add(record == null ? null : new Entry(record));
-      if (record == null) {
-        older.add(indexKey);
-      }
-    }
-    Iterator<@Nullable Place> places = index.get(older).iterator();
     List<Found> found = new ArrayList<>(keys.size());
     for (CallKey key : keys) {
-      Entry entry = inMemory.get(found.size());
-      Place place = entry == null ? places.next() : null;
+      byte[] record = closed ? null : recent.get(recentKey(namespace, Fingerprint.bitsOf(key)));
+      Entry entry = record == null ? null : new Entry(record);
+      Place place = entry == null ? index.get(namespace, key) : null;
       entry = place == null ? entry : values.read(place);
       if (entry != null && entry.key().equals(key)) {
         found.add(new Found.Here(entry.stored()));
@@ -99,32 +92,55 @@ final class LocalAnswers implements AutoCloseable {
 
   /** Those of the entries of which no newer answer is known. */
   synchronized List<Entry> unreplaced(long namespace, List<Entry> entries) {
-    Iterator<@Nullable Place> places = index.get(keys(namespace, entries)).iterator();
-    List<Entry> left = new ArrayList<>();
-    for (Entry entry : entries) {
-      Place known = places.next();
-      if (known == null || known.storedAtMillis() <= entry.storedAtMillis()) {
-        left.add(entry);
-      }
-    }
-    return left;
+    return entries.stream()
+        .filter(entry -> !isReplaced(namespace, entry.key(), entry.storedAtMillis()))
+        .toList();
   }
 
-  /** Notes what segments have. Memory forgets the answers that these replace. */
-  void add(long namespace, List<AnswerIndex.Addition> additions) {
-    index.add(namespace, additions);
-    Lists.partition(additions, RESTORED_AT_ONCE).forEach(some -> forgetReplaced(namespace, some));
+  boolean isReplaced(long namespace, CallKey key, long storedAtMillis) {
+    return index.get(namespace, key) instanceof Place known
+        && known.storedAtMillis() > storedAtMillis;
   }
 
-  private synchronized void forgetReplaced(long namespace, List<AnswerIndex.Addition> additions) {
-    for (AnswerIndex.Addition addition : additions) {
-      byte[] key = AnswerIndex.key(namespace, addition.fingerprint());
-      if (!closed
-          && recent.get(key) instanceof byte[] record
-          && new Entry(record).storedAtMillis() < addition.storedAtMillis()) {
-        recent.remove(key);
+  /** Notes what a segment has. Memory forgets the answers that these replace. */
+  void add(long namespace, Segment.Name segment, List<Fingerprint> fingerprints) {
+    for (List<Fingerprint> some : Lists.partition(fingerprints, RESTORED_AT_ONCE)) {
+      synchronized (this) {
+        index.add(namespace, segment, some, bits -> recent.remove(recentKey(namespace, bits)));
       }
     }
+  }
+
+  /** The series that this node has yet to upload all of. */
+  Set<Long> spooledSeries() {
+    return values.spools().stream().map(ValueFiles.Spool::series).collect(Collectors.toSet());
+  }
+
+  /** Takes series whose answers are now in runs. */
+  synchronized void forgetSeries(long namespace, Set<Long> series) {
+    index.forgetSeries(namespace, series);
+    forgetRecent();
+    evictUnindexed();
+  }
+
+  /** As {@link AnswerIndex#replaceIfFailed}. */
+  synchronized boolean replaceIndexIfFailed() {
+    if (index.hasFailed()) {
+      forgetRecent();
+    }
+    return index.replaceIfFailed();
+  }
+
+  /** Memory must have nothing that the index lacks, or it would not hear of a replacement. */
+  private void forgetRecent() {
+    if (!closed) {
+      recent.clear();
+    }
+  }
+
+  private void evictUnindexed() {
+    BitSet inUse = index.files();
+    values.evictIf(file -> !inUse.get(file));
   }
 
   /** Keeps copies of answers of a series, unless newer ones are known. */
@@ -145,10 +161,11 @@ final class LocalAnswers implements AutoCloseable {
 
   private synchronized void copy(
       long namespace, long series, List<Entry> entries, boolean evenUnknown) {
-    Iterator<@Nullable Place> places = index.get(keys(namespace, entries)).iterator();
     List<Entry> wanted = new ArrayList<>();
     for (Entry entry : entries) {
-      if (places.next() instanceof Place known ? improvesOn(entry, known) : evenUnknown) {
+      if (index.get(namespace, entry.key()) instanceof Place known
+          ? improvesOn(entry, known)
+          : evenUnknown) {
         wanted.add(entry);
       }
     }
@@ -170,13 +187,12 @@ final class LocalAnswers implements AutoCloseable {
   }
 
   private void record(long namespace, ValueFiles.Start start, List<Entry> entries) {
-    List<byte[]> keys = keys(namespace, entries);
     List<Place> places = new ArrayList<>(entries.size());
     int offset = start.offset();
     for (Entry entry : entries) {
       int length = entry.bytes().length;
       if (!closed) {
-        recent.put(keys.get(places.size()), entry.bytes());
+        recent.put(recentKey(namespace, Fingerprint.bitsOf(entry.key())), entry.bytes());
       }
       places.add(
           new Place(
@@ -188,7 +204,7 @@ final class LocalAnswers implements AutoCloseable {
               entry.expiresAtMillis()));
       offset += length;
     }
-    index.put(keys, places);
+    index.put(namespace, entries, places);
   }
 
   /** The index loses its latest places in a crash, and the store cannot give back these. */
@@ -216,15 +232,17 @@ final class LocalAnswers implements AutoCloseable {
     }
   }
 
-  /** The index comes first, but the values always have a quarter. */
-  void keepUnderCap() {
-    values.limitTo(Math.max(diskBytes / 4, diskBytes - index.diskBytes()));
+  /** Indexes come first and then the pages of runs, but the values always have a quarter. */
+  void keepUnderCap(RunCache runs) {
+    long ofRuns = runs.limitTo(diskBytes * 3 / 4 - index.diskBytes());
+    values.limitTo(Math.max(diskBytes / 4, diskBytes - index.diskBytes() - ofRuns));
   }
 
-  void expire(long nowMillis) {
-    int last = values.completeAll();
-    BitSet inUse = index.expire(nowMillis);
-    values.evictIf(file -> file <= last && !inUse.get(file));
+  synchronized void expire(long nowMillis) {
+    values.completeAll();
+    index.expire(nowMillis);
+    forgetRecent();
+    evictUnindexed();
   }
 
   Set<Long> namespaces() {
@@ -233,20 +251,14 @@ final class LocalAnswers implements AutoCloseable {
     return namespaces;
   }
 
-  void erase(long namespace) {
-    synchronized (this) {
-      if (!closed) {
-        recent.clear();
-      }
-      values.erase(namespace);
-    }
+  synchronized void erase(long namespace) {
+    forgetRecent();
+    values.erase(namespace);
     index.erase(namespace);
   }
 
-  private static List<byte[]> keys(long namespace, List<Entry> entries) {
-    return entries.stream()
-        .map(entry -> AnswerIndex.key(namespace, Fingerprint.bitsOf(entry.key())))
-        .toList();
+  private static byte[] recentKey(long namespace, long fingerprint) {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(namespace).putLong(fingerprint).array();
   }
 
   @Override

@@ -348,24 +348,10 @@ final class NamespaceGate {
       if (own == null) {
         lenders.borrow(lookup, () -> pass(lookup));
       } else if (pending.mayReplace(own, lookup)) {
-        lenders.borrow(new Newer(lookup, own), () -> pass(lookup));
+        lenders.borrow(new NewerOf(lookup, own), () -> pass(lookup));
       } else {
         lookup.found(own);
       }
-    }
-  }
-
-  private static final class Newer extends ForwardingLookup {
-    private final Stored own;
-
-    Newer(Lookup lookup, Stored own) {
-      super(lookup);
-      this.own = own;
-    }
-
-    @Override
-    public void found(@Nullable Stored theirs) {
-      lookup.found(theirs != null && theirs.storedAtMillis() > own.storedAtMillis() ? theirs : own);
     }
   }
 }

@@ -120,6 +120,7 @@ final class OpenNamespace implements Flusher.Flushable {
   }
 
   void indexReplaced() {
+    flush();
     gate.unload(Segment.allShards());
     indexWaits.indexReplaced();
   }

@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +52,7 @@ final class ReadThrough {
   private final Loop loop;
   private final Duration round;
   private final Source source;
+  private final LongSupplier fetches;
   private final Relay relay;
   private final Consumer<Lookup> again;
   private final Map<Long, List<Lookup>> waiting = new LinkedHashMap<>();
@@ -60,17 +64,37 @@ final class ReadThrough {
   /** The series that another worker is reading. */
   private final Set<Long> relayed = new HashSet<>();
 
+  private long lastFetches;
   private int roundsWithoutOwnRead;
   private int roundsWithoutProgress;
   private boolean counting;
 
-  /** {@code again} looks on the disk once more. */
-  ReadThrough(Loop loop, Duration round, Source source, Relay relay, Consumer<Lookup> again) {
+  /**
+   * @param fetches rises while a read of many requests makes progress
+   * @param again looks on the disk once more
+   */
+  ReadThrough(
+      Loop loop,
+      Duration round,
+      Source source,
+      LongSupplier fetches,
+      Relay relay,
+      Consumer<Lookup> again) {
     this.loop = loop;
     this.round = round;
     this.source = source;
+    this.fetches = fetches;
     this.relay = relay;
     this.again = again;
+  }
+
+  /** Stands for a series where only runs are read. There are several, so that reads overlap. */
+  static long inRuns(CallKey key) {
+    return -1L - key.shard() % READS_AT_ONCE;
+  }
+
+  static boolean isInRuns(long series) {
+    return series < 0;
   }
 
   /** The read begins at the next {@link #start}. */
@@ -111,6 +135,13 @@ final class ReadThrough {
       if (later != null) {
         later.forEach(again);
       }
+    } else if (SqlException.from(failure).state() == SqlState.DATA_CORRUPTED) {
+      var error =
+          new SqlException(
+              SqlState.DATA_CORRUPTED,
+              "cannot read stored answers: %s; restore the file, or delete it to buy its answers again"
+                  .formatted(SqlException.from(failure).getMessage()));
+      lookups.forEach(lookup -> lookup.unreadable(error));
     } else {
       LOG.debug("could not read stored answers", failure);
       resting.add(series);
@@ -121,6 +152,12 @@ final class ReadThrough {
 
   private void endRound() {
     counting = false;
+    long fetched = fetches.getAsLong();
+    if (fetched != lastFetches && resting.isEmpty()) {
+      roundsWithoutProgress = 0;
+      roundsWithoutOwnRead = 0;
+    }
+    lastFetches = fetched;
     resting.clear();
     boolean idle = waiting.isEmpty() && reading.isEmpty();
     roundsWithoutProgress = idle ? 0 : roundsWithoutProgress + 1;

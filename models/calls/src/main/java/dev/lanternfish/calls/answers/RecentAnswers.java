@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest writes, in native memory that the collector never scans. Records go round a ring, and
- * a hash table points into it. A read misses the CPU's caches twice, where one from RocksDB's own
- * cache misses a dozen times. Any record may be forgotten, but a replaced one is never returned.
+ * a hash table points into it. A read misses the CPU's caches twice, and makes no system call. Any
+ * record may be forgotten, but a replaced one is never returned.
  */
 final class RecentAnswers implements AutoCloseable {
   /** One embedding would push out a hundred labels. */
@@ -75,9 +75,12 @@ final class RecentAnswers implements AutoCloseable {
         : null;
   }
 
-  /** Takes a key that {@link #get} has just found. */
   synchronized void remove(byte[] key) {
-    slots.setAtIndex(JAVA_LONG, slotFor(Arrays.hashCode(key)), 0);
+    int hash = Arrays.hashCode(key);
+    long slot = slotFor(hash);
+    if (leadsTo(slots.getAtIndex(JAVA_LONG, slot), hash)) {
+      slots.setAtIndex(JAVA_LONG, slot, 0);
+    }
   }
 
   synchronized void clear() {

@@ -3,17 +3,20 @@ package dev.lanternfish.calls.answers;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.primitives.Bytes;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import io.airlift.slice.Slices;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -32,9 +35,11 @@ import org.jspecify.annotations.Nullable;
  * lives on the loop.
  */
 final class Replicas {
+  private static final int SHARD_BYTES = ShardAssignment.SHARDS / Byte.SIZE;
+
   /** Rows wait for this, so another worker is soon tried. */
-  static final Method<Batch, Void> HOLD =
-      new Method<>("answers.hold", Batch.class, Void.class, Duration.ofMillis(500));
+  static final Method<byte[], Void> HOLD =
+      new Method<>("answers.hold", byte[].class, Void.class, Duration.ofMillis(500));
 
   private static final Method<String, Long> UPLOADED =
       new Method<>("answers.uploaded", String.class, Long.class, Duration.ofSeconds(3));
@@ -42,9 +47,38 @@ final class Replicas {
   /**
    * @param spooledAtNanos by the buyer's clock
    */
-  record Batch(CacheNamespace namespace, List<Entry> entries, long spooledAtNanos) {}
+  record Group(CacheNamespace namespace, List<Entry> entries, long spooledAtNanos) {
+    byte[] encode() {
+      BitSet shards = new BitSet();
+      entries.forEach(entry -> shards.set(RunDirectory.shardOf(entry.position())));
+      byte[] name = Json.write(namespace);
+      ByteBuffer out =
+          ByteBuffer.allocate(
+              Math.toIntExact(
+                  Integer.BYTES + name.length + SHARD_BYTES + Long.BYTES + Entry.size(entries)));
+      out.putInt(name.length)
+          .put(name)
+          .put(Arrays.copyOf(shards.toByteArray(), SHARD_BYTES))
+          .putLong(spooledAtNanos);
+      entries.forEach(entry -> out.put(entry.bytes()));
+      return out.array();
+    }
 
-  /** A batch as it is kept. Whoever takes it from here must release it. */
+    /** The answers stay as they were sent. */
+    static Held decode(byte[] frame, Texts texts) {
+      ByteBuffer in = ByteBuffer.wrap(frame);
+      byte[] name = new byte[in.getInt()];
+      byte[] shards = new byte[SHARD_BYTES];
+      long spooledAtNanos = in.get(name).get(shards).getLong();
+      return new Held(
+          Json.read(name, CacheNamespace.class),
+          BitSet.valueOf(shards),
+          spooledAtNanos,
+          texts.keep(Slices.wrappedBuffer(frame, in.position(), in.remaining())));
+    }
+  }
+
+  /** A group as it is kept. Whoever takes it from here must release it. */
   record Held(CacheNamespace namespace, BitSet shards, long spooledAtNanos, Texts.Text records) {
     void release() {
       records.release();
@@ -76,7 +110,7 @@ final class Replicas {
     this.texts = texts;
     this.mostBytes = mostBytes;
     this.adopter = adopter;
-    rpc.handle(HOLD, (from, batch) -> CompletableFuture.runAsync(() -> hold(from, batch), loop));
+    rpc.handle(HOLD, (from, frame) -> CompletableFuture.runAsync(() -> hold(from, frame), loop));
     rpc.handle(UPLOADED, (_, _) -> CompletableFuture.completedFuture(uploadedAtNanos.getAsLong()));
   }
 
@@ -89,8 +123,8 @@ final class Replicas {
   }
 
   void adopt(Peer buyer) {
-    if (byBuyer.get(buyer) instanceof Deque<Held> batches) {
-      remove(batches, _ -> true).forEach(adopter);
+    if (byBuyer.get(buyer) instanceof Deque<Held> groups) {
+      remove(groups, _ -> true).forEach(adopter);
     }
   }
 
@@ -98,30 +132,21 @@ final class Replicas {
     byBuyer
         .values()
         .forEach(
-            batches ->
-                remove(batches, held -> held.namespace().id() == namespace).forEach(Held::release));
+            groups ->
+                remove(groups, held -> held.namespace().id() == namespace).forEach(Held::release));
   }
 
   /** If there is no room or the disk fails, the buyer hears so, and tries another worker. */
-  private void hold(Peer buyer, Batch batch) {
+  private void hold(Peer buyer, byte[] frame) {
     if (bytes > mostBytes) {
       throw new SqlException(SqlState.DISK_FULL, "this worker holds all the replicas that it can");
     }
-    BitSet shards = new BitSet();
-    batch.entries().forEach(entry -> shards.set(entry.key().shard()));
-    byte[] records =
-        Bytes.concat(batch.entries().stream().map(Entry::bytes).toArray(byte[][]::new));
-    var held =
-        new Held(
-            batch.namespace(),
-            shards,
-            batch.spooledAtNanos(),
-            texts.keep(Slices.wrappedBuffer(records)));
+    Held held = Group.decode(frame, texts);
     if (!byBuyer.containsKey(buyer)) {
       askLater(buyer);
     }
     byBuyer.computeIfAbsent(buyer, _ -> new ArrayDeque<>()).add(held);
-    bytes += records.length;
+    bytes += held.records().length();
   }
 
   private void askLater(Peer buyer) {
@@ -133,22 +158,22 @@ final class Replicas {
   }
 
   private void heard(Peer buyer, @Nullable Long uploadedAtNanos) {
-    Deque<Held> batches = requireNonNull(byBuyer.get(buyer));
+    Deque<Held> groups = requireNonNull(byBuyer.get(buyer));
     if (uploadedAtNanos == null) {
       adopt(buyer);
     } else {
-      remove(batches, held -> uploadedAtNanos - held.spooledAtNanos() > 0).forEach(Held::release);
+      remove(groups, held -> uploadedAtNanos - held.spooledAtNanos() > 0).forEach(Held::release);
     }
-    if (batches.isEmpty()) {
+    if (groups.isEmpty()) {
       byBuyer.remove(buyer);
     } else {
       askLater(buyer);
     }
   }
 
-  private List<Held> remove(Deque<Held> batches, Predicate<Held> chosen) {
-    List<Held> removed = batches.stream().filter(chosen).toList();
-    batches.removeIf(chosen);
+  private List<Held> remove(Deque<Held> groups, Predicate<Held> chosen) {
+    List<Held> removed = groups.stream().filter(chosen).toList();
+    groups.removeIf(chosen);
     bytes -= removed.stream().mapToLong(held -> held.records().length()).sum();
     return removed;
   }

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.answers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Suppliers;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives new answers to another worker's {@link Replicas}. Any thread may use it. */
@@ -36,15 +38,15 @@ final class Replicator {
   CompletableFuture<Void> replicate(CacheNamespace namespace, List<Entry> entries) {
     long now = loop.nanos();
     silentSince.values().removeIf(since -> now - since > AVOID_NANOS);
-    return send(new Replicas.Batch(namespace, entries, now), MOST_TRIES);
+    return send(Suppliers.memoize(new Replicas.Group(namespace, entries, now)::encode), MOST_TRIES);
   }
 
-  private CompletableFuture<Void> send(Replicas.Batch batch, int tries) {
+  private CompletableFuture<Void> send(Supplier<byte[]> frame, int tries) {
     if (tries == 0 || !(choose() instanceof Peer holder)) {
       return completedFuture(null);
     }
     boolean wasSilent = silentSince.containsKey(holder);
-    CompletableFuture<Void> held = rpc.call(holder, Replicas.HOLD, batch);
+    CompletableFuture<Void> held = rpc.call(holder, Replicas.HOLD, frame.get());
     if (wasSilent) {
       // No worker answers, and waiting for them each time would leave the quota unused.
       held.thenRun(() -> silentSince.remove(holder));
@@ -53,7 +55,7 @@ final class Replicator {
     return held.exceptionallyCompose(
         _ -> {
           silentSince.put(holder, loop.nanos());
-          return send(batch, tries - 1);
+          return send(frame, tries - 1);
         });
   }
 

@@ -13,6 +13,8 @@ import java.util.function.LongConsumer;
  * namespace, on this node's disk alone, until it stops asking.
  */
 final class Retirements {
+  private static final int DELETES_AT_ONCE = 32;
+
   private final ObjectStore store;
   private final Set<Long> retired = ConcurrentHashMap.newKeySet();
   private final Set<Long> unchecked = ConcurrentHashMap.newKeySet();
@@ -25,8 +27,12 @@ final class Retirements {
     store.put(marker(namespace), new byte[0]);
   }
 
-  static void eraseSegments(ObjectStore store, long namespace) {
-    store.list(CacheNamespace.prefix(namespace)).forEach(file -> store.delete(file.key()));
+  static void eraseFiles(ObjectStore store, long namespace) {
+    for (String prefix :
+        List.of(CacheNamespace.runPrefix(namespace), CacheNamespace.prefix(namespace))) {
+      Concurrently.forEach(store.list(prefix), DELETES_AT_ONCE, file -> store.delete(file.key()));
+    }
+    store.discardUploads(CacheNamespace.runPrefix(namespace), AnswerFiles::isOurs);
   }
 
   boolean isRetired(long namespace) {
@@ -51,7 +57,7 @@ final class Retirements {
           if (retired.add(namespace)) {
             eraseLocally.accept(namespace);
           }
-          eraseSegments(store, namespace);
+          eraseFiles(store, namespace);
         }
       } catch (RuntimeException e) {
         unchecked.add(namespace);

@@ -73,8 +73,16 @@ final class Segment {
     }
 
     boolean mayHoldAny(BitSet wanted) {
-      int bits = shards.get(ShardAssignment.SHARDS) ? ShardAssignment.SHARDS : FOLDED_BITS;
-      return wanted.stream().anyMatch(shard -> shards.get(shard % bits));
+      return possibleShards().intersects(wanted);
+    }
+
+    BitSet possibleShards() {
+      if (shards.get(ShardAssignment.SHARDS)) {
+        return shards.get(0, ShardAssignment.SHARDS);
+      }
+      BitSet both = shards.get(0, FOLDED_BITS);
+      shards.get(0, FOLDED_BITS).stream().forEach(shard -> both.set(shard + FOLDED_BITS));
+      return both;
     }
 
     @Override

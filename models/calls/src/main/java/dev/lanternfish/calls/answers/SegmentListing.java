@@ -3,11 +3,19 @@ package dev.lanternfish.calls.answers;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.lanternfish.store.ObjectStore;
+import java.util.Comparator;
 import java.util.List;
 
 /** One namespace's segments, as the store last listed them. */
 final class SegmentListing {
-  record Listed(Segment.Name name, ObjectStore.Listed file) {}
+  record Listed(Segment.Name name, ObjectStore.Listed file) {
+    static final Comparator<Listed> SMALLEST_FIRST =
+        Comparator.comparingLong(each -> each.file.size());
+
+    static List<String> keys(List<Listed> files) {
+      return files.stream().map(each -> each.file.key()).toList();
+    }
+  }
 
   private final ObjectStore store;
   private final long namespace;

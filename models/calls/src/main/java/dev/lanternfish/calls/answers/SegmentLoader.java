@@ -3,7 +3,6 @@ package dev.lanternfish.calls.answers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lanternfish.calls.answers.AnswerIndex.Addition;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
@@ -11,9 +10,11 @@ import dev.lanternfish.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,11 +25,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings one namespace's fingerprints from the store into this node's index, reading nothing twice.
+ * That is for segments alone. Runs are just listed, and their own indexes are fetched afterwards.
  */
 final class SegmentLoader implements NamespaceGate.Loader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLoader.class);
   private static final int READS_AT_ONCE = 16;
-  private static final int ADDITIONS_AT_ONCE = 400_000;
   private static final int CONTROL_READS = 3;
 
   /** A segment can be merged away between the listing and the read, so a pass may well fail. */
@@ -43,6 +44,7 @@ final class SegmentLoader implements NamespaceGate.Loader {
   private final ObjectStore store;
   private final LocalAnswers local;
   private final AnswerIndex index;
+  private final RunCache runs;
   private final long namespace;
   private final SegmentListing listing;
   private final AtomicInteger segmentsLeft = new AtomicInteger();
@@ -53,7 +55,13 @@ final class SegmentLoader implements NamespaceGate.Loader {
   private volatile String lastFailure = "";
   private volatile boolean closed;
 
-  SegmentLoader(ObjectStore store, LocalAnswers local, long namespace, SegmentListing listing) {
+  SegmentLoader(
+      ObjectStore store,
+      LocalAnswers local,
+      RunCache runs,
+      long namespace,
+      SegmentListing listing) {
+    this.runs = runs;
     this.store = store;
     this.local = local;
     this.index = local.index;
@@ -86,7 +94,7 @@ final class SegmentLoader implements NamespaceGate.Loader {
   }
 
   private void loadAll(BitSet shards, Runnable ifSomeAreUnreadable) {
-    for (int pass = 1; !closed && !loadListed(shards, ifSomeAreUnreadable); pass++) {
+    for (int pass = 1; !closed && !loadInTurn(shards, ifSomeAreUnreadable); pass++) {
       if (pass == MOST_PASSES) {
         throw StoreException.unclear(lastFailure, null);
       }
@@ -98,23 +106,32 @@ final class SegmentLoader implements NamespaceGate.Loader {
         Uninterruptibles.sleepUninterruptibly(REST);
       }
     }
+    if (!closed) {
+      Runs listed = runs.of(namespace);
+      Thread.startVirtualThread(() -> listed.warm(shards));
+    }
   }
 
   /** Says whether it has read all. */
-  private synchronized boolean loadListed(BitSet shards, Runnable ifSomeAreUnreadable) {
+  private boolean loadInTurn(BitSet shards, Runnable ifSomeAreUnreadable) {
+    synchronized (runs.of(namespace).loading) {
+      return loadListed(shards, ifSomeAreUnreadable);
+    }
+  }
+
+  private boolean loadListed(BitSet shards, Runnable ifSomeAreUnreadable) {
+    int generation = index.generation();
     long now = System.currentTimeMillis();
     try {
       List<Listed> listed =
-          listing.refresh().stream().filter(each -> each.name().expiresAtMillis() > now).toList();
+          refresh().stream().filter(each -> each.name().expiresAtMillis() > now).toList();
       List<Listed> unread = listed.stream().filter(each -> isUnread(each, shards)).toList();
       segmentsLeft.set(unread.size());
       unreadReplacements.keySet().retainAll(Lists.transform(unread, Listed::name));
-      Batch batch = new Batch(shards);
       unread.stream()
           .gather(Gatherers.mapConcurrent(READS_AT_ONCE, each -> read(each, shards)))
           .flatMap(Optional::stream)
-          .forEach(batch::add);
-      batch.flush();
+          .forEach(read -> add(read, shards, generation));
       if (segmentsLeft.get() == 0) {
         return true;
       }
@@ -171,39 +188,40 @@ final class SegmentLoader implements NamespaceGate.Loader {
             .formatted(store.uri(segment.file().key()), cause.getMessage()));
   }
 
-  /** Gathers many segments, since the index takes a large batch fastest. */
-  private final class Batch {
-    private final BitSet shards;
-    private final List<Addition> additions = new ArrayList<>();
-    private final List<Segment.Name> segments = new ArrayList<>();
-
-    Batch(BitSet shards) {
-      this.shards = shards;
+  private void add(Read read, BitSet shards, int generation) {
+    List<Fingerprint> fingerprints = new ArrayList<>();
+    for (int i = 0; i < read.pairs().length(); i += 2) {
+      fingerprints.add(new Fingerprint(read.pairs().get(i), read.pairs().get(i + 1)));
     }
+    local.add(namespace, read.segment(), fingerprints);
+    index.noteTaken(namespace, read.segment(), shards, generation);
+    segmentsLeft.decrementAndGet();
+  }
 
-    void add(Read read) {
-      for (int i = 0; i < read.pairs().length(); i += 2) {
-        additions.add(new Addition(read.pairs().get(i), read.pairs().get(i + 1), read.segment()));
-      }
-      segments.add(read.segment());
-      segmentsLeft.decrementAndGet();
-      if (additions.size() >= ADDITIONS_AT_ONCE) {
-        flush();
-      }
+  /**
+   * Lists the segments and then the runs, which is the way that answers move. The index forgets the
+   * series that have moved.
+   */
+  private List<Listed> refresh() {
+    Set<Long> moved = new HashSet<>();
+    index.taken(namespace).forEach(segment -> moved.add(segment.series()));
+    int known = moved.size();
+    moved.removeAll(local.spooledSeries());
+    List<Listed> listed = listing.refresh();
+    listed.forEach(each -> moved.remove(each.name().series()));
+    if (2 * moved.size() < known) {
+      // Forgetting rewrites the whole table.
+      moved.clear();
+    } else if (!moved.isEmpty()) {
+      // One listing can miss a series whose parts are being joined.
+      listed = listing.refresh();
+      listed.forEach(each -> moved.remove(each.name().series()));
     }
-
-    void flush() {
-      int generation = index.generation();
-      local.add(namespace, additions);
-      // An index that has replaced the one that took them must not be told that it has them.
-      for (Segment.Name segment : index.isSound(generation) ? segments : List.<Segment.Name>of()) {
-        BitSet taken = index.taken(namespace, segment);
-        taken.or(shards);
-        index.noteTaken(namespace, segment, taken);
-      }
-      additions.clear();
-      segments.clear();
+    runs.of(namespace).refresh();
+    if (!moved.isEmpty()) {
+      local.forgetSeries(namespace, moved);
     }
+    return listed;
   }
 
   static BitSet missing(BitSet wanted, BitSet had) {

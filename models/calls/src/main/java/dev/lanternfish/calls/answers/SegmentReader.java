@@ -4,12 +4,14 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,11 +115,50 @@ final class SegmentReader {
     return sound;
   }
 
-  boolean isSound() {
-    if (answerOffsets.length == 0 || answerOffsets[ShardAssignment.SHARDS] != file.size()) {
-      return false;
+  /** Reads of the shards' answers, in a run's order. Each fails if it meets damage. */
+  List<Supplier<List<Entry>>> sortedPieces(BitSet shards, int pieceBytes) {
+    return Lists.transform(
+        ranges(answerOffsets, shards, pieceBytes), range -> () -> sorted(range, shards));
+  }
+
+  private List<Entry> sorted(Range range, BitSet shards) {
+    List<Entry> entries = new ArrayList<>();
+    if (!Entry.scan(read(range), entries)) {
+      throw StoreException.damaged(store.uri(file.key()), null);
     }
-    return holdsOnly(Records.Kind.FINGERPRINTS, fingerprintOffsets)
+    entries.removeIf(entry -> !shards.get(RunDirectory.shardOf(entry.position())));
+    entries.sort(Entry.RUN_ORDER);
+    return entries;
+  }
+
+  /**
+   * Whether every answer lies where the directory says that its shard does. Version 1 has no
+   * checksum of that, so it is read whole.
+   */
+  boolean hasSoundDirectory() {
+    if (!isWhole() || fingerprintOffsets.length > 0) {
+      return isWhole();
+    }
+    int at = (1 + Segment.OFFSETS) * Integer.BYTES;
+    for (Range range : ranges(answerOffsets, Segment.allShards())) {
+      for (Entry entry : Entry.salvage(read(range))) {
+        int shard = entry.key().shard();
+        if (at < answerOffsets[shard] || at >= answerOffsets[shard + 1]) {
+          return false;
+        }
+        at += entry.bytes().length;
+      }
+    }
+    return at == file.size();
+  }
+
+  private boolean isWhole() {
+    return answerOffsets.length > 0 && answerOffsets[ShardAssignment.SHARDS] == file.size();
+  }
+
+  boolean isSound() {
+    return isWhole()
+        && holdsOnly(Records.Kind.FINGERPRINTS, fingerprintOffsets)
         && holdsOnly(Records.Kind.ANSWER, answerOffsets);
   }
 
@@ -153,6 +194,10 @@ final class SegmentReader {
   }
 
   private static List<Range> ranges(int[] offsets, BitSet shards) {
+    return ranges(offsets, shards, PIECE_BYTES);
+  }
+
+  private static List<Range> ranges(int[] offsets, BitSet shards, int pieceBytes) {
     List<Range> ranges = new ArrayList<>();
     for (int shard = 0; shard < offsets.length - 1; shard++) {
       int start = offsets[shard];
@@ -161,7 +206,7 @@ final class SegmentReader {
         boolean joins =
             !ranges.isEmpty()
                 && start - ranges.getLast().to() <= BRIDGED_BYTES
-                && end - ranges.getLast().from() <= PIECE_BYTES;
+                && end - ranges.getLast().from() <= pieceBytes;
         ranges.add(new Range(joins ? ranges.removeLast().from() : start, end));
       }
     }
@@ -175,12 +220,6 @@ final class SegmentReader {
   }
 
   private byte[] fetch(Range range) {
-    byte[] bytes = new byte[range.to() - range.from()];
-    if (bytes.length > 0) {
-      try (ObjectStore.Reader reader = store.open(file.key())) {
-        reader.readFully(range.from(), bytes, 0, bytes.length);
-      }
-    }
-    return bytes;
+    return Records.fetch(store, file, range.from(), range.to() - range.from());
   }
 }

@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -43,6 +45,7 @@ final class SegmentWriter {
   private final LongConsumer onUpload;
   private final Map<Integer, Uploaded> uploaded = new HashMap<>();
   private final Queue<Unspooled> unspooled = new ConcurrentLinkedQueue<>();
+  private final Map<String, Long> finished = new ConcurrentHashMap<>();
   private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong segments = new AtomicLong();
   private volatile long uploadedAtNanos = System.nanoTime();
@@ -83,6 +86,21 @@ final class SegmentWriter {
   /** When the last upload that left nothing behind began. */
   long uploadedAtNanos() {
     return uploadedAtNanos;
+  }
+
+  /**
+   * Hands over, by namespace, the keys of segments that it will not replace, each until that works.
+   */
+  void reportFinished(BiConsumer<Long, List<String>> listener) {
+    Map<Long, List<String>> byNamespace = new HashMap<>();
+    finished.forEach(
+        (key, namespace) ->
+            byNamespace.computeIfAbsent(namespace, _ -> new ArrayList<>()).add(key));
+    byNamespace.forEach(
+        (namespace, keys) -> {
+          listener.accept(namespace, keys);
+          keys.forEach(finished::remove);
+        });
   }
 
   /** How many it has written. */
@@ -144,6 +162,8 @@ final class SegmentWriter {
       }
     }
     if (spool.complete()) {
+      so.parts.forEach(
+          part -> finished.put(CacheNamespace.prefix(spool.namespace()) + part, spool.namespace()));
       uploaded.remove(spool.file());
       local.values.release(spool);
     }
@@ -165,6 +185,7 @@ final class SegmentWriter {
   }
 
   private Segment.Name writeSegment(long namespace, long series, List<Entry> entries) {
+    int generation = local.index.generation();
     long newest = entries.stream().mapToLong(Entry::storedAtMillis).max().orElseThrow();
     // Whatever the clock does, each name is new, and no older than its answers.
     lastCreated = Math.max(lastCreated + 1, Math.max(newest, System.currentTimeMillis()));
@@ -174,7 +195,7 @@ final class SegmentWriter {
     } finally {
       onUpload.accept(namespace);
     }
-    local.index.noteTaken(namespace, name, Segment.allShards());
+    local.index.noteTaken(namespace, name, Segment.allShards(), generation);
     segments.incrementAndGet();
     return name;
   }

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A kept answer.
  *
@@ -11,5 +13,14 @@ public record Stored(
     long storedAtMillis, long expiresAtMillis, long writer, byte[] value, boolean replaces) {
   public Stored(long storedAtMillis, long expiresAtMillis, long writer, byte[] value) {
     this(storedAtMillis, expiresAtMillis, writer, value, false);
+  }
+
+  Stored orNewer(@Nullable Stored other) {
+    return other != null && other.storedAtMillis > storedAtMillis ? other : this;
+  }
+
+  /** Any answer is newer than none. */
+  static long timeOf(@Nullable Stored stored) {
+    return stored == null ? Long.MIN_VALUE : stored.storedAtMillis;
   }
 }

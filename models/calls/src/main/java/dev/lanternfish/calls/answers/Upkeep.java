@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.answers;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.net.Timers;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
@@ -14,33 +15,46 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What an {@link AnswerStore} does in the background: uploading, evicting, expiring, erasing. */
+/**
+ * What an {@link AnswerStore} does in the background: uploading, compacting, evicting, expiring,
+ * erasing.
+ */
 final class Upkeep implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration UPLOADS = Duration.ofSeconds(1);
   private static final Duration CHECKS = Duration.ofSeconds(5);
   private static final Duration REPAIRS = Duration.ofSeconds(20);
+  private static final Duration LONGEST_SERIES = Duration.ofMinutes(10);
   private static final Duration EXPIRY = Duration.ofHours(6);
 
   /** A node that is stopping waits so long for each segment to reach the store. */
   private static final Duration LAST_UPLOAD = Duration.ofSeconds(5);
 
   final SegmentWriter writer;
+  final Compactor compactor;
+  private final RunCache runs;
   private final ObjectStore store;
   private final LocalAnswers local;
   private final Retirements retirements;
   private final Runnable onIndexLost;
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(
-          4, Thread.ofPlatform().name("answers-upkeep").daemon().factory());
+          6, Thread.ofPlatform().name("answers-upkeep").daemon().factory());
   private final Set<Long> namespaces = ConcurrentHashMap.newKeySet();
   private final Set<Long> recentlyUsed = ConcurrentHashMap.newKeySet();
 
-  Upkeep(ObjectStore store, LocalAnswers local, Runnable onIndexLost) {
+  Upkeep(
+      ObjectStore store,
+      Membership membership,
+      LocalAnswers local,
+      RunCache runs,
+      Runnable onIndexLost) {
+    this.runs = runs;
     this.store = store;
     this.local = local;
     this.onIndexLost = onIndexLost;
     retirements = new Retirements(store);
+    compactor = new Compactor(store, membership, local, retirements);
     writer =
         new SegmentWriter(
             store,
@@ -50,7 +64,10 @@ final class Upkeep implements AutoCloseable {
     namespaces.addAll(local.namespaces());
     mayHaveMissedNews();
     every(Duration.ZERO, UPLOADS, writer::upload);
-    every(Duration.ZERO, UPLOADS, local::keepUnderCap);
+    every(Duration.ZERO, UPLOADS, () -> local.keepUnderCap(runs));
+    every(CHECKS, CHECKS, this::enterFinished);
+    every(CHECKS, CHECKS, compactor::compact);
+    every(LONGEST_SERIES, LONGEST_SERIES, local.values::completeAll);
     every(REPAIRS, REPAIRS, this::repairIndex);
     every(Duration.ZERO, CHECKS, this::checkRetirements);
     every(Duration.ofHours(1), EXPIRY, this::expire);
@@ -63,6 +80,15 @@ final class Upkeep implements AutoCloseable {
 
   void mayHaveMissedNews() {
     retirements.checkLater(namespaces);
+    namespaces.forEach(compactor::review);
+  }
+
+  private void enterFinished() {
+    writer.reportFinished(
+        (namespace, segments) -> {
+          compactor.review(namespace);
+          compactor.enter(namespace, segments);
+        });
   }
 
   /**
@@ -76,11 +102,13 @@ final class Upkeep implements AutoCloseable {
   private void erase(long namespace) {
     namespaces.remove(namespace);
     local.erase(namespace);
+    runs.erase(namespace);
     writer.awaitOpenUpload();
+    compactor.forget(namespace);
   }
 
   private void repairIndex() {
-    if (local.index.replaceIfFailed()) {
+    if (local.replaceIndexIfFailed()) {
       try {
         local.indexSpools();
       } finally {
@@ -102,32 +130,44 @@ final class Upkeep implements AutoCloseable {
     mayHaveMissedNews();
     local.expire(now);
     deleteExpired(store, now);
+    compactor.purge(now);
   }
 
   static void deleteExpired(ObjectStore store, long nowMillis) {
-    SegmentListing.list(store, CacheNamespace.ROOT).stream()
+    AnswerFiles.FOLDERS.stream()
+        .flatMap(folder -> SegmentListing.list(store, folder).stream())
         .filter(segment -> segment.name().expiresAtMillis() <= nowMillis)
         .forEach(segment -> store.delete(segment.file().key()));
   }
 
   private void every(Duration first, Duration period, Runnable task) {
-    Runnable guarded =
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException e) {
-            LOG.debug("the upkeep of answers will be tried again", e);
-          }
-        };
-    Timers.repeat(threads, first, period, guarded);
+    Timers.repeat(threads, first, period, guarded(task));
+  }
+
+  private static Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        LOG.debug("the upkeep of answers will be tried again", e);
+      }
+    };
   }
 
   /** Uploads for as long as the store takes segments. The rest stays spooled for the next start. */
   @Override
   public void close() {
+    compactor.close();
     threads.shutdown();
     local.values.completeAll();
-    Thread last = Thread.startVirtualThread(writer::upload);
+    Thread last =
+        Thread.startVirtualThread(
+            guarded(
+                () -> {
+                  if (writer.upload()) {
+                    enterFinished();
+                  }
+                }));
     for (long before = -1; last.isAlive() && writer.segments() > before; ) {
       before = writer.segments();
       Uninterruptibles.joinUninterruptibly(last, LAST_UPLOAD);

@@ -107,20 +107,17 @@ final class ValueFiles implements AutoCloseable {
       file = new File(++lastNumber, namespace, spool ? Segment.newSeries() : NO_SERIES);
       files.put(file.number, file);
     }
-    ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(Entry.size(entries)));
-    entries.forEach(entry -> out.put(entry.bytes()));
+    byte[] records = Entry.concat(entries);
     int offset = file.size;
     try {
-      for (int at = 0; at < out.limit(); ) {
-        at += channel(file).write(chunk(out, at), (long) offset + at);
-      }
+      write(channel(file), offset, records);
     } catch (IOException e) {
       if (offset == 0) {
         delete(file);
       }
       throw e;
     }
-    grow(file, out.limit());
+    grow(file, records.length);
     if (file.size < fileBytes) {
       tails.put(tail, file);
     }
@@ -135,7 +132,7 @@ final class ValueFiles implements AutoCloseable {
       return null;
     }
     try {
-      byte[] record = read(file, place.offset(), place.length());
+      byte[] record = read(channel(file), place.offset(), place.length());
       return Records.is(Records.Kind.ANSWER, record) ? new Entry(record) : null;
     } catch (IOException e) {
       LOG.debug("could not read an answer", e);
@@ -146,7 +143,7 @@ final class ValueFiles implements AutoCloseable {
   /** A spool file's bytes from an offset on. None once it is erased. */
   synchronized byte[] read(Spool spool, int offset) throws IOException {
     File file = files.get(spool.file());
-    return file == null ? new byte[0] : read(file, offset, spool.size() - offset);
+    return file == null ? new byte[0] : read(channel(file), offset, spool.size() - offset);
   }
 
   /** Oldest first. */
@@ -233,12 +230,18 @@ final class ValueFiles implements AutoCloseable {
     spooledBytes += file.isSpool() ? by : 0;
   }
 
+  static void write(FileChannel channel, long offset, byte[] bytes) throws IOException {
+    for (int at = 0; at < bytes.length; ) {
+      at += channel.write(chunk(ByteBuffer.wrap(bytes), at), offset + at);
+    }
+  }
+
   /** What a file lacks reads as zeros, which fail the checksum. */
-  private byte[] read(File file, int offset, int length) throws IOException {
+  static byte[] read(FileChannel channel, long offset, int length) throws IOException {
     ByteBuffer in = ByteBuffer.allocate(length);
     int count = 0;
     for (int at = 0; at < length && count >= 0; at += count) {
-      count = channel(file).read(chunk(in, at), (long) offset + at);
+      count = channel.read(chunk(in, at), offset + at);
     }
     return in.array();
   }

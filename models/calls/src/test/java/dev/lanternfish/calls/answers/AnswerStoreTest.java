@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
@@ -69,6 +68,71 @@ class AnswerStoreTest {
   }
 
   @Test
+  void anOwnerCompactsSegmentsWhileItAndAnotherWorkerGoOnAnswering() {
+    List<Entry> entries = new ArrayList<>(samples.entries(900, 100));
+    Lists.partition(entries, 100).forEach(store::addSegment);
+    try (Worker owner = start("a", LARGE_DISK);
+        Worker rival = start("b", LARGE_DISK)) {
+      assertThat(owner.find(entries)).isEqualTo(entries);
+      rival.find(samples.entries(1, 1));
+      eventually(
+          () -> {
+            assertThat(owner.find(entries)).isEqualTo(entries);
+            return store.list(CacheNamespace.ROOT).isEmpty();
+          });
+      assertThat(rival.find(entries)).isEqualTo(entries);
+
+      entries.set(0, replacing(entries.getFirst()));
+      owner.put(entries.subList(0, 1));
+      assertThat(owner.find(entries)).isEqualTo(entries);
+    }
+    assertThat(foundByANewWorker(entries)).isEqualTo(entries);
+
+    AnswerStore.retire(store, NAMESPACE, () -> {});
+    assertThat(store.list("answers/")).isEmpty();
+  }
+
+  @Test
+  void aSmallStatementDoesNotPayWhileASlowStoreGivesPages() {
+    List<Entry> entries = inARun(samples.entries(5000, 1));
+    store.readTime = Duration.ofMillis(450);
+    try (Worker worker = start("a", LARGE_DISK)) {
+      assertThat(worker.find(entries.subList(0, 1000), false).join()).hasSize(1000);
+    }
+  }
+
+  @Test
+  void aRunsAnswerReplacesAnOlderOneInASegment() {
+    List<Entry> old = samples.entries(50, 100);
+    List<Entry> fresh = inARun(old.stream().map(AnswerStoreTest::replacing).toList());
+    try (Worker late = start("a", LARGE_DISK)) {
+      late.put(old);
+      assertThat(late.find(fresh)).isEqualTo(fresh);
+    }
+    assertThat(foundByANewWorker(fresh)).isEqualTo(fresh);
+  }
+
+  @Test
+  void aRunThatIsCutOffFailsLookUpsByNameUntilItIsRestored() {
+    List<Entry> entries = inARun(samples.entries(50, 100));
+    String run = SegmentListing.list(store, "").getFirst().file().key();
+    byte[] whole = store.get(run).orElseThrow();
+    store.put(run, Arrays.copyOf(whole, whole.length / 2));
+    try (Worker worker = start("a", LARGE_DISK)) {
+      assertThatThrownBy(() -> worker.find(entries)).hasMessageContaining(run);
+      store.put(run, whole);
+      assertThat(worker.find(entries)).isEqualTo(entries);
+    }
+  }
+
+  private List<Entry> inARun(List<Entry> entries) {
+    store.addSegment(entries);
+    new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, () -> false)
+        .run(_ -> 0);
+    return entries;
+  }
+
+  @Test
   void aMissReadsNothingAndAHitIsReadOnce() {
     List<Entry> entries = stored(samples.entries(5000, 100));
     try (Worker worker = start("b", LARGE_DISK)) {
@@ -81,11 +145,6 @@ class AnswerStoreTest {
       int afterHits = store.reads.get();
       assertThat(worker.find(entries)).isEqualTo(entries);
       assertThat(store.reads).hasValue(afterHits);
-    }
-    store.reads.set(0);
-    try (Worker restarted = start("b", LARGE_DISK)) {
-      assertThat(restarted.find(entries)).isEqualTo(entries);
-      assertThat(store.reads).hasValue(0);
     }
   }
 
@@ -119,9 +178,9 @@ class AnswerStoreTest {
 
   @Test
   void aLargeStatementWaitsForAnIndexThatHasFailedAndASmallOneDoesNot() throws IOException {
-    // So many are indexed by way of a file, which a folder of its name keeps from being written.
+    // So many are indexed by way of a file, which cannot be made while its folder is a file.
     List<Entry> entries = stored(samples.entries(25_000, 1)).subList(0, 100);
-    Path obstacle = Files.createDirectories(root.resolve("b/v1.incoming/obstacle"));
+    Path obstacle = Files.createFile(Files.createDirectories(root.resolve("b")).resolve("index"));
     try (Worker worker = start("b", LARGE_DISK)) {
       var large = worker.find(entries, true);
       assertThat(worker.find(entries, false).join()).isEmpty();
@@ -150,7 +209,8 @@ class AnswerStoreTest {
 
   @Test
   void anOwnerThatIsCutOffFromTheStoreReadsThroughAnotherWorker() {
-    List<Entry> entries = stored(samples.entries(2000, 100));
+    List<Entry> entries = new ArrayList<>(inARun(samples.entries(500, 100)));
+    entries.addAll(stored(samples.entries(2000, 100)));
     WatchedStore seenByOther = new WatchedStore();
     store
         .list("")
@@ -188,7 +248,7 @@ class AnswerStoreTest {
     try (Worker restarted = start("a", LARGE_DISK)) {
       assertThat(restarted.find(entries)).isEqualTo(entries);
     }
-    Files.writeString(root.resolve("a/v1/CURRENT"), "damaged");
+    Files.writeString(Files.createDirectories(root.resolve("a/v1")).resolve("CURRENT"), "damaged");
     try (Worker restarted = start("a", LARGE_DISK)) {
       assertThat(restarted.find(entries)).isEqualTo(entries);
     }
@@ -441,8 +501,7 @@ class AnswerStoreTest {
   void anAnswerThatVersionOneKeptOnlyOnDiskIsFoundAndStored() throws Exception {
     List<Entry> entries = samples.entries(1, 100);
     Entry entry = entries.getFirst();
-    start("a", LARGE_DISK).close();
-    MoreFiles.deleteDirectoryContents(root.resolve("a/v1"));
+    Files.createDirectories(root.resolve("a/v1"));
     try (RocksDB old = RocksDB.open(root.resolve("a/v1").toString())) {
       byte[] key = entry.key().write(ByteBuffer.allocate(41).putLong(7).put((byte) 0)).array();
       old.put(key, Arrays.copyOfRange(entry.bytes(), 40, entry.bytes().length));

@@ -37,11 +37,13 @@ class SegmentTest {
   private LocalAnswers first;
   private LocalAnswers second;
   private SegmentWriter writer;
+  private RunCache runs;
 
   @BeforeEach
   void open(@TempDir Path directory) throws Exception {
     first = new LocalAnswers(directory.resolve("first"), 4 << 20, 1 << 30);
     second = new LocalAnswers(directory.resolve("second"), 4 << 20, 1 << 30);
+    runs = new RunCache(store, directory, 1 << 30);
     writer = new SegmentWriter(store, first, _ -> false, _ -> {});
   }
 
@@ -241,7 +243,8 @@ class SegmentTest {
         .forEach(file -> store.unreadableKey = file.key());
     store.refusesReads = true;
     store.reads.set(0);
-    var loader = new SegmentLoader(store, second, NAMESPACE, new SegmentListing(store, NAMESPACE));
+    var loader =
+        new SegmentLoader(store, second, runs, NAMESPACE, new SegmentListing(store, NAMESPACE));
     var told = new CompletableFuture<Void>();
 
     var load = loader.load(Segment.allShards(), () -> told.complete(null));
@@ -254,7 +257,7 @@ class SegmentTest {
     assertThat(load).succeedsWithin(Duration.ofSeconds(30));
   }
 
-  private static byte[] versionOne(List<Entry> entries) {
+  static byte[] versionOne(List<Entry> entries) {
     int head = (ShardAssignment.SHARDS + 2) * Integer.BYTES;
     ByteBuffer out = ByteBuffer.allocate(head + (int) Entry.size(entries));
     out.putInt(0x4C464101).position(head);
@@ -270,7 +273,7 @@ class SegmentTest {
   }
 
   private void load(LocalAnswers local, BitSet shards) {
-    new SegmentLoader(store, local, NAMESPACE, new SegmentListing(store, NAMESPACE))
+    new SegmentLoader(store, local, runs, NAMESPACE, new SegmentListing(store, NAMESPACE))
         .load(shards)
         .join();
   }

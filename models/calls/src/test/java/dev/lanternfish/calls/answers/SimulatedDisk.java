@@ -2,15 +2,25 @@ package dev.lanternfish.calls.answers;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableList;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -18,12 +28,18 @@ import java.util.function.ToLongFunction;
 
 /**
  * A worker's answers in a map. It knows only what it was given or has loaded, and what it spools
- * reaches the store with its next upload, so a kill loses up to a second of that.
+ * reaches the store with its next upload, so a kill loses up to a second of that. The store holds
+ * real segments and runs, which each worker compacts one step at a time, as if it owned them all.
  */
 public final class SimulatedDisk implements AnswerDisk {
   /** What all workers' disks share. Keys differ between namespaces, so one map serves them all. */
   public static final class Store {
+    private final ObjectStore files = new InMemoryStore();
+    private final Map<String, List<Entry>> decoded = new HashMap<>();
+
+    /** The newest of all that was ever uploaded. */
     public final Map<CallKey, Stored> answers = new HashMap<>();
+
     public boolean refusesUploads;
 
     /** The look-ups of this many shards are held, as behind a long load. */
@@ -33,7 +49,36 @@ public final class SimulatedDisk implements AnswerDisk {
 
     /** For planted bugs: how long after its write an answer can be found. */
     public ToLongFunction<Stored> delayNanos = _ -> 0;
+
+    /** Reads the files, and checks that compaction has neither lost nor revived an answer. */
+    private Map<CallKey, Stored> read(BitSet shards, long nowMillis) {
+      Map<CallKey, Stored> found = new HashMap<>();
+      List<SegmentListing.Listed> listed = SegmentListing.list(files, "");
+      decoded.keySet().retainAll(new HashSet<>(SegmentListing.Listed.keys(listed)));
+      for (SegmentListing.Listed each : listed) {
+        for (Entry entry : decoded.computeIfAbsent(each.file().key(), _ -> decode(each.file()))) {
+          if (shards.get(entry.key().shard())) {
+            keep(found, entry.key(), entry.stored());
+          }
+        }
+      }
+      answers.forEach(
+          (key, newest) -> {
+            if (shards.get(key.shard())
+                && newest.expiresAtMillis() > nowMillis
+                && Stored.timeOf(found.get(key)) != newest.storedAtMillis()) {
+              throw new AssertionError("the files lack the newest answer under " + key);
+            }
+          });
+      return found;
+    }
+
+    private List<Entry> decode(ObjectStore.Listed file) {
+      return ImmutableList.copyOf(new SortedAnswers(files, file, 1 << 20).of(Segment.allShards()));
+    }
   }
+
+  private static final CompactionPolicy EAGER = new CompactionPolicy(3, Duration.ofSeconds(5));
 
   public boolean impaired;
 
@@ -44,6 +89,7 @@ public final class SimulatedDisk implements AnswerDisk {
   private final Loop loop;
   private final Map<CallKey, Stored> known = new HashMap<>();
   private final List<Entry> spooled = new ArrayList<>();
+  private final Queue<Runnable> compaction = new ArrayDeque<>();
   private long uploadedAtNanos;
 
   public SimulatedDisk(Store store, Loop loop) {
@@ -55,8 +101,46 @@ public final class SimulatedDisk implements AnswerDisk {
   private void upload() {
     if (!store.refusesUploads) {
       spooled.forEach(entry -> keep(store.answers, entry.key(), entry.stored()));
+      if (!spooled.isEmpty()) {
+        var name = Segment.Name.of(fileTime(), Segment.newSeries(), spooled);
+        store.files.put(CacheNamespace.prefix(0) + name, Segment.encode(spooled));
+        if (compaction.isEmpty()) {
+          startCompaction();
+        }
+      }
       spooled.clear();
+      continueCompaction();
       uploadedAtNanos = loop.nanos();
+    }
+  }
+
+  /**
+   * Simulated time begins in 1970, and a file's name has no earlier date for a clock that is
+   * behind.
+   */
+  private long fileTime() {
+    return Math.max(0, loop.epochMillis());
+  }
+
+  private void startCompaction() {
+    long now = fileTime();
+    var inputs = EAGER.choose(SegmentListing.list(store.files, ""), Segment.allShards(), now);
+    if (!inputs.isEmpty()) {
+      compaction.addAll(
+          new RunMerge(store.files, 0, inputs, now, () -> false)
+              .steps(shard -> shard * 2 / ShardAssignment.SHARDS));
+    }
+  }
+
+  /** Takes a few steps, so that a kill or another worker's steps can come after any of them. */
+  private void continueCompaction() {
+    try {
+      for (int left = 1 + store.answers.size() % 5; left > 0 && !compaction.isEmpty(); left--) {
+        compaction.remove().run();
+      }
+    } catch (StoreException overtaken) {
+      assertThat(overtaken.state()).isEqualTo(SqlState.UNDEFINED_FILE);
+      compaction.clear();
     }
   }
 
@@ -81,10 +165,7 @@ public final class SimulatedDisk implements AnswerDisk {
       /** It finds what the store had when it began, as a listing does. */
       @Override
       public CompletableFuture<Void> load(BitSet shards, Runnable ifSomeAreUnreadable) {
-        return within(
-                loadNanos,
-                20_000_000,
-                new HashMap<>(Maps.filterKeys(store.answers, key -> shards.get(key.shard()))))
+        return within(loadNanos, 20_000_000, store.read(shards, loop.epochMillis()))
             .thenAccept(listed -> listed.forEach((key, stored) -> keep(known, key, stored)));
       }
 

@@ -1,7 +1,10 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A store that can refuse writes or reads, and that counts the reads. */
@@ -10,6 +13,11 @@ final class WatchedStore extends InMemoryStore {
   volatile boolean refusesWrites;
   volatile boolean refusesReads;
   volatile boolean refusesAnswers;
+
+  /** Writes take effect, and fail all the same. */
+  volatile boolean losesReplies;
+
+  volatile Duration readTime = Duration.ZERO;
   volatile String unreadableKey = "";
 
   @Override
@@ -18,11 +26,38 @@ final class WatchedStore extends InMemoryStore {
       throw StoreException.unclear("the store is down", null);
     }
     super.put(key, content);
+    reply();
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] content) {
+    boolean created = super.putIfAbsent(key, content);
+    reply();
+    return created;
+  }
+
+  @Override
+  public void delete(String key) {
+    super.delete(key);
+    reply();
+  }
+
+  private void reply() {
+    if (losesReplies) {
+      throw StoreException.unclear("the reply was lost", null);
+    }
+  }
+
+  List<Entry> addSegment(List<Entry> entries) {
+    var name = Segment.Name.of(Samples.NOW, Segment.newSeries(), entries);
+    put(CacheNamespace.prefix(Samples.NAMESPACE.id()) + name, Segment.encode(entries));
+    return entries;
   }
 
   @Override
   public Reader open(String key) {
     reads.incrementAndGet();
+    Uninterruptibles.sleepUninterruptibly(readTime);
     if (refusesReads || key.equals(unreadableKey)) {
       throw StoreException.unclear("the store is down", null);
     }

@@ -81,7 +81,7 @@ public final class Backup {
                 Inventory.versionKey(source.catalog(), version.version()),
                 CatalogCopies.seal(version)));
     addAll(tableFiles);
-    addOtherFiles(layout.series());
+    addOtherFiles(layout);
 
     JsonNode catalog = CatalogCopies.toJson(source.catalog());
     take(
@@ -173,18 +173,24 @@ public final class Backup {
         });
   }
 
+  /** Contents move only to later folders, but a file there may name one in an earlier folder. */
+  private void addOtherFiles(BackupLayout layout) {
+    addAll(source.otherFiles());
+    layout.folders().forEach(folder -> addFolder(folder, layout.series()));
+    layout.folders().reversed().stream().skip(1).forEach(folder -> addAll(source.filesIn(folder)));
+  }
+
   /**
    * A file that is merged away, before it is read or while it is listed, has a successor in its
    * series. So all are listed twice, and after that only the series that lost a file are copied
    * again. What the others gain meanwhile is newer than the backup.
    */
-  private void addOtherFiles(UnaryOperator<String> series) {
-    addAll(source.otherFiles());
+  private void addFolder(String folder, UnaryOperator<String> series) {
     Predicate<String> unfinished = _ -> true;
     for (int listing = 0; listing < MAX_LISTINGS; listing++) {
       Predicate<String> wanted = unfinished;
       List<Source.File> files =
-          source.otherFiles().stream()
+          source.filesIn(folder).stream()
               .filter(file -> wanted.test(series.apply(file.key())))
               .sorted(Comparator.comparing(file -> series.apply(file.key())))
               .toList();

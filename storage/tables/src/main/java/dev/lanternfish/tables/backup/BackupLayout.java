@@ -13,11 +13,11 @@ import java.util.function.UnaryOperator;
  * What the layers above tables keep in a store.
  *
  * @param folders those to copy besides the tables. A file in one may be replaced by another at any
- *     time, provided that the other is written first
+ *     time, provided that the other is written first, in the same folder or a later one
  * @param isOurs whether a key in those folders is named as Lanternfish names its files
  * @param knownTo whether a catalog can reach a key in those folders. A backup lists them after it
  *     has read the catalog, and nothing would erase the others from a restored store
- * @param series gives a key and those of the files that may replace it one name
+ * @param series gives a key and those of the files in its folder that may replace it one name
  * @param check reads a file of those folders, and throws if it is damaged
  * @param upgrade brings an older catalog to today's format
  */

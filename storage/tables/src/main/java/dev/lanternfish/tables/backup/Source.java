@@ -206,6 +206,10 @@ final class Source {
         .toList();
   }
 
+  List<File> filesIn(String folder) {
+    return otherFiles().stream().filter(file -> file.key().startsWith(folder)).toList();
+  }
+
   /** Whether a failure to read a file means only that the running cluster has replaced it. */
   boolean wasReplaced(File file) {
     return inventory.isEmpty()

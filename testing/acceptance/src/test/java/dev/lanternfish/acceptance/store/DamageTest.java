@@ -8,7 +8,6 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
@@ -193,7 +192,6 @@ class DamageTest {
   }
 
   @Test
-  @KnownBug("K30")
   void aMissingFileOfAnswersIsNamed() throws Exception {
     try (Sql sql = cluster.connect()) {
       sql.run(ASK);

@@ -1,0 +1,124 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.StoreException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of answers that a namespace should have. It only serves to report one that is missing:
+ * look-ups go by the store's listing, so no answer depends on it. Each version is a new file.
+ *
+ * @param removed hashes of the latest keys that were merged away, whose writers may be late to add
+ *     them
+ */
+record Manifest(List<String> files, List<Long> removed) {
+  private static final Logger LOG = LoggerFactory.getLogger(Manifest.class);
+  private static final Manifest EMPTY = new Manifest(List.of(), List.of());
+  private static final int MOST_REMOVED = 1024;
+  private static final int MOST_ATTEMPTS = 100;
+
+  /** Its leading zero puts it before the runs in a listing. */
+  private static final Pattern KEY =
+      Pattern.compile(CacheNamespace.RUNS + "(\\p{XDigit}{16})/(0\\d{11})\\.manifest");
+
+  static boolean isOurs(String key) {
+    return KEY.matcher(key).matches();
+  }
+
+  /** Files are added once they exist, and removed before they are deleted. Blocks. */
+  static void update(
+      ObjectStore store, long namespace, List<String> added, List<String> removed, long nowMillis) {
+    String prefix = CacheNamespace.runPrefix(namespace);
+    // A write may take a number that was used and deleted, so only the newest version confirms it.
+    for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
+      List<String> versions = versions(store, prefix);
+      Manifest last = versions.isEmpty() ? EMPTY : readToReplace(store, versions.getLast());
+      if (last == null) {
+        continue;
+      }
+      Manifest next = last.with(added, removed, nowMillis);
+      if (next.equals(last)) {
+        versions.reversed().stream().skip(1).forEach(store::delete);
+        return;
+      }
+      long number =
+          versions.isEmpty()
+              ? 0
+              : Long.parseLong(KEY.matcher(versions.getLast()).replaceFirst("$2"));
+      store.putIfAbsent(prefix + "%012d.manifest".formatted(number + 1), Sealed.write(next));
+    }
+    throw StoreException.unclear("other workers keep changing the manifest in " + prefix, null);
+  }
+
+  /** Fails if the file is damaged or, if it is the newest version, names a file that is missing. */
+  static void verify(ObjectStore store, String key, long nowMillis) {
+    Manifest manifest = read(store, key).orElse(EMPTY).with(List.of(), List.of(), nowMillis);
+    List<String> missing =
+        manifest.files().stream().filter(file -> store.stat(file).isEmpty()).toList();
+    String prefix = key.substring(0, key.lastIndexOf('/') + 1);
+    if (!missing.isEmpty()
+        && versions(store, prefix).stream().noneMatch(other -> other.compareTo(key) > 0)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FILE,
+          "%s: restore what is missing, or delete \"%s\" to go on without those answers"
+              .formatted(
+                  missing.stream()
+                      .map(file -> StoreException.missing(store.uri(file)).getMessage())
+                      .collect(Collectors.joining(", ")),
+                  store.uri(key)));
+    }
+  }
+
+  private Manifest with(List<String> added, List<String> gone, long nowMillis) {
+    Set<Long> hashes = new LinkedHashSet<>(removed);
+    gone.forEach(key -> hashes.add(ShardAssignment.hash(key)));
+    return new Manifest(
+        Stream.concat(files.stream(), added.stream())
+            .distinct()
+            .filter(key -> !hashes.contains(ShardAssignment.hash(key)))
+            .filter(
+                key ->
+                    Segment.Name.parse(key)
+                        .filter(name -> name.expiresAtMillis() > nowMillis)
+                        .isPresent())
+            .toList(),
+        hashes.stream().skip(Math.max(0, hashes.size() - MOST_REMOVED)).toList());
+  }
+
+  private static List<String> versions(ObjectStore store, String prefix) {
+    return store.list(prefix).stream()
+        .map(ObjectStore.Listed::key)
+        .filter(Manifest::isOurs)
+        .toList();
+  }
+
+  private static Optional<Manifest> read(ObjectStore store, String key) {
+    return store.get(key).map(bytes -> Sealed.read(bytes, Manifest.class, store.uri(key)));
+  }
+
+  /** Null if a newer version has replaced it. */
+  private static @Nullable Manifest readToReplace(ObjectStore store, String key) {
+    try {
+      return read(store, key).orElse(null);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      LOG.warn("starting a manifest of answers afresh: {}", e.getMessage());
+      return EMPTY;
+    }
+  }
+}

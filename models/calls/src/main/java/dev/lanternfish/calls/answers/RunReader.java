@@ -1,0 +1,213 @@
+package dev.lanternfish.calls.answers;
+
+import com.google.common.util.concurrent.Striped;
+import dev.lanternfish.calls.answers.RunDirectory.IndexBlock;
+import dev.lanternfish.calls.answers.RunDirectory.Page;
+import dev.lanternfish.calls.answers.SegmentListing.Listed;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.store.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks up keys in one run. It needs nothing on this node to begin with: it reads the directory, an
+ * index block and a page when they are first needed, and keeps them in a {@link RunCopy}.
+ */
+final class RunReader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RunReader.class);
+
+  /** Few, so that look-ups get most of the store's connections. */
+  private static final int WARMING_READS = 8;
+
+  final Listed listed;
+  private final ObjectStore store;
+  private final RunCache cache;
+  private final Runnable onFetch;
+  private final Striped<Lock> fetchingBlock = Striped.lazyWeakLock(1 << 16);
+  private final Lock opening = new ReentrantLock();
+  private final AtomicBoolean warned = new AtomicBoolean();
+  private volatile @Nullable RunCopy copy;
+  private volatile boolean closed;
+  private volatile long fetchedAtNanos = System.nanoTime();
+
+  RunReader(ObjectStore store, Listed listed, RunCache cache, Runnable onFetch) {
+    this.store = store;
+    this.listed = listed;
+    this.cache = cache;
+    this.onFetch = onFetch;
+  }
+
+  /** As {@link RunCopy#find}, but it may pass over an answer that is no newer than the time. */
+  @Nullable Entry find(CallKey key, long afterMillis) {
+    if (!listed.name().shards().get(key.shard())) {
+      return null;
+    }
+    if (copy instanceof RunCopy open) {
+      return open.directory.newestMillis <= afterMillis ? null : open.find(key);
+    }
+    return RunCopy.UNREAD;
+  }
+
+  /**
+   * Blocks. Both listeners hear on any thread.
+   *
+   * @param lost hears the keys whose answers damage may have cost, and the newest time they can
+   *     have
+   */
+  void read(List<CallKey> keys, Consumer<Entry> found, BiConsumer<CallKey, Long> lost) {
+    RunCopy open = open();
+    RunDirectory directory = open.directory;
+    Map<Integer, List<CallKey>> byPage = new HashMap<>();
+    for (CallKey key : keys) {
+      byPage
+          .computeIfAbsent(directory.pageOf(RunDirectory.position(key)), _ -> new ArrayList<>())
+          .add(key);
+    }
+    byPage.remove(-1);
+    fetchBlocks(open, byPage.keySet().stream().map(directory.pages::get), cache.reads);
+    Predicate<CallKey> settledHere =
+        key -> {
+          Entry entry = open.find(key);
+          if (entry != null && !RunCopy.UNREAD.equals(entry)) {
+            found.accept(entry);
+          }
+          return !RunCopy.UNREAD.equals(entry);
+        };
+    byPage.values().forEach(wanted -> wanted.removeIf(settledHere));
+    byPage.values().removeIf(List::isEmpty);
+    Concurrently.forEach(
+        byPage.entrySet(),
+        cache.reads,
+        page -> {
+          Set<CallKey> wanted = new HashSet<>(page.getValue());
+          if (!fetchPage(open, page.getKey(), wanted, found)) {
+            warnOfDamage();
+            wanted.forEach(key -> lost.accept(key, directory.newestMillis));
+          }
+        });
+  }
+
+  /** Brings the shards' index to this node's disk, so that a miss reads nothing. Blocks. */
+  void warm(BitSet shards) {
+    if (listed.name().shards().intersects(shards)) {
+      RunCopy open = open();
+      fetchBlocks(open, open.directory.pagesOf(shards).stream(), new Semaphore(WARMING_READS));
+    }
+  }
+
+  private RunCopy open() {
+    opening.lock();
+    try {
+      RunCopy open = copy;
+      if (open == null) {
+        open = new RunCopy(RunDirectory.read(store, listed.file()), cache.folder);
+        copy = open;
+        if (closed) {
+          open.close();
+        }
+      }
+      return open;
+    } finally {
+      opening.unlock();
+    }
+  }
+
+  private void fetchBlocks(RunCopy open, Stream<Page> pages, Semaphore slots) {
+    List<Integer> blocks =
+        pages.map(Page::block).distinct().filter(block -> !open.hasBlock(block)).toList();
+    Concurrently.forEach(blocks, slots, block -> fetchBlock(open, block));
+  }
+
+  /** Without its index block, every look-up in a page reads that page. */
+  private void fetchBlock(RunCopy open, int number) {
+    Lock lock = fetchingBlock.get(number);
+    lock.lock();
+    try {
+      if (!closed && !open.hasBlock(number)) {
+        IndexBlock block = open.directory.blocks.get(number);
+        byte[] record = fetch(block.offset(), block.bytes());
+        if (Records.is(Records.Kind.FINGERPRINTS, record)) {
+          open.keepBlock(number, record);
+        } else {
+          warnOfDamage();
+        }
+      }
+    } catch (IOException e) {
+      cache.diskFailed(e);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Removes the keys that it finds, and says whether the page was sound. */
+  private boolean fetchPage(RunCopy open, int number, Set<CallKey> wanted, Consumer<Entry> found) {
+    Page page = open.directory.pages.get(number);
+    boolean keep = cache.hasRoom();
+    fetchedAtNanos = System.nanoTime();
+    if (!keep && page.uniform() && wanted.size() == 1) {
+      int bytes = page.bytes() / page.count();
+      long offset = page.offset() + (long) bytes * open.likelySlot(page, wanted.iterator().next());
+      Entry.pick(fetch(offset, bytes), wanted, found);
+      if (wanted.isEmpty()) {
+        return true;
+      }
+    }
+    byte[] records = fetch(page.offset(), page.bytes());
+    boolean sound = Entry.pick(records, wanted, found);
+    if (sound && keep) {
+      try {
+        open.keepPage(number, records);
+        cache.kept(records.length);
+      } catch (IOException e) {
+        LOG.debug("could not keep answers on disk", e);
+      }
+    }
+    return sound;
+  }
+
+  private byte[] fetch(long offset, int length) {
+    byte[] bytes = Records.fetch(store, listed.file(), offset, length);
+    onFetch.run();
+    return bytes;
+  }
+
+  private void warnOfDamage() {
+    if (!warned.getAndSet(true)) {
+      LOG.warn(
+          "{} is damaged: the answers that are not will be used", store.uri(listed.file().key()));
+    }
+  }
+
+  Optional<RunCopy> copy() {
+    return Optional.ofNullable(copy);
+  }
+
+  /** When it last needed a page from the store. */
+  long fetchedAtNanos() {
+    return fetchedAtNanos;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    copy().ifPresent(RunCopy::close);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.calls.answers.SegmentListing.Listed;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.store.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/** Fills a namespace for benchmarks, with answers of one byte under keys that no text has. */
+public final class SyntheticAnswers {
+  private static final int IN_A_SEGMENT = 125_000;
+  private static final int WRITES_AT_ONCE = 4;
+
+  private final ObjectStore store;
+  private final long namespace;
+
+  /** The store must have answers in just one namespace. */
+  public SyntheticAnswers(ObjectStore store) {
+    this.store = store;
+    namespace = CacheNamespace.ofFile(store.list("answers/").getFirst().key());
+  }
+
+  /** Adds at least so many. If it compacts, it leaves the files that a single owner would. */
+  public void add(long count, boolean compacts) {
+    int round = CompactionPolicy.DEFAULT.leastSeries();
+    for (long left = Math.ceilDiv(count, IN_A_SEGMENT); left > 0; left -= round) {
+      Concurrently.forEach(
+          Collections.nCopies((int) Math.min(left, round), IN_A_SEGMENT),
+          WRITES_AT_ONCE,
+          this::addSegment);
+      if (compacts) {
+        compact();
+      }
+    }
+  }
+
+  private void addSegment(int count) {
+    long now = System.currentTimeMillis();
+    var stored = new Stored(now, now + Duration.ofDays(30).toMillis(), 1, new byte[1]);
+    var random = ThreadLocalRandom.current();
+    List<Entry> entries =
+        Stream.generate(
+                () ->
+                    new CallKey(
+                        random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong()))
+            .limit(count)
+            .map(key -> Entry.of(key, stored))
+            .toList();
+    store.put(
+        CacheNamespace.prefix(namespace) + Segment.Name.of(now, Segment.newSeries(), entries),
+        Segment.encode(entries));
+  }
+
+  private void compact() {
+    for (List<Listed> due = due(); !due.isEmpty(); due = due()) {
+      new RunMerge(store, namespace, due, System.currentTimeMillis(), () -> false).run(_ -> 0);
+    }
+  }
+
+  public boolean isCompacted() {
+    return due().isEmpty();
+  }
+
+  private List<Listed> due() {
+    List<Listed> files =
+        new ArrayList<>(SegmentListing.list(store, CacheNamespace.prefix(namespace)));
+    files.addAll(Runs.list(store, namespace));
+    return CompactionPolicy.DEFAULT.choose(files, Segment.allShards(), System.currentTimeMillis());
+  }
+}
