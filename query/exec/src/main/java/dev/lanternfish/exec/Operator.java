@@ -1,6 +1,7 @@
 package dev.lanternfish.exec;
 
 import io.trino.spi.Page;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,21 @@ public interface Operator extends AutoCloseable {
    */
   default long pace(long lackingRows) {
     return lackingRows;
+  }
+
+  /** The next row, if it has failed. The driver raises that once it is sure to be needed. */
+  default @Nullable FailedRow failedRow() {
+    return null;
+  }
+
+  /**
+   * Hears that the next input row has failed, and so can put out the groups that end before it. It
+   * is told only while it needs input, and perhaps again.
+   *
+   * @return the same row, in those of its own columns that stay in order
+   */
+  default FailedRow endGroupsBefore(FailedRow next) {
+    return next.only(List.of());
   }
 
   /** Called once, finished or not. Its reservations and spill files are freed for it afterwards. */

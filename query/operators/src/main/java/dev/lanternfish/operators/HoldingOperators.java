@@ -55,7 +55,7 @@ public final class HoldingOperators implements OperatorPlanner {
                       Pipeline.HOLDING_BYTES,
                       context -> {
                         Windowing stage = new Windowing(window, context);
-                        return new PacedOperator(stage, stage::inputFor);
+                        return new PacedOperator(stage, stage.keys(), stage::inputFor);
                       });
           case Window window ->
               then(

@@ -52,13 +52,15 @@ final class FirstInputs {
   }
 
   /**
-   * The coordinator's LIMITs in a write that calls models, which can be lost after all its calls.
+   * The coordinator's LIMITs in a statement that calls models, and can be lost after its calls. A
+   * query's last fragment needs no worker once it has its rows.
    */
   static Map<Limit, KeptRows> ofLimits(DistributedPlan plan) {
     Map<Limit, KeptRows> limits = new HashMap<>();
-    if (!plan.callSites().isEmpty()
-        && plan.fragments().stream().anyMatch(fragment -> fragment.has(TableWrite.class))) {
+    boolean writes = plan.fragments().stream().anyMatch(fragment -> fragment.has(TableWrite.class));
+    if (!plan.callSites().isEmpty()) {
       plan.fragments().stream()
+          .filter(fragment -> writes || fragment.id() != plan.root().id())
           .filter(fragment -> fragment.placement() == Fragment.Placement.COORDINATOR)
           .flatMap(fragment -> fragment.root().descendants())
           .forEach(

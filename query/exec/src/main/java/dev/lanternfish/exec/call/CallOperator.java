@@ -7,6 +7,7 @@ import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.memory.DiskBuffer;
@@ -223,6 +224,11 @@ final class CallOperator implements Operator {
     return Math.max(0, wantedRows() - (startedRows - droppedRows));
   }
 
+  @Override
+  public @Nullable FailedRow failedRow() {
+    return exit.failedRow();
+  }
+
   private long wantedRows() {
     return Math.min(node.limit(), demand.rows());
   }
@@ -311,6 +317,10 @@ final class CallOperator implements Operator {
               gate != null ? all : all.stream().filter(row -> row.failure == null).toList();
           if (!rows.isEmpty()) {
             judge(stop, route.rebuild(stop, rows), rows);
+          }
+          if (rows.size() < all.size() && node.pace() != Pace.NONE) {
+            List<WaitingRow> failed = all.stream().filter(row -> row.failure != null).toList();
+            exit.fail(route.rebuild(stop, failed), failed);
           }
         });
     return true;

@@ -1,11 +1,16 @@
 package dev.lanternfish.exec.call;
 
+import com.google.common.primitives.Ints;
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
 import io.trino.spi.Page;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Where rows that have done all their steps wait to leave the call operator. */
@@ -14,6 +19,14 @@ sealed interface Exit {
   default void enter(WaitingRow row) {}
 
   void keep(Page wide, List<WaitingRow> rows);
+
+  /** Notes rows that have failed, and are not needed yet. */
+  default void fail(Page wide, List<WaitingRow> rows) {}
+
+  /** As {@link dev.lanternfish.exec.Operator#failedRow}. */
+  default @Nullable FailedRow failedRow() {
+    return null;
+  }
 
   /** The next rows that may leave, no more than so many. */
   @Nullable Page take(long maxRows);
@@ -64,10 +77,29 @@ sealed interface Exit {
 
     private final ArrayDeque<WaitingRow> rows = new ArrayDeque<>();
     private final RowCodec codec;
+    private final int[] outputs;
+    private final boolean paced;
+    private final Map<WaitingRow, Page> failed = new HashMap<>();
     private long keptBytes;
 
     InOrder(ModelCall node) {
       codec = new RowCodec(node.wideTypes(), node.outputs());
+      outputs = Ints.toArray(node.outputs());
+      paced = node.pace() != Pace.NONE;
+    }
+
+    @Override
+    public void fail(Page wide, List<WaitingRow> failures) {
+      for (int position = 0; position < failures.size(); position++) {
+        failed.put(failures.get(position), wide.getColumns(outputs).getRegion(position, 1));
+      }
+    }
+
+    @Override
+    public @Nullable FailedRow failedRow() {
+      return paced && rows.peek() instanceof WaitingRow row && row.failure != null
+          ? FailedRow.of(row.failure, failed.getOrDefault(row, new Page(1)))
+          : null;
     }
 
     @Override
@@ -92,7 +124,7 @@ sealed interface Exit {
           && keptBytes > floor
           && !rows.isEmpty()) {
         WaitingRow row = rows.element();
-        if (row.failure != null && leaving.isEmpty()) {
+        if (row.failure != null && leaving.isEmpty() && !paced) {
           throw row.failure;
         }
         if (row.failure != null || row.fate == WaitingRow.Fate.UNDECIDED) {

@@ -4,6 +4,7 @@ import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.TaskContext;
@@ -188,12 +189,31 @@ final class Driver {
     long lackingRows = Long.MAX_VALUE;
     for (int i = links.size() - 1; i >= 0; i--) {
       Link link = links.get(i);
+      if (lackingRows > 0
+          && link.rest == null
+          && link.operator.failedRow() instanceof FailedRow failed) {
+        endGroupsOrFail(i, failed);
+        return true;
+      }
       lackingRows = link.operator.pace(link.rest == null ? lackingRows : 0);
       boolean hasRoom = link.operator.needsInput();
       gotRoom |= hasRoom && link.wasFull && i > 0;
       lackingRows = hasRoom ? lackingRows : 0;
     }
     return gotRoom;
+  }
+
+  /** A failed row is needed only if the rows that are held back for it turn out to be too few. */
+  private void endGroupsOrFail(int source, FailedRow failed) {
+    FailedRow next = failed;
+    for (int i = source + 1; i < links.size() && !next.columns().isEmpty(); i++) {
+      Operator operator = links.get(i).operator;
+      next = operator.endGroupsBefore(next);
+      if (!operator.needsInput()) {
+        return;
+      }
+    }
+    throw failed.cause();
   }
 
   /** A wait that has ended since the last look earns another turn, so no wake-up is lost. */

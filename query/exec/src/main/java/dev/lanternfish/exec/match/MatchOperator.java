@@ -2,6 +2,7 @@ package dev.lanternfish.exec.match;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.FirstMatch;
 import dev.lanternfish.plan.GroupGate;
@@ -22,6 +23,11 @@ final class MatchOperator extends GateSteering {
   @Override
   boolean hasOutput() {
     return groups.hasResult();
+  }
+
+  @Override
+  public @Nullable FailedRow failedRow() {
+    return groups.failedRow(group -> new Page(1, keys.decode(List.of(group.keys))));
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.FirstMatch;
 import dev.lanternfish.plan.FirstRows;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,10 @@ final class OpenGroups {
   private long failedGroup = Long.MAX_VALUE;
 
   private @Nullable SqlException failure;
+
+  /** Any row of that group, once one has been answered. */
+  private Page rowOfFailedGroup = new Page(1);
+
   private boolean paced;
   private long openedGroups;
   private long takenGroups;
@@ -109,6 +115,7 @@ final class OpenGroups {
     if (group >= takenGroups && group < failedGroup) {
       failedGroup = group;
       failure = cause;
+      rowOfFailedGroup = new Page(1);
     }
   }
 
@@ -117,14 +124,16 @@ final class OpenGroups {
     return failure != null;
   }
 
-  private boolean isFailureDue() {
-    return takenGroups == failedGroup && takenGroups < wantedGroups;
+  /** What stands for the next group to leave, if that has failed. */
+  @Nullable FailedRow failedRow(Function<Group, Page> row) {
+    return failure != null && takenGroups == failedGroup
+        ? FailedRow.of(failure, row.apply(leaving.element()))
+        : null;
   }
 
-  private void raiseIfDue() {
-    if (isFailureDue()) {
-      throw requireNonNull(failure);
-    }
+  /** The same where rows are kept. */
+  @Nullable FailedRow failedRow() {
+    return failedRow(_ -> rowOfFailedGroup);
   }
 
   boolean canOpen() {
@@ -186,6 +195,9 @@ final class OpenGroups {
   void answerAndKeep(Page page, RowCodec codec) {
     for (int row = 0; row < page.getPositionCount(); row++) {
       Group group = answer(page, row);
+      if (group.number == failedGroup) {
+        rowOfFailedGroup = page.getSingleValuePage(row);
+      }
       if (Boolean.TRUE.equals(test(page, row))) {
         group.passed.add(codec.encode(page, row));
         bytes += ROW_BYTES + group.passed.getLast().length;
@@ -229,18 +241,13 @@ final class OpenGroups {
   }
 
   boolean hasResult() {
-    return isFailureDue() || hasSoundResult();
-  }
-
-  private boolean hasSoundResult() {
     return takenGroups < failedGroup && !leaving.isEmpty() && leaving.element().isDecided();
   }
 
   /** The next results, until they have about so many bytes. */
   List<Group> take(long maxBytes) {
-    raiseIfDue();
     List<Group> taken = new ArrayList<>();
-    for (long floor = bytes - maxBytes; bytes > floor && hasSoundResult(); ) {
+    for (long floor = bytes - maxBytes; bytes > floor && hasResult(); ) {
       taken.add(leaving.remove());
       forget(taken.getLast());
     }
@@ -248,10 +255,6 @@ final class OpenGroups {
   }
 
   boolean hasRowsToTake() {
-    return isFailureDue() || hasSoundRows();
-  }
-
-  private boolean hasSoundRows() {
     return takenGroups < failedGroup
         && !leaving.isEmpty()
         && (leaving.element().isComplete() || !leaving.element().passed.isEmpty());
@@ -259,9 +262,8 @@ final class OpenGroups {
 
   /** The next rows that have passed, group by group, until they have about so many bytes. */
   List<byte[]> takeRows(long maxBytes) {
-    raiseIfDue();
     List<byte[]> taken = new ArrayList<>();
-    for (long floor = bytes - maxBytes; bytes > floor && hasSoundRows(); ) {
+    for (long floor = bytes - maxBytes; bytes > floor && hasRowsToTake(); ) {
       if (leaving.element().passed.isEmpty()) {
         forget(leaving.remove());
       } else {

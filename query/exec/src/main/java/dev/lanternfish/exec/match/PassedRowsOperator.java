@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.match;
 
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.FirstRows;
 import io.trino.spi.Page;
@@ -18,6 +19,11 @@ final class PassedRowsOperator extends GateSteering {
   @Override
   boolean hasOutput() {
     return groups.hasRowsToTake();
+  }
+
+  @Override
+  public @Nullable FailedRow failedRow() {
+    return groups.failedRow();
   }
 
   @Override

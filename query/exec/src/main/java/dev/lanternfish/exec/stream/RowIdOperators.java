@@ -30,7 +30,9 @@ public final class RowIdOperators implements OperatorPlanner {
   public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
     return node instanceof RowIds ids
         ? Optional.of(
-            planner.plan(ids.input()).then(_ -> StreamingOperator.mapping(this::numbered)))
+            planner
+                .plan(ids.input())
+                .then(_ -> StreamingOperator.mapping(this::numbered).passingOn(row -> row)))
         : Optional.empty();
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.stream;
 
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.Operator;
 import io.trino.spi.Page;
 import java.util.Collections;
@@ -12,11 +13,28 @@ import org.jspecify.annotations.Nullable;
 /** Turns each page into any number of pages, which are made only as they are wanted. */
 public final class StreamingOperator implements Operator {
   private final Function<Page, Iterator<Page>> expand;
+  private final UnaryOperator<FailedRow> passOn;
   private Iterator<Page> output = Collections.emptyIterator();
   private boolean finishing;
 
   public StreamingOperator(Function<Page, Iterator<Page>> expand) {
+    this(expand, failed -> failed.only(List.of()));
+  }
+
+  private StreamingOperator(
+      Function<Page, Iterator<Page>> expand, UnaryOperator<FailedRow> passOn) {
     this.expand = expand;
+    this.passOn = passOn;
+  }
+
+  /** The same, knowing where its input's columns go. */
+  StreamingOperator passingOn(UnaryOperator<FailedRow> columns) {
+    return new StreamingOperator(expand, columns);
+  }
+
+  @Override
+  public FailedRow endGroupsBefore(FailedRow next) {
+    return passOn.apply(next);
   }
 
   public static StreamingOperator mapping(UnaryOperator<Page> map) {

@@ -64,9 +64,11 @@ public final class StreamingOperators implements OperatorPlanner {
 
   private static Operator transforming(Transform transform, StatementContext statement) {
     PageProcessor processor = transform.compile(statement);
-    return transform.mayInflate()
-        ? new StreamingOperator(new SlicedPages(processor))
-        : StreamingOperator.mapping(processor::process);
+    StreamingOperator operator =
+        transform.mayInflate()
+            ? new StreamingOperator(new SlicedPages(processor))
+            : StreamingOperator.mapping(processor::process);
+    return operator.passingOn(transform::passOn);
   }
 
   private static Operator source(ValueRows values, StatementContext statement) {

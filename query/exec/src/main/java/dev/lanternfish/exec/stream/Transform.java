@@ -3,12 +3,16 @@ package dev.lanternfish.exec.stream;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.expr.PageProcessor;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Inflation;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
+import io.trino.spi.block.Block;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,17 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
     return projections.get(output) instanceof Expr.ColumnRef column
         && (filter == null || !reads(filter, column.index()))
         && projections.stream().filter(each -> reads(each, column.index())).count() == 1;
+  }
+
+  FailedRow passOn(FailedRow row) {
+    Map<Integer, Block> known = new HashMap<>();
+    for (int i = 0; i < projections.size(); i++) {
+      if (projections.get(i) instanceof Expr.ColumnRef column
+          && row.columns().get(column.index()) instanceof Block value) {
+        known.put(i, value);
+      }
+    }
+    return new FailedRow(row.cause(), known);
   }
 
   boolean reads(int column) {

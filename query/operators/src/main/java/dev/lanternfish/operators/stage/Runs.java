@@ -3,6 +3,7 @@ package dev.lanternfish.operators.stage;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.page.RowOrder;
 import io.trino.spi.Page;
@@ -10,13 +11,16 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each run of rows that tie on some keys to a stage of its own. So a sort or an aggregate
  * whose input is in order puts out rows before that input ends, and a LIMIT can stop it.
  */
-public final class Runs implements Stage {
+public final class Runs implements GroupedStage {
+  private final List<SqlType> types;
+  private final List<Integer> columns;
   private final RowOrder keys;
   private final Supplier<Stage> stages;
   private @Nullable Stage run;
@@ -26,19 +30,25 @@ public final class Runs implements Stage {
   private long allRows;
 
   public Runs(List<SqlType> types, List<Integer> keys, Supplier<Stage> stages) {
+    this.types = types;
+    this.columns = keys;
     this.keys = RowOrder.ofKeys(types, keys);
     this.stages = stages;
   }
 
   /** For a stage that puts out each of its rows. Only a later row shows that a run has ended. */
   public Operator ofRows() {
-    return new PacedOperator(this, lacking -> PacedOperator.inputFor(lacking, runRows, runPages));
+    return new PacedOperator(
+        this, columns, lacking -> PacedOperator.inputFor(lacking, runRows, runPages));
   }
 
   /** For a stage that puts out one row. */
   public Operator ofGroups() {
     Search search = new Search();
-    return new PacedOperator(this, lacking -> search.nextRows(lacking, allRows));
+    return new PacedOperator(
+        this,
+        IntStream.range(0, columns.size()).boxed().toList(),
+        lacking -> search.nextRows(lacking, allRows));
   }
 
   @Override
@@ -75,6 +85,18 @@ public final class Runs implements Stage {
 
   @Override
   public Iterator<Page> finish() {
-    return run == null ? Pages.none() : run.finish();
+    Stage last = run;
+    run = null;
+    return last == null ? Pages.none() : last.finish();
+  }
+
+  @Override
+  public List<Integer> keys() {
+    return columns;
+  }
+
+  @Override
+  public boolean waitsFor(FailedRow next) {
+    return run != null && next.differsFrom(firstRow, types, columns);
   }
 }

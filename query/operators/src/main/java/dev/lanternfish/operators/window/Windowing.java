@@ -4,16 +4,17 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.RowSizes;
 import dev.lanternfish.operators.sort.Sorter;
+import dev.lanternfish.operators.stage.GroupedStage;
 import dev.lanternfish.operators.stage.PacedOperator;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
 import dev.lanternfish.operators.stage.Search;
 import dev.lanternfish.operators.stage.Spilling;
-import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.plan.SortKey;
 import dev.lanternfish.plan.Window;
 import io.trino.spi.Page;
@@ -27,9 +28,11 @@ import org.jspecify.annotations.Nullable;
  * Sorts rows by partition and order, and computes the functions for each row once the rows that
  * they need have arrived.
  */
-public final class Windowing implements Stage {
+public final class Windowing implements GroupedStage {
   private static final long CHUNK_BYTES = 256 << 10;
 
+  private final List<SqlType> types;
+  private final List<Integer> partitionBy;
   private final List<SqlType> resultTypes;
   private final @Nullable Sorter sorter;
   private final RowBuffer arriving;
@@ -41,10 +44,12 @@ public final class Windowing implements Stage {
   private final Search search = new Search();
   private long next;
   private long pagesSinceOutput;
+  private Page lastRow = Pages.PAUSE;
 
   public Windowing(Window node, OperatorContext context) {
     resultTypes = node.functions().stream().map(Window.Function::type).toList();
-    List<SqlType> types = node.input().types();
+    types = node.input().types();
+    partitionBy = node.partitionBy();
     List<SortKey> partitionKeys =
         node.partitionBy().stream().map(column -> new SortKey(column, false, false)).toList();
     List<SortKey> keys = Stream.concat(partitionKeys.stream(), node.orderBy().stream()).toList();
@@ -67,9 +72,20 @@ public final class Windowing implements Stage {
   public Iterator<Page> add(Page page) {
     if (paced) {
       pagesSinceOutput++;
+      lastRow = page.getSingleValuePage(page.getPositionCount() - 1);
       return Pages.then(addSorted(page), this::endChunk);
     }
     return sorter == null ? addSorted(page) : sorter.add(page);
+  }
+
+  @Override
+  public List<Integer> keys() {
+    return partitionBy;
+  }
+
+  @Override
+  public boolean waitsFor(FailedRow failed) {
+    return next < rows.size() && failed.differsFrom(lastRow, types, partitionBy);
   }
 
   /** How many more input rows it asks for, if a LIMIT lacks so many. */

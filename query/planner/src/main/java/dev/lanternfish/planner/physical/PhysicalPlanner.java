@@ -68,7 +68,6 @@ public final class PhysicalPlanner {
   private final Map<List<Object>, Supplier<Flow>> shared = new HashMap<>();
   private final Set<Rel.Calls> dealtToPieces = Sets.newIdentityHashSet();
   private boolean makesCalls;
-  private boolean writes;
 
   /** That of the recursion whose step is being planned. */
   private @Nullable Rounds rounds;
@@ -94,7 +93,6 @@ public final class PhysicalPlanner {
   public List<Fragment> plan(
       Rel rel, List<Variable> outputs, @Nullable WriteTarget target, boolean readInPart) {
     makesCalls = SharedQueries.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance);
-    writes = target != null;
     Flow result =
         flows.project(
             plan(rel, Set.copyOf(outputs), readInPart),
@@ -259,12 +257,12 @@ public final class PhysicalPlanner {
   }
 
   /**
-   * A write that calls models chooses its rows on the coordinator, which keeps them for a replay.
+   * A statement that calls models chooses its rows on the coordinator, which keeps them for a
+   * replay.
    */
   private Flow limit(Flow input, Rel.Limit limit) {
     boolean kept =
-        writes
-            && makesCalls
+        makesCalls
             && !callInputs.job()
             && rounds == null
             && limit.count() <= MOST_KEPT_ROWS

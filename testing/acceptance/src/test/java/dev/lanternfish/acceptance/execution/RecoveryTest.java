@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -186,7 +185,6 @@ class RecoveryTest {
   }
 
   @Test
-  @KnownBug(value = "Z473", intermittent = true)
   void aReplayDoesNotChooseOtherRowsForAQuery() throws Exception {
     int limit = ROWS / 2;
     sql.run("SET model_hedging = 'off'");

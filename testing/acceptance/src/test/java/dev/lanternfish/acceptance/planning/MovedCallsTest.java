@@ -370,6 +370,41 @@ class MovedCallsTest {
     assertThat(calls()).isLessThanOrEqualTo(2 * LIMIT_BOUND);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM notes WHERE ai_filter(body, 'Is it?') LIMIT n) m LIMIT 20",
+        "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) LIMIT n) m"
+      })
+  @KnownBug("K9")
+  void aCountOfEachRowStopsCallsInAnySubquery(String query) throws Exception {
+    aLimitStopsCallsThroughGroupsAndSets(query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM many WHERE id IN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) ORDER BY body LIMIT 10",
+        "SELECT m.id, n.id FROM many m LEFT JOIN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) n USING (id) ORDER BY 1, 2 LIMIT 10"
+      })
+  @KnownBug("M8")
+  void aLimitStopsRandomAnswersThatAJoinHolds(String query) throws Exception {
+    aLimitStopsCallsThroughGroupsAndSets(query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) ORDER BY id OFFSET 3) s ORDER BY id DESC LIMIT 10",
+        "SELECT id FROM (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) UNION ALL SELECT 0) u JOIN notes USING (id) ORDER BY id LIMIT 10",
+        "SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) EXCEPT SELECT 0 LIMIT 10",
+        "SELECT id FROM (SELECT id FROM notes WHERE ai_filter(body, 'Is it?')) a FULL JOIN (SELECT id FROM notes WHERE ai_filter(body, 'Or?')) b USING (id) ORDER BY id LIMIT 10"
+      })
+  @KnownBug("Z410")
+  void aLimitStopsCallsWhereNoCountOfRowsIsSureToBeEnough(String query) throws Exception {
+    aLimitStopsCallsThroughGroupsAndSets(query);
+  }
+
   @Test
   void groupsAreSortedThoughTheKeyOfARejectedRowFails() throws Exception {
     CLUSTER.gateway().configure(Map.of("true_percent", 0));
@@ -456,8 +491,38 @@ class MovedCallsTest {
         .containsExactly("1", "2", "3", "4");
   }
 
+  /**
+   * Each gives one row for a ticket. The second argument is a note of the fifth that is refused.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT t.id, n.id FROM tickets t, LATERAL (SELECT id FROM notes n WHERE ticket = t.id AND %s ORDER BY id LIMIT 1) n ORDER BY 1, 2 | min
+          SELECT * FROM (SELECT id, (SELECT sum(id) FROM notes n WHERE ticket = t.id AND %s) AS total FROM tickets t) s WHERE total > 0 ORDER BY 1 | min
+          SELECT * FROM (SELECT id, (SELECT sum(id) FROM notes n WHERE ticket = t.id AND %s) AS total FROM tickets t) s WHERE total > 0 ORDER BY 1 | max
+          SELECT t.id, count(n.id) FROM tickets t LEFT JOIN notes n ON ticket = t.id AND %s GROUP BY 1 ORDER BY 1, 2 | min
+          SELECT ticket, count(*) FROM notes n WHERE %s GROUP BY 1 ORDER BY 1 | min
+          SELECT ticket, count(*) FROM notes n WHERE %s GROUP BY 1 ORDER BY 1 | max
+          SELECT DISTINCT ticket, count(*) OVER (PARTITION BY ticket) FROM notes n WHERE %s ORDER BY 1 | min
+          SELECT ticket, count(*) FROM notes n WHERE EXISTS (SELECT FROM many m WHERE m.id = n.id AND %s = (m.id > 0)) GROUP BY 1 ORDER BY 1 | min
+          """)
+  void aFailedRowFailsALimitOnlyIfItsGroupIsWanted(String query, String note) throws Exception {
+    long refused = (long) sql.number("SELECT " + note + "(id) FROM notes WHERE ticket = 5");
+    String failing =
+        query.formatted(
+            "ai_filter(CASE WHEN n.id = %d THEN 'REFUSEDROW' ELSE '' END || n.body, 'Is it?')"
+                .formatted(refused));
+
+    assertThat(sql.rows(failing + " LIMIT 4"))
+        .hasSize(4)
+        .isEqualTo(sql.rows(query.formatted("true") + " LIMIT 4"));
+    assertThatThrownBy(() -> sql.rows(failing + " LIMIT 5"))
+        .hasFieldOrPropertyWithValue("SQLState", "38000");
+  }
+
   @Test
-  @KnownBug("Z364")
   void aFailedRowJustAfterTheLimitDoesNoHarmInALateralSubquery() throws Exception {
     assertThat(
             sql.rows(

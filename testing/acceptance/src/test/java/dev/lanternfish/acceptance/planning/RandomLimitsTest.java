@@ -89,23 +89,51 @@ class RandomLimitsTest {
       throws SQLException {
     List<List<String>> all =
         reference.rows(query.all().replace(LimitedQueries.WARM, "") + query.order());
-    int wanted = query.count() < 0 ? all.size() : Math.min(query.count(), all.size());
     CLUSTER.gateway().reset();
-
-    List<List<String>> rows = ours.rows(query.sql());
-
-    if (query.order().isEmpty()) {
-      softly.assertThat(rows).as("rows of %s", description).hasSize(wanted);
-      softly
-          .assertThat(Multisets.difference(HashMultiset.create(rows), HashMultiset.create(all)))
-          .as("rows of %s", description)
-          .isEmpty();
-    } else {
-      softly.assertThat(rows).as("rows of %s", description).isEqualTo(all.subList(0, wanted));
-    }
+    int wanted = checkRows(query, all, softly);
     softly
         .assertThat(CLUSTER.gateway().stats().rows)
         .as("calls of %s", description)
         .isLessThanOrEqualTo((long) CALLS_FOR_A_ROW * (wanted + SLACK));
+    if (query.count() % 3 == 0) {
+      // Rows without a partner may come last, where only a large LIMIT reaches.
+      checkRows(new Limited(query.all(), query.order(), all.size() + 1), all, softly);
+    }
+  }
+
+  /** Returns how many there should be. */
+  private static int checkRows(Limited query, List<List<String>> all, SoftAssertions softly)
+      throws SQLException {
+    int wanted = query.count() < 0 ? all.size() : Math.min(query.count(), all.size());
+    List<List<String>> rows = ours.rows(query.sql());
+    if (query.order().isEmpty()) {
+      softly.assertThat(rows).as("rows of %s", query.sql()).hasSize(wanted);
+      softly
+          .assertThat(Multisets.difference(HashMultiset.create(rows), HashMultiset.create(all)))
+          .as("rows of %s", query.sql())
+          .isEmpty();
+    } else {
+      softly.assertThat(rows).as("rows of %s", query.sql()).isEqualTo(all.subList(0, wanted));
+    }
+    return wanted;
+  }
+
+  /** Each is a corner of a rewrite that saves calls. */
+  @ParameterizedTest
+  @MethodSource
+  void aLimitChangesNoRow(String query) throws SQLException {
+    List<List<String>> all =
+        reference.rows(query.replace(LimitedQueries.WARM, "") + " ORDER BY 1, 2");
+    SoftAssertions softly = new SoftAssertions();
+    for (int count : List.of(3, 1000)) {
+      checkRows(new Limited(query, "", count), all, softly);
+      checkRows(new Limited(query, " ORDER BY 1, 2", count), all, softly);
+    }
+    checkRows(new Limited(query, "", -1), all, softly);
+    softly.assertAll();
+  }
+
+  static Stream<String> aLimitChangesNoRow() throws Exception {
+    return Scripts.read("limited-corners.sql").lines().filter(line -> !line.startsWith("--"));
   }
 }
