@@ -1,7 +1,7 @@
 # K9. LIMIT shapes that ask about every row
 Status: open
 Found by: an independent tester (a model), while reproducing what the journal and the manual admitted
-Test: `MovedCallsTest.aCountThatASubqueryLooksUpForEachRowStopsCalls`, `MovedCallsTest.aCountMadeOfManyOuterValuesStopsCalls`; the fixed part: `MovedCallsTest.aLimitStopsCallsThroughGroupsAndSets`, `MovedCallsTest.aLimitWhoseCountIsASubqueryStopsCalls`, `MovedCallsTest.aLimitWhoseCountIsAColumnStopsCalls`, `RandomCallsTest` (limits and sets)
+Test: `MovedCallsTest.aCountOfEachRowStopsCallsInAnySubquery`; the fixed part: `MovedCallsTest.aCountThatASubqueryLooksUpForEachRowStopsCalls`, `MovedCallsTest.aCountMadeOfManyOuterValuesStopsCalls`, `MovedCallsTest.aLimitStopsCallsThroughGroupsAndSets`, `MovedCallsTest.aLimitWhoseCountIsASubqueryStopsCalls`, `MovedCallsTest.aLimitWhoseCountIsAColumnStopsCalls`, `RandomCallsTest` (limits and sets)
 
 **How it showed.** `LIMIT 10` cost all 10,000 calls when its count was a subquery, or when it stood over `EXCEPT`, `INTERSECT` or groups by an
 expression. `ROLLUP` and full joins cost thousands.
@@ -21,9 +21,10 @@ at all through the other shapes.
 A count made of outer columns, as in `LATERAL (... LIMIT c.n)`, had made 6,000 calls for 10 rows. A gate now reads each group's count from a column. That also serves `row_number() <= n` where `n` is a key of the partition.
 In 365 generated queries whose plans changed, the rows stayed and the calls halved. One made more, 95 for 63, since a new estimate put a plain join after the subquery.
 
-**Cost.** Under a LIMIT or a fetch size, groups by an expression that turn out to be few are sorted and asked about in one task, for no saving. A subquery that takes only its count from outside is sorted once for each distinct value of the outer columns in that count.
+**Cost.** Under a LIMIT or a fetch size, groups by an expression that turn out to be few are sorted and asked about in one task, for no saving.
 
-**What failed.** That sort had no bound, and this entry wrongly said that it ran once for each distinct count. With 5,000 outer values, a query of 0.9 s timed out ([Z481](Z481-limit-of-many-outer-values-sorts-for-each.md)).
-It is now chosen only for at most 16 expected values, or a million rows in all.
+**What failed.** A subquery that takes only its count from outside was sorted for each outer value. That had no bound, and this entry wrongly said that it ran once for each distinct count. With 5,000 outer values, a query of 0.9 s timed out ([Z481](Z481-limit-of-many-outer-values-sorts-for-each.md)).
+Such a subquery now runs once, up to the largest count, and a count that is looked up is computed before the numbering. See [held calls](../held-calls.md).
 
-**Open.** A count that a subquery looks up for each outer row, which is known only above the numbering. A count made of outer columns past both of those bounds, if the subquery uses the outer row nowhere else. Under an outer LIMIT, only that one stops the calls.
+**Open.** A count for each outer row stops only model predicates that stand in the subquery's own `WHERE`, and none inside an `EXISTS` or a group there. Under an outer LIMIT or a fetch size, only that one stops the calls.
+If the subquery uses the outer row nowhere else, a count stops nothing if it takes values from two outer levels, or could differ on a second run.

@@ -1,7 +1,7 @@
 # M8. More LIMITs that stop nothing
 Status: open
 Found by: an independent tester (a model), on where calls are placed
-Test: `MovedCallsTest.aLimitStopsTheSamplesOfASubquery`; the fixed part: `MovedCallsTest.aLimitStopsCallsThroughAnotherLimit`, `RandomCallsTest` (limits and sets)
+Test: `MovedCallsTest.aLimitStopsRandomAnswersThatAJoinHolds`; the fixed part: `MovedCallsTest.aLimitStopsTheSamplesOfASubquery`, `MovedCallsTest.aLimitStopsCallsThroughAnotherLimit`, `RandomCallsTest` (limits and sets)
 
 **How it showed.** `LIMIT 10` over a subquery with `LIMIT 5000` made 5,000 calls. Over an `EXISTS` with a sample, it asked about the whole table.
 
@@ -11,4 +11,7 @@ Test: `MovedCallsTest.aLimitStopsTheSamplesOfASubquery`; the fixed part: `MovedC
 tells the calls below it the lesser of the two. It hands no order down, since a second sort below it could change which rows it keeps. The test had failed with 5,000 calls
 against a bound of 42, and now makes 10. A job of this shape replays from stored answers, where the inner LIMIT's pieces used to be kept.
 
-**Open.** The sample under `EXISTS` or `IN`. All the outer rows that meet an inner row must share its sample, so the call cannot move above the join until a sample can be keyed by its row.
+An `EXISTS` or `IN` on equalities now streams its subquery, with each key once, and holds the outer rows. See [held calls](../held-calls.md).
+
+**Open.** The same under an `ORDER BY` that does not start with the key, or with a model predicate on the outer rows too. Also `NOT EXISTS`, links that are no equalities, and the right side of a `LEFT JOIN`.
+All the outer rows that meet an inner row must share its random answer. So the call cannot move above the join until a statement keeps one outcome for a random answer that is keyed by its row.

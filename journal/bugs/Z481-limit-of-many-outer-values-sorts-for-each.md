@@ -8,6 +8,4 @@ The test's three cases failed with `canceling statement due to statement timeout
 
 **Cause.** The fix of [K9](K9-limits-that-ask-about-every-row.md) numbers the subquery's rows once for each distinct value of the outer columns, and consulted no estimate. That made 60 million rows to sort.
 
-**Fix.** `DomainJoin` does so only if it expects at most 16 such values, or at most a million rows in all. Otherwise the rows are numbered once, as they were before. The two bounds are judgements, and were not tuned.
-
-**Cost.** Past both bounds the count stops no calls, which is listed in K9 as open. An estimate that is far too low can still choose the slow plan.
+**Fix.** The rows are numbered once, up to the largest count of any outer row. A first fix chose between the two older plans by their estimates, and so stopped no calls for many outer values.

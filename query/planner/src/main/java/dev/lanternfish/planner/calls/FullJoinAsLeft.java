@@ -35,8 +35,8 @@ import java.util.stream.Stream;
 final class FullJoinAsLeft {
   private FullJoinAsLeft() {}
 
-  /** Empty if the join has no key to hash. */
-  static Optional<Rel> apply(Rel.Join join) {
+  /** The join's rows with these values computed. Empty if it has no key to hash. */
+  static Optional<Rel> apply(Rel.Join join, List<Assignment> values) {
     Set<Variable> left = Rels.variables(join.left());
     Set<Variable> right = Rels.variables(join.right());
     List<Equality> keys = new ArrayList<>();
@@ -76,11 +76,27 @@ final class FullJoinAsLeft {
             new Rel.Join(JoinKind.LEFT, rows.rel, partners.rel, Logic.and(conditions)),
             Logic.or(List.of(rows.mark, Logic.isNull(partners.mark))));
     left.forEach(column -> inPair.put(column, rows.column(column)));
-    return Optional.of(
+    Rel joined =
         Rels.compute(
             kept,
             Rels.variables(join).stream()
                 .map(column -> new Assignment(column, Terms.substitute(column, inPair)))
+                .toList());
+    // A key that is merged from both sides is known before the join, so rows can be sorted by it.
+    Map<Term, Term> merged = new HashMap<>();
+    for (int i = 0; i < keys.size(); i++) {
+      if (keys.get(i) instanceof Equality(Variable first, Variable second, _)) {
+        merged.put(Logic.coalesce(first, second), rows.keys.get(i));
+      }
+    }
+    return Optional.of(
+        Rels.compute(
+            joined,
+            values.stream()
+                .map(
+                    one ->
+                        new Assignment(
+                            one.variable(), merged.getOrDefault(one.value(), one.value())))
                 .toList()));
   }
 

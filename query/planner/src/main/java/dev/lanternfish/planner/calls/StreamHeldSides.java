@@ -25,29 +25,32 @@ import java.util.stream.Stream;
  */
 public record StreamHeldSides(Estimator estimator) {
   public Rel apply(Rel rel, Demand demand) {
-    Rel node =
-        demand.isPaced() && rel instanceof Rel.Join join ? streamed(join, demand).orElse(rel) : rel;
+    Rel node = demand.isPaced() ? streamed(rel, demand).orElse(rel) : rel;
     return Rels.mapInputs(node, input -> apply(input, demand.on(node, input, estimator)));
   }
 
-  private Optional<Rel> streamed(Rel.Join join, Demand demand) {
-    if (Terms.hasCalls(join.condition())
+  private Optional<Rel> streamed(Rel rel, Demand demand) {
+    Rel.Compute values = rel instanceof Rel.Compute own ? own : new Rel.Compute(rel, List.of());
+    if (!(values.input() instanceof Rel.Join join)
+        || Terms.hasCalls(join.condition())
         || Terms.isAnchored(join.condition())
         || Terms.needsItsGuard(join.condition())
         || Terms.uses(join.condition(), Rels.answers(join))) {
       return Optional.empty();
     }
     return switch (join.kind()) {
-      case FULL -> full(join, demand);
-      case SEMI -> semi(join, demand);
+      case FULL -> full(values, join, demand);
+      case SEMI -> rel == join ? semi(join, demand) : Optional.empty();
       default -> Optional.empty();
     };
   }
 
-  private Optional<Rel> full(Rel.Join join, Demand demand) {
+  /** The values above the join may include the merged key of USING. */
+  private Optional<Rel> full(Rel.Compute values, Rel.Join join, Demand demand) {
     List<Rel> asked = Rels.inputs(join).stream().filter(StreamHeldSides::hasPredicates).toList();
     if (asked.isEmpty()
-        || (asked.size() == 1 && demand.on(join, asked.getFirst(), estimator).isPaced())
+        || (asked.size() == 1
+            && demand.on(values, join, estimator).on(join, asked.getFirst(), estimator).isPaced())
         || !Rels.inputs(join).stream().allMatch(StreamHeldSides::callsCanWait)
         || !Sharing.canCopy(join)) {
       return Optional.empty();
@@ -63,9 +66,16 @@ public record StreamHeldSides(Estimator estimator) {
       return Optional.empty();
     }
     return Stream.of(join, Rels.rejoin(join, join.right(), join.left()))
-        .filter(turned -> demand.canPace(turned.left()))
-        .findFirst()
-        .flatMap(FullJoinAsLeft::apply);
+        .flatMap(turned -> FullJoinAsLeft.apply(turned, values.assignments()).stream())
+        .filter(rewritten -> canPaceLeftRows(rewritten, demand))
+        .findFirst();
+  }
+
+  private boolean canPaceLeftRows(Rel rel, Demand demand) {
+    Rel input = Rels.inputs(rel).getFirst();
+    return rel instanceof Rel.Join
+        ? demand.canPace(input)
+        : canPaceLeftRows(input, demand.on(rel, input, estimator));
   }
 
   /**

@@ -54,6 +54,10 @@ final class LimitedQueries {
         random.nextBoolean()
             ? "(%s) l %s (%s) r".formatted(left, kind, right)
             : "(%s) r %s (%s) l".formatted(right, kind.replace("LEFT", "RIGHT"), left);
+    if (random.nextInt(4) == 0) {
+      return new Limited(
+          "SELECT a, r.b FROM %s USING (a)".formatted(from), " ORDER BY a, b", count());
+    }
     String on = "l.a = r.a" + pick("", " AND r.b % 5 > 0", " AND (l.b + r.b) % 7 > 0");
     return new Limited(
         "SELECT l.a, r.b FROM %s ON %s".formatted(from, on), pick("", " ORDER BY a, b"), count());

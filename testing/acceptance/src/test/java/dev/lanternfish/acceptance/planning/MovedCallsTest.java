@@ -361,6 +361,7 @@ class MovedCallsTest {
         "SELECT id / 2, count(*) FROM many WHERE ai_filter(body, 'Is it?') GROUP BY 1 LIMIT 10",
         "SELECT count(*) OVER (PARTITION BY id / 2) FROM many WHERE ai_filter(body, 'Is it?') LIMIT 10",
         "SELECT id FROM many WHERE ai_filter(body, 'Is it?') GROUP BY ROLLUP (id) LIMIT 10",
+        "SELECT id FROM (SELECT id FROM notes WHERE ai_filter(body, 'Is it?')) a FULL JOIN (SELECT id FROM notes WHERE ai_filter(body, 'Or?')) b USING (id) ORDER BY id LIMIT 10",
         "SELECT id FROM teams FULL JOIN (SELECT id FROM many WHERE ai_filter(body, 'Is it?')) m USING (id) LIMIT 10",
         "SELECT id, count(*) FROM many WHERE ai_filter(body, 'Is it?') GROUP BY id UNION ALL SELECT id, 0 FROM teams ORDER BY 1 LIMIT 10"
       })
@@ -397,8 +398,7 @@ class MovedCallsTest {
       strings = {
         "SELECT id FROM (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) ORDER BY id OFFSET 3) s ORDER BY id DESC LIMIT 10",
         "SELECT id FROM (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) UNION ALL SELECT 0) u JOIN notes USING (id) ORDER BY id LIMIT 10",
-        "SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) EXCEPT SELECT 0 LIMIT 10",
-        "SELECT id FROM (SELECT id FROM notes WHERE ai_filter(body, 'Is it?')) a FULL JOIN (SELECT id FROM notes WHERE ai_filter(body, 'Or?')) b USING (id) ORDER BY id LIMIT 10"
+        "SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) EXCEPT SELECT 0 LIMIT 10"
       })
   @KnownBug("Z410")
   void aLimitStopsCallsWhereNoCountOfRowsIsSureToBeEnough(String query) throws Exception {
