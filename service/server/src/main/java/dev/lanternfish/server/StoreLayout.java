@@ -32,6 +32,7 @@ public final class StoreLayout {
               .toList(),
           StoreLayout::isOurs,
           StoreLayout::knownTo,
+          StoreLayout::namedBy,
           AnswerFiles::series,
           StoreLayout::verify,
           Upgrade.STEPS);
@@ -53,11 +54,15 @@ public final class StoreLayout {
         Erasures.namespacesInUse(new CatalogView(catalog))
             .map(namespace -> CacheNamespace.hex(namespace.id()))
             .collect(toSet());
-    Set<String> history = JobHistory.filesInUse(new CatalogView(catalog));
+    Set<String> history = namedBy(catalog);
     return key ->
         !isOurs(key)
             || history.contains(key)
             || Splitter.on('/').splitToStream(key).anyMatch(namespaces::contains);
+  }
+
+  private static Set<String> namedBy(CatalogSnapshot catalog) {
+    return JobHistory.filesInUse(new CatalogView(catalog));
   }
 
   private static void verify(ObjectStore store, ObjectStore.Listed file) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -94,8 +93,7 @@ public final class Retention {
    */
   public record Held(TableEntry table, long catalogVersion, @Nullable Instant asOf) {
     private Held relocated(Map<String, String> moved) {
-      String location = requireNonNull(moved.get(table.metadataLocation()));
-      return new Held(new TableEntry(table.name(), location), catalogVersion, asOf);
+      return new Held(table.relocated(moved), catalogVersion, asOf);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -9,6 +10,7 @@ import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.iceberg.FileNames;
 import java.net.URLEncoder;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,21 @@ public record TableEntry(
 
   TableEntry renamed(TableName other) {
     return new TableEntry(other, metadataLocation, mergedFrom, newSince, everMerged);
+  }
+
+  /**
+   * This version in a restored store. {@link #mergedFrom} is only compared, so it need not have
+   * been copied.
+   *
+   * @param moved the new metadata file of each version that was copied, by its old one
+   */
+  public TableEntry relocated(Map<String, String> moved) {
+    return new TableEntry(
+        name,
+        requireNonNull(moved.get(metadataLocation)),
+        mergedFrom == null ? null : moved.getOrDefault(mergedFrom, mergedFrom),
+        null,
+        everMerged);
   }
 
   /** This version, which only merged files of an earlier one. */

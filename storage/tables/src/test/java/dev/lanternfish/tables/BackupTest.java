@@ -17,6 +17,7 @@ import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.RacingCheck;
+import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
@@ -33,6 +34,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +45,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private static final BackupLayout LAYOUT =
@@ -50,6 +54,7 @@ class BackupTest {
           List.of("answers/"),
           key -> !key.endsWith(".csv"),
           _ -> _ -> true,
+          _ -> Set.of(),
           key -> key.replace("+", ""),
           (_, _) -> {},
           Migration.NONE);
@@ -179,6 +184,31 @@ class BackupTest {
     }
     original.commit(transaction -> transaction.drop(T));
     return version;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredJobCommitsThoughItsFilesWereMerged(boolean truncates) {
+    original.insert(List.of(row(1L), row(2L), row(3L)));
+    long version = original.catalog.snapshot().version();
+    try (Transaction trial = original.tables.begin()) {
+      trial.table(T);
+      original.catalog.bookmark(version, _ -> true);
+      original.catalog.commit(_ -> trial.pin("nightly"));
+    }
+    assertThat(AutomaticMerge.run(original.tables, T, true, _ -> true)).isTrue();
+
+    Warehouse restored = restore(store, "restored");
+
+    try (Transaction job = restored.tables.beginAt(version)) {
+      if (truncates) {
+        job.truncate(T);
+      } else {
+        job.replace(T, job.table(T).orElseThrow().files(), List.of());
+      }
+      job.commit();
+    }
+    assertThat(restored.read()).isEmpty();
   }
 
   @Test
@@ -346,6 +376,40 @@ class BackupTest {
 
     assertFails(() -> Backup.run(store, backup, LAYOUT), SqlState.DATA_CORRUPTED, key);
     assertThat(restore(backup, "restored").read()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamedFileThatTheStoreHasLostIsReportedAndStaysInTheBackup(boolean damaged) {
+    String key = "history/1";
+    var layout =
+        new BackupLayout(
+            List.of("history/"),
+            _ -> true,
+            _ -> _ -> true,
+            _ -> Set.of(key),
+            name -> name,
+            (place, file) -> Sealed.read(place.get(key).orElseThrow(), Map.class, file.key()),
+            Migration.NONE);
+    byte[] content = Sealed.write(Map.of("job", "nightly"));
+    store.put(key, content);
+    Backup.run(store, backup, layout);
+
+    if (damaged) {
+      store.put(key, new byte[] {1});
+    } else {
+      store.delete(key);
+    }
+
+    assertFails(
+        () -> Backup.run(store, backup, layout),
+        damaged ? SqlState.DATA_CORRUPTED : SqlState.UNDEFINED_FILE,
+        key);
+    assertThat(backup.get(key)).hasValue(content);
+    assertThat(Verification.of(store, layout).problems()).singleElement().asString().contains(key);
+    assertThat(Backup.run(store, at("empty"), layout).version())
+        .as("a file that cannot be put back stops no backup")
+        .isEqualTo(original.catalog.snapshot().version());
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoadRecordTest {
   private static final BackupLayout LAYOUT =
       new BackupLayout(
-          List.of(), _ -> true, _ -> _ -> true, key -> key, (_, _) -> {}, Migration.NONE);
+          List.of(),
+          _ -> true,
+          _ -> _ -> true,
+          _ -> Set.of(),
+          key -> key,
+          (_, _) -> {},
+          Migration.NONE);
 
   @TempDir Path drop;
   @TempDir Path stores;

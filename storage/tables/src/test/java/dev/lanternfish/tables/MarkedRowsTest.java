@@ -43,7 +43,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MarkedRowsTest {
   private static final BackupLayout LAYOUT =
       new BackupLayout(
-          List.of(), _ -> true, _ -> _ -> true, key -> key, (_, _) -> {}, Migration.NONE);
+          List.of(),
+          _ -> true,
+          _ -> _ -> true,
+          _ -> Set.of(),
+          key -> key,
+          (_, _) -> {},
+          Migration.NONE);
 
   private record Place(long id, String file, int position) {}
 

@@ -65,6 +65,8 @@ public final class Backup {
   private Outcome run(Instant taken, BackupLayout layout) {
     long number = Inventory.lastNumber(target) + 1;
     restorable().ifPresent(this::carryOn);
+    // A file that the store has lost can be put back only while the last backup has it.
+    source.checkNamedFiles(previous::containsKey, Source::fail);
     // Other programs may share the place, and only what is noted here is ever deleted.
     note(FileNames.ROOT, key -> FileNames.parse(key).isPresent());
     note(Inventory.FOLDER, Inventory.KEYS.asMatchPredicate());

@@ -4,6 +4,7 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Migration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -17,6 +18,7 @@ import java.util.function.UnaryOperator;
  * @param isOurs whether a key in those folders is named as Lanternfish names its files
  * @param knownTo whether a catalog can reach a key in those folders. A backup lists them after it
  *     has read the catalog, and nothing would erase the others from a restored store
+ * @param namedBy the keys in those folders that a catalog names. Their files never change
  * @param series gives a key and those of the files in its folder that may replace it one name
  * @param check reads a file of those folders, and throws if it is damaged
  * @param upgrade brings an older catalog to today's format
@@ -25,6 +27,7 @@ public record BackupLayout(
     List<String> folders,
     Predicate<String> isOurs,
     Function<CatalogSnapshot, Predicate<String>> knownTo,
+    Function<CatalogSnapshot, Set<String>> namedBy,
     UnaryOperator<String> series,
     BiConsumer<ObjectStore, ObjectStore.Listed> check,
     Migration upgrade) {}

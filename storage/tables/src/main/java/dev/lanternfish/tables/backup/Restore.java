@@ -98,11 +98,10 @@ public final class Restore {
   private static CatalogSnapshot relocated(CatalogSnapshot catalog, Map<String, String> moved) {
     Change change = Change.NONE;
     for (TableEntry table : TableEntry.all(catalog)) {
-      String location = moved.get(table.metadataLocation());
       change =
-          location == null
-              ? change.delete(TableEntry.key(table.name()))
-              : change.and(new TableEntry(table.name(), location).put());
+          moved.containsKey(table.metadataLocation())
+              ? change.and(table.relocated(moved).put())
+              : change.delete(TableEntry.key(table.name()));
     }
     return catalog.with(change);
   }

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.backup;
 
 import static java.util.function.Function.identity;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.ManifestFile;
@@ -208,6 +210,14 @@ final class Source {
 
   List<File> filesIn(String folder) {
     return otherFiles().stream().filter(file -> file.key().startsWith(folder)).toList();
+  }
+
+  /** Checks some of the other files that the catalog names. A listing would miss a lost one. */
+  void checkNamedFiles(Predicate<String> which, Consumer<SqlException> problems) {
+    for (String key : Sets.filter(layout.namedBy().apply(catalog), which::test)) {
+      attempt(
+          () -> layout.check().accept(store, store.require(key, () -> store.stat(key))), problems);
+    }
   }
 
   /** Whether a failure to read a file means only that the running cluster has replaced it. */

@@ -27,6 +27,7 @@ public record Verification(Totals sound, List<String> problems) {
         () -> {
           Source source = new Source(store, layout, problems);
           Source.attempt(() -> CatalogCopies.verifyHead(store, source.catalog()), problems);
+          source.checkNamedFiles(_ -> true, problems);
           List<Source.File> files =
               Stream.concat(source.tableFiles(problems).stream(), source.otherFiles().stream())
                   .toList();
