@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.answers;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.Resource;
@@ -150,7 +151,8 @@ public final class DiskAnswers implements AnswerDisk {
       return CompletableFuture.completedFuture(known);
     }
     return CompletableFuture.supplyAsync(
-            () -> runs.of(namespace).read(unread, known), Thread::startVirtualThread)
+            () -> Maps.filterValues(runs.of(namespace).read(unread, known), each -> !each.isLost()),
+            Thread::startVirtualThread)
         .completeOnTimeout(known, READ_FOR_A_PEER_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(_ -> known);
   }

@@ -29,6 +29,11 @@ public interface Lookup {
   /** Null if there is no answer. */
   void found(@Nullable Stored stored);
 
+  /** Damage has cost an answer that was no newer than the time. No older one may be used. */
+  default void lost(long newestMillis) {
+    found(null);
+  }
+
   /** The store did not say in time whether it has an answer. */
   default void unknown() {
     found(null);

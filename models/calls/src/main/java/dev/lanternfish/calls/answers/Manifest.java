@@ -82,6 +82,21 @@ record Manifest(List<String> files, List<Long> removed) {
     }
   }
 
+  /** An error that names the files which the namespace should have and lacks. Blocks. */
+  static Optional<SqlException> missingFiles(ObjectStore store, long namespace) {
+    try {
+      versions(store, CacheNamespace.runPrefix(namespace)).reversed().stream()
+          .limit(1)
+          .forEach(newest -> verify(store, newest, System.currentTimeMillis()));
+      return Optional.empty();
+    } catch (SqlException e) {
+      if (e.state() != SqlState.UNDEFINED_FILE) {
+        throw e;
+      }
+      return Optional.of(e);
+    }
+  }
+
   private Manifest with(List<String> added, List<String> gone, long nowMillis) {
     Set<Long> hashes = new LinkedHashSet<>(removed);
     gone.forEach(key -> hashes.add(ShardAssignment.hash(key)));

@@ -15,4 +15,13 @@ final class NewerOf extends ForwardingLookup {
   public void found(@Nullable Stored other) {
     lookup.found(own.orNewer(other));
   }
+
+  @Override
+  public void lost(long newestMillis) {
+    if (own.storedAtMillis() < newestMillis) {
+      lookup.lost(newestMillis);
+    } else {
+      lookup.found(own);
+    }
+  }
 }

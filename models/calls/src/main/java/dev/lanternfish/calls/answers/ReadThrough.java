@@ -131,7 +131,7 @@ final class ReadThrough {
       roundsWithoutProgress = 0;
       roundsWithoutOwnRead = 0;
       List<Lookup> later = waiting.remove(series);
-      lookups.forEach(lookup -> lookup.found(found.get(lookup.key())));
+      lookups.forEach(lookup -> tell(lookup, found.get(lookup.key())));
       if (later != null) {
         later.forEach(again);
       }
@@ -148,6 +148,14 @@ final class ReadThrough {
       lookups.forEach(lookup -> add(series, lookup));
     }
     start();
+  }
+
+  private static void tell(Lookup lookup, @Nullable Stored stored) {
+    if (stored != null && stored.isLost()) {
+      lookup.lost(stored.storedAtMillis());
+    } else {
+      lookup.found(stored);
+    }
   }
 
   private void endRound() {
@@ -203,7 +211,7 @@ final class ReadThrough {
                   .forEach(
                       all -> all.removeIf(each -> keys.contains(each.key()) && done.add(each)));
               waiting.values().removeIf(List::isEmpty);
-              done.forEach(lookup -> lookup.found(found.get(lookup.key())));
+              done.forEach(lookup -> tell(lookup, found.get(lookup.key())));
               relay(series);
             },
             loop);

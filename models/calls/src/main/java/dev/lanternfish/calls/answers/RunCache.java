@@ -35,6 +35,11 @@ final class RunCache implements AutoCloseable {
     return namespaces.computeIfAbsent(namespace, _ -> new Runs(store, namespace, this));
   }
 
+  /** Blocks. */
+  void lookForMissingFiles() {
+    namespaces.values().forEach(Runs::lookForMissingFiles);
+  }
+
   /** For more pages. Index blocks are always kept. */
   boolean hasRoom() {
     return room.get() > 0;

@@ -9,8 +9,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +32,8 @@ final class Runs implements AutoCloseable {
   private final Object listing = new Object();
   private final AtomicLong fetches = new AtomicLong();
   private volatile List<RunReader> runs = List.of();
+  private final AtomicBoolean changed = new AtomicBoolean();
+  private volatile boolean lacksFiles;
   private boolean closed;
 
   Runs(ObjectStore store, long namespace, RunCache cache) {
@@ -61,10 +65,34 @@ final class Runs implements AutoCloseable {
     }
   }
 
+  /**
+   * Checks a changed listing against the manifest. While a file is missing, it also lists again, to
+   * see that file restored. Blocks.
+   */
+  void lookForMissingFiles() {
+    if (!changed.getAndSet(false) && !lacksFiles) {
+      return;
+    }
+    try {
+      Optional<SqlException> missing = Manifest.missingFiles(store, namespace);
+      refresh();
+      if (!lacksFiles) {
+        missing.ifPresent(error -> LOG.warn("answers are missing: {}", error.getMessage()));
+      }
+      lacksFiles = missing.isPresent();
+    } catch (RuntimeException e) {
+      changed.set(true);
+      LOG.debug("missing answers will be looked for again", e);
+    }
+  }
+
   /** A file that was restored under its name counts as another. */
   private synchronized void install(List<Listed> listed) {
     Map<Listed, RunReader> old = new HashMap<>();
     runs.forEach(run -> old.put(run.listed, run));
+    if (!old.keySet().equals(Set.copyOf(listed))) {
+      changed.set(true);
+    }
     // Smaller runs are mostly newer, and a hit in one spares the search of those that are older.
     runs =
         listed.stream()
@@ -107,7 +135,7 @@ final class Runs implements AutoCloseable {
 
   /**
    * For each key, the newest of what is known and what the runs have. If damage may have cost the
-   * newest, the key has no answer. Blocks, and fails if it cannot tell.
+   * newest, the key gets {@link Stored#lost}. Blocks, and fails if it cannot tell.
    */
   Map<CallKey, Stored> read(Set<CallKey> keys, Map<CallKey, Stored> known) {
     while (true) {
@@ -143,11 +171,7 @@ final class Runs implements AutoCloseable {
           }
         });
     lost.forEach(
-        (key, newestMillis) -> {
-          if (Stored.timeOf(found.get(key)) < newestMillis) {
-            found.remove(key);
-          }
-        });
+        (key, newestMillis) -> found.merge(key, Stored.lost(newestMillis), Stored::orNewer));
     return found;
   }
 

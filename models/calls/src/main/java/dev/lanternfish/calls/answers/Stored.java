@@ -15,6 +15,15 @@ public record Stored(
     this(storedAtMillis, expiresAtMillis, writer, value, false);
   }
 
+  /** Stands for an answer that damage has cost, and that was no newer than the time. */
+  static Stored lost(long newestMillis) {
+    return new Stored(newestMillis, Long.MIN_VALUE, 0, new byte[0]);
+  }
+
+  boolean isLost() {
+    return expiresAtMillis == Long.MIN_VALUE;
+  }
+
   Stored orNewer(@Nullable Stored other) {
     return other != null && other.storedAtMillis > storedAtMillis ? other : this;
   }

@@ -67,6 +67,7 @@ final class Upkeep implements AutoCloseable {
     every(Duration.ZERO, UPLOADS, () -> local.keepUnderCap(runs));
     every(CHECKS, CHECKS, this::enterFinished);
     every(CHECKS, CHECKS, compactor::compact);
+    every(CHECKS, CHECKS, runs::lookForMissingFiles);
     every(LONGEST_SERIES, LONGEST_SERIES, local.values::completeAll);
     every(REPAIRS, REPAIRS, this::repairIndex);
     every(Duration.ZERO, CHECKS, this::checkRetirements);

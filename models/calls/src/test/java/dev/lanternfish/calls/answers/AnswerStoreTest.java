@@ -113,6 +113,37 @@ class AnswerStoreTest {
   }
 
   @Test
+  void aSegmentsAnswerDoesNotStandInForADamagedReplacementInARun() {
+    List<Entry> old = samples.entries(20, 100);
+    List<Entry> fresh = inARun(old.stream().map(AnswerStoreTest::replacing).toList());
+    String run = SegmentListing.list(store, "").getFirst().file().key();
+    byte[] bytes = store.get(run).orElseThrow();
+    bytes[(int) Entry.size(fresh) - 1] ^= 1;
+    store.put(run, bytes);
+    try (Worker late = start("a", LARGE_DISK)) {
+      List<Entry> others = late.put(samples.entries(20, 100));
+      late.put(old);
+      assertThat(late.find(old)).isEmpty();
+      assertThat(late.find(fresh)).hasSize(19);
+      assertThat(late.find(others)).isEqualTo(others);
+    }
+  }
+
+  @Test
+  void aRunThatWasMissingIsUsedOnceItIsRestored() {
+    List<Entry> entries = inARun(samples.entries(50, 100));
+    String run = SegmentListing.list(store, "").getFirst().file().key();
+    byte[] whole = store.get(run).orElseThrow();
+    try (Worker worker = start("a", LARGE_DISK)) {
+      worker.find(samples.entries(1, 1));
+      store.delete(run);
+      assertThat(worker.find(entries)).isEmpty();
+      store.put(run, whole);
+      eventually(() -> worker.find(entries).equals(entries));
+    }
+  }
+
+  @Test
   void aRunThatIsCutOffFailsLookUpsByNameUntilItIsRestored() {
     List<Entry> entries = inARun(samples.entries(50, 100));
     String run = SegmentListing.list(store, "").getFirst().file().key();

@@ -45,6 +45,14 @@ final class JsonFields {
     JsonNode get(Field field) {
       return bySlot[field.slot] instanceof JsonNode value ? value : MissingNode.getInstance();
     }
+
+    private void clear(@Nullable Field field) {
+      if (field != null && bySlot[field.slot] != null) {
+        bySlot[field.slot] = null;
+        field.members.values().forEach(this::clear);
+        clear(field.firstElement);
+      }
+    }
   }
 
   private final Field root = new Field(0);
@@ -92,7 +100,12 @@ final class JsonFields {
     JsonToken token = json.currentToken();
     if (field == null) {
       json.skipChildren();
-    } else if (field.members.isEmpty() && field.firstElement == null) {
+      return;
+    }
+    // Of two members with one name, only the last counts.
+    into.clear(field);
+    into.bySlot[field.slot] = MissingNode.getInstance();
+    if (field.members.isEmpty() && field.firstElement == null) {
       into.bySlot[field.slot] = value(json);
     } else if (token == JsonToken.START_OBJECT) {
       into.bySlot[field.slot] = SOME_OBJECT;

@@ -48,7 +48,8 @@ class JsonFieldsTest {
   }
 
   private String anyValue(int depth) {
-    Stream<String> names = Stream.of("a", "b", "c", "d").filter(_ -> random.nextInt(4) > 0);
+    Stream<String> names =
+        Stream.of("a", "b", "c", "d", "b", "c").filter(_ -> random.nextInt(4) > 0);
     return switch (depth == 0 ? 0 : random.nextInt(4)) {
       case 0 -> SCALARS.get(random.nextInt(SCALARS.size()));
       case 1 -> names.map(_ -> anyValue(depth - 1)).collect(joining(",", "[", "]"));
