@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class BestSoFar {
   private static final int MOST_VALUES = 10_000;
+
+  /** Each column of an aggregation costs one more opening of every split. */
+  private static final int MOST_COLUMNS = 4;
+
   private static final Set<Kind> KINDS =
       Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
 
@@ -80,7 +84,7 @@ final class BestSoFar {
         }
       }
     }
-    return found;
+    return found.subList(0, Math.min(found.size(), MOST_COLUMNS));
   }
 
   private static Set<String> functionsOf(int column, Aggregate aggregate) {
@@ -123,8 +127,14 @@ final class BestSoFar {
     return order.descending() ? value : ~value;
   }
 
-  /** Opens one split by what is known now, so that it gives the same rows each time. */
-  Function<Scan, PageSource> narrow(Function<Scan, PageSource> open) {
+  /**
+   * Opens one split by what is known now, so that it gives the same rows each time.
+   *
+   * @param open opens it as other columns have narrowed it
+   * @param stored opens it as it is stored
+   */
+  Function<Scan, PageSource> narrow(
+      Function<Scan, PageSource> open, Function<Scan, PageSource> stored) {
     OptionalLong worst = toBeat;
     if (worst.isEmpty()) {
       return open;
@@ -146,7 +156,7 @@ final class BestSoFar {
       if (dropsRows) {
         return open.apply(narrowed);
       }
-      try (PageSource better = open.apply(narrowed)) {
+      try (PageSource better = stored.apply(narrowed)) {
         return better.next() == null ? new WithNulls(open.apply(scan), scanned) : open.apply(scan);
       }
     };

@@ -130,9 +130,10 @@ final class TaskEdges implements OperatorPlanner {
         spec.size().readerBytes(),
         () -> turn.thenCompose(_ -> narrowed.get()).thenCompose(_ -> splits.get()),
         split -> {
-          Function<Scan, PageSource> open = some -> storage.open(some, split);
+          Function<Scan, PageSource> stored = some -> storage.open(some, split);
+          Function<Scan, PageSource> open = stored;
           for (BestSoFar column : best) {
-            open = column.narrow(open);
+            open = column.narrow(open, stored);
           }
           return Suppliers.compose(open::apply, () -> narrowed.get().join());
         },

@@ -1,11 +1,13 @@
 package dev.lanternfish.acceptance.execution;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,20 @@ class ScanShortcutsTest {
     assertThat(scannedRows("SELECT count(*) FROM plain")).isEqualTo(22_000);
     assertThat(scannedRows("SELECT count(*), count(n), max(day), min(at) FROM t")).isZero();
     assertThat(scannedRows("SELECT id FROM t ORDER BY n LIMIT 1")).isBetween(1L, 21_000L);
+  }
+
+  @Test
+  void theExtremesOfManyColumnsAreFoundTogether() throws Exception {
+    sql.run(
+        "CREATE TABLE wide WITH (partitioning = 'part') AS SELECT i / 10 AS part, %s FROM generate_series(1, 600) i"
+            .formatted(forManyColumns("i + # AS c#")));
+
+    assertThat(sql.rows("SELECT %s FROM wide".formatted(forManyColumns("max(c#)"))))
+        .isEqualTo(sql.rows("SELECT " + forManyColumns("600 + #")));
+  }
+
+  private static String forManyColumns(String item) {
+    return IntStream.range(0, 40).mapToObj(n -> item.replace("#", "" + n)).collect(joining(", "));
   }
 
   private static long scannedRows(String query) throws Exception {
