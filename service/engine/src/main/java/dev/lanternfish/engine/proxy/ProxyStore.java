@@ -113,9 +113,13 @@ public final class ProxyStore {
   /**
    * The seed of the next samples for a question. It changes only when a proxy is stored, retired or
    * refuted, so a statement that stopped draws the same rows again, and a new proxy gets new ones.
+   *
+   * <p>Calls that follow each other get different seeds. The model answers an earlier call's
+   * sample, so those rows would hide from a later call what the earlier proxy gets wrong.
    */
   int nextSeed(ProxySite.Eligible site, Asker asker) {
-    return store.list(folder(site, asker)).stream().mapToInt(each -> each.key().hashCode()).sum();
+    return site.earlierSites().size()
+        + store.list(folder(site, asker)).stream().mapToInt(each -> each.key().hashCode()).sum();
   }
 
   /** A damaged proxy is dropped, since it can be learned again. */

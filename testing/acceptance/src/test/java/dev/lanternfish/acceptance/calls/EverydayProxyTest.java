@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.calls;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,6 +120,36 @@ class EverydayProxyTest {
     cluster.gateway().reset();
     assertThat(Set.copyOf(sql.rows(query))).isEqualTo(Set.copyOf(rows));
     assertThat(cluster.gateway().stats().arrivals).isZero();
+  }
+
+  /**
+   * The model's answers to some texts defy their words. The filter's proxy lets those through,
+   * except for the ones in its own sample, so the next call must not draw that same sample.
+   */
+  @Test
+  void aPromiseCoversTheRowsThatAnEarlierProxyLetsThroughWrongly() throws Exception {
+    List<String> words = IntStream.range(1, 99).mapToObj("w"::repeat).toList();
+    String chosen =
+        Stream.concat(
+                words.stream().filter(word -> answer(word, 2) == 1).limit(8),
+                words.stream().filter(word -> answer(word, 2) == 0).limit(2))
+            .collect(joining(","));
+    sql.run(
+        "CREATE TABLE notes AS SELECT ('{%s}'::text[])[1 + mod(i, 10)] || ' ' || i AS body FROM generate_series(1, 20000) i"
+            .formatted(chosen));
+    cluster.gateway().configure(Map.of("share_drift", 0.08));
+    try {
+      sql.run(
+          """
+          CREATE TABLE passed AS
+          SELECT body, ai_classify(body, ARRAY['a', 'b', 'c'], agreement => 0.98) AS label
+          FROM notes WHERE ai_filter(body, 'Late?', agreement => 0.8, label_agreement => 0.5)""");
+
+      assertThat(sql.number("SELECT count(*) FROM passed WHERE label <> " + EXACT))
+          .isLessThan(sql.number("SELECT count(*) FROM passed") * 3 / 100);
+    } finally {
+      cluster.gateway().configure(Map.of("share_drift", 0));
+    }
   }
 
   @Test
