@@ -7,7 +7,7 @@ Test: `MovedCallsTest.aFailedRowFailsALimitOnlyIfItsGroupIsWanted`, `MovedCallsT
 
 **Cause.** The sorts and windows above the gate see a group's end only by the next group's first row. So that group counts as wanted, and its failure is raised.
 
-**Fix.** A paced call or gate no longer raises a failure itself. When no page moves and rows are still lacking, the driver shows the failed row's keys to the operators after it, as a `FailedRow`.
+**Fix.** A paced call or gate no longer raises a failure itself. When no page moves and rows are still lacking, the driver shows the failed row's keys to the operators after it, as a `PendingFailure`.
 Each puts out the group that those keys end. The failure is raised once none has any more to give.
 
 Ending their input instead would have been less code, but would put out a group that the failed row belongs to, with a wrong count.

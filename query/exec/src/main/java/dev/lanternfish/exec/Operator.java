@@ -58,7 +58,7 @@ public interface Operator extends AutoCloseable {
   }
 
   /** The next row, if it has failed. The driver raises that once it is sure to be needed. */
-  default @Nullable FailedRow failedRow() {
+  default @Nullable PendingFailure failedRow() {
     return null;
   }
 
@@ -66,9 +66,10 @@ public interface Operator extends AutoCloseable {
    * Hears that the next input row has failed, and so can put out the groups that end before it. It
    * is told only while it needs input, and perhaps again.
    *
-   * @return the same row, in those of its own columns that stay in order
+   * @return the same row, in those of its own columns that stay in order. Null while it awaits
+   *     answers for earlier rows.
    */
-  default FailedRow endGroupsBefore(FailedRow next) {
+  default @Nullable PendingFailure endGroupsBefore(PendingFailure next) {
     return next.only(List.of());
   }
 

@@ -55,7 +55,8 @@ public final class HoldingOperators implements OperatorPlanner {
                       Pipeline.HOLDING_BYTES,
                       context -> {
                         Windowing stage = new Windowing(window, context);
-                        return new PacedOperator(stage, stage.keys(), stage::inputFor);
+                        return new PacedOperator(
+                            stage, row -> row.only(window.partitionBy()), stage::inputFor);
                       });
           case Window window ->
               then(

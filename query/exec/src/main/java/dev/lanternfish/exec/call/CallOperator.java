@@ -7,9 +7,9 @@ import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.memory.DiskBuffer;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.plan.Limit;
@@ -225,8 +225,13 @@ final class CallOperator implements Operator {
   }
 
   @Override
-  public @Nullable FailedRow failedRow() {
+  public @Nullable PendingFailure failedRow() {
     return exit.failedRow();
+  }
+
+  @Override
+  public @Nullable PendingFailure endGroupsBefore(PendingFailure next) {
+    return waitingRows > 0 || !exit.isEmpty() ? null : next.projected(node.outputs());
   }
 
   private long wantedRows() {

@@ -1,7 +1,7 @@
 package dev.lanternfish.exec.call;
 
 import com.google.common.primitives.Ints;
-import dev.lanternfish.exec.FailedRow;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Pace;
@@ -24,7 +24,7 @@ sealed interface Exit {
   default void fail(Page wide, List<WaitingRow> rows) {}
 
   /** As {@link dev.lanternfish.exec.Operator#failedRow}. */
-  default @Nullable FailedRow failedRow() {
+  default @Nullable PendingFailure failedRow() {
     return null;
   }
 
@@ -96,9 +96,9 @@ sealed interface Exit {
     }
 
     @Override
-    public @Nullable FailedRow failedRow() {
+    public @Nullable PendingFailure failedRow() {
       return paced && rows.peek() instanceof WaitingRow row && row.failure != null
-          ? FailedRow.of(row.failure, failed.getOrDefault(row, new Page(1)))
+          ? PendingFailure.of(row.failure, failed.getOrDefault(row, new Page(1)))
           : null;
     }
 

@@ -4,9 +4,9 @@ import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.statement.StatementContext;
-import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.page.RowSizes;
@@ -191,8 +191,8 @@ final class Driver {
       Link link = links.get(i);
       if (lackingRows > 0
           && link.rest == null
-          && link.operator.failedRow() instanceof FailedRow failed) {
-        endGroupsOrFail(i, failed);
+          && link.operator.failedRow() instanceof PendingFailure failed
+          && endGroupsOrFail(i, failed)) {
         return true;
       }
       lackingRows = link.operator.pace(link.rest == null ? lackingRows : 0);
@@ -203,14 +203,17 @@ final class Driver {
     return gotRoom;
   }
 
-  /** A failed row is needed only if the rows that are held back for it turn out to be too few. */
-  private void endGroupsOrFail(int source, FailedRow failed) {
-    FailedRow next = failed;
+  /**
+   * A failed row is needed only if the rows that are held back for it turn out to be too few.
+   * Returns whether some can now move.
+   */
+  private boolean endGroupsOrFail(int source, PendingFailure failed) {
+    PendingFailure next = failed;
     for (int i = source + 1; i < links.size() && !next.columns().isEmpty(); i++) {
       Operator operator = links.get(i).operator;
       next = operator.endGroupsBefore(next);
-      if (!operator.needsInput()) {
-        return;
+      if (next == null || !operator.needsInput()) {
+        return next != null;
       }
     }
     throw failed.cause();

@@ -2,7 +2,7 @@ package dev.lanternfish.exec.match;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.exec.FailedRow;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.FirstMatch;
 import dev.lanternfish.plan.GroupGate;
@@ -26,7 +26,7 @@ final class MatchOperator extends GateSteering {
   }
 
   @Override
-  public @Nullable FailedRow failedRow() {
+  public @Nullable PendingFailure failedRow() {
     return groups.failedRow(group -> new Page(1, keys.decode(List.of(group.keys))));
   }
 

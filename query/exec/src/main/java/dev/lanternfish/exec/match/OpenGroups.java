@@ -6,7 +6,7 @@ import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.exec.FailedRow;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.FirstMatch;
 import dev.lanternfish.plan.FirstRows;
@@ -125,14 +125,14 @@ final class OpenGroups {
   }
 
   /** What stands for the next group to leave, if that has failed. */
-  @Nullable FailedRow failedRow(Function<Group, Page> row) {
+  @Nullable PendingFailure failedRow(Function<Group, Page> row) {
     return failure != null && takenGroups == failedGroup
-        ? FailedRow.of(failure, row.apply(leaving.element()))
+        ? PendingFailure.of(failure, row.apply(leaving.element()))
         : null;
   }
 
   /** The same where rows are kept. */
-  @Nullable FailedRow failedRow() {
+  @Nullable PendingFailure failedRow() {
     return failedRow(_ -> rowOfFailedGroup);
   }
 

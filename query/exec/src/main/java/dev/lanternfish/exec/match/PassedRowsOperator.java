@@ -1,6 +1,6 @@
 package dev.lanternfish.exec.match;
 
-import dev.lanternfish.exec.FailedRow;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.FirstRows;
 import io.trino.spi.Page;
@@ -22,7 +22,7 @@ final class PassedRowsOperator extends GateSteering {
   }
 
   @Override
-  public @Nullable FailedRow failedRow() {
+  public @Nullable PendingFailure failedRow() {
     return groups.failedRow();
   }
 

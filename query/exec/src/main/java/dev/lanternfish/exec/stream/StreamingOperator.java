@@ -1,7 +1,7 @@
 package dev.lanternfish.exec.stream;
 
-import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.PendingFailure;
 import io.trino.spi.Page;
 import java.util.Collections;
 import java.util.Iterator;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns each page into any number of pages, which are made only as they are wanted. */
 public final class StreamingOperator implements Operator {
   private final Function<Page, Iterator<Page>> expand;
-  private final UnaryOperator<FailedRow> passOn;
+  private final UnaryOperator<PendingFailure> passOn;
   private Iterator<Page> output = Collections.emptyIterator();
   private boolean finishing;
 
@@ -22,18 +22,18 @@ public final class StreamingOperator implements Operator {
   }
 
   private StreamingOperator(
-      Function<Page, Iterator<Page>> expand, UnaryOperator<FailedRow> passOn) {
+      Function<Page, Iterator<Page>> expand, UnaryOperator<PendingFailure> passOn) {
     this.expand = expand;
     this.passOn = passOn;
   }
 
   /** The same, knowing where its input's columns go. */
-  StreamingOperator passingOn(UnaryOperator<FailedRow> columns) {
+  StreamingOperator passingOn(UnaryOperator<PendingFailure> columns) {
     return new StreamingOperator(expand, columns);
   }
 
   @Override
-  public FailedRow endGroupsBefore(FailedRow next) {
+  public PendingFailure endGroupsBefore(PendingFailure next) {
     return passOn.apply(next);
   }
 

@@ -51,7 +51,10 @@ public final class StreamingOperators implements OperatorPlanner {
             IntPredicate read = Objects.requireNonNullElse(columnsRead.remove(generate), _ -> true);
             yield planner
                 .plan(generate.input())
-                .then(_ -> new StreamingOperator(new GeneratedPages(generate, read, statement)));
+                .then(
+                    _ ->
+                        new StreamingOperator(new GeneratedPages(generate, read, statement))
+                            .passingOn(row -> row));
           }
           case GroupingSets sets ->
               planner
@@ -68,7 +71,7 @@ public final class StreamingOperators implements OperatorPlanner {
         transform.mayInflate()
             ? new StreamingOperator(new SlicedPages(processor))
             : StreamingOperator.mapping(processor::process);
-    return operator.passingOn(transform::passOn);
+    return operator.passingOn(row -> transform.passOn(row, statement));
   }
 
   private static Operator source(ValueRows values, StatementContext statement) {

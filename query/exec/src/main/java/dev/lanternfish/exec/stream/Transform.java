@@ -3,13 +3,17 @@ package dev.lanternfish.exec.stream;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.exec.FailedRow;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.PendingFailure;
+import dev.lanternfish.expr.ConstantFolder;
 import dev.lanternfish.expr.PageProcessor;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Inflation;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
 import io.trino.spi.block.Block;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,15 +62,31 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
         && projections.stream().filter(each -> reads(each, column.index())).count() == 1;
   }
 
-  FailedRow passOn(FailedRow row) {
+  /** An output that fails is NULL, as it was when the rows were sorted by it. */
+  PendingFailure passOn(PendingFailure row, StatementContext statement) {
     Map<Integer, Block> known = new HashMap<>();
     for (int i = 0; i < projections.size(); i++) {
-      if (projections.get(i) instanceof Expr.ColumnRef column
-          && row.columns().get(column.index()) instanceof Block value) {
-        known.put(i, value);
+      Expr output = projections.get(i);
+      if (isKnown(output, row) && !Functions.isVolatile(output) && !Inflation.isPossible(output)) {
+        Expr orNull = new Expr.Special(Expr.Form.TRY, List.of(forRow(output, row)), output.type());
+        Object value = ConstantFolder.evaluate(orNull, statement);
+        known.put(i, Values.block(output.type(), Collections.singletonList(value)));
       }
     }
-    return new FailedRow(row.cause(), known);
+    return new PendingFailure(row.cause(), known);
+  }
+
+  private static boolean isKnown(Expr expr, PendingFailure row) {
+    return expr instanceof Expr.ColumnRef column
+        ? row.columns().containsKey(column.index())
+        : expr.arguments().stream().allMatch(each -> isKnown(each, row));
+  }
+
+  private static Expr forRow(Expr expr, PendingFailure row) {
+    return expr instanceof Expr.ColumnRef column
+            && row.columns().get(column.index()) instanceof Block value
+        ? new Expr.Constant(column.type(), Values.read(column.type(), value, 0))
+        : expr.mapArguments(each -> forRow(each, row));
   }
 
   boolean reads(int column) {

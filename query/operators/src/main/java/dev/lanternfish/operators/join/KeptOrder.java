@@ -1,6 +1,7 @@
 package dev.lanternfish.operators.join;
 
 import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.operators.stage.StageOperator;
@@ -26,6 +27,11 @@ public final class KeptOrder implements Stage {
   public static Operator above(HashJoin join, Supplier<Stage> sorters) {
     KeptOrder stage = new KeptOrder(join, sorters);
     return new StageOperator(stage) {
+      @Override
+      public PendingFailure endGroupsBefore(PendingFailure next) {
+        return next;
+      }
+
       @Override
       public @Nullable Page getOutput() {
         if (needsInput() && stage.sorter != null && join.isBetweenRounds()) {

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.operators.stage.Pages;
 import io.trino.spi.Page;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +136,11 @@ final class ProbeOperator implements Operator {
       return lackingRows;
     }
     return join.hasRounds() ? rounds().pace(lackingRows) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public PendingFailure endGroupsBefore(PendingFailure next) {
+    return join.hasSpilled() ? next.only(List.of()) : next;
   }
 
   @Override

@@ -1,13 +1,9 @@
 package dev.lanternfish.operators.stage;
 
-import dev.lanternfish.exec.FailedRow;
-import java.util.List;
+import dev.lanternfish.exec.PendingFailure;
 
 /** A stage whose rows come a group at a time. It may be finished more than once. */
 public interface GroupedStage extends Stage {
-  /** The input columns that tell its groups apart. */
-  List<Integer> keys();
-
   /** Whether it holds rows back only because it has not seen this one, of the next group. */
-  boolean waitsFor(FailedRow next);
+  boolean waitsFor(PendingFailure next);
 }

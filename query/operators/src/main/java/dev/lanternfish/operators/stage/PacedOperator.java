@@ -1,24 +1,21 @@
 package dev.lanternfish.operators.stage;
 
-import dev.lanternfish.exec.FailedRow;
-import io.trino.spi.block.Block;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import dev.lanternfish.exec.PendingFailure;
 import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /** Runs a stage that holds some rows back, between a LIMIT and the calls that it paces. */
 public final class PacedOperator extends StageOperator {
   private final GroupedStage stage;
-  private final List<Integer> keysInOutput;
+  private final UnaryOperator<PendingFailure> keysInOutput;
   private final LongUnaryOperator inputRows;
 
   /**
-   * @param keysInOutput the output column of each of the stage's keys
+   * @param keysInOutput moves the keys of a row's group to their output columns, and drops the rest
    * @param inputRows how many more rows to ask for, from how many are lacking
    */
   public PacedOperator(
-      GroupedStage stage, List<Integer> keysInOutput, LongUnaryOperator inputRows) {
+      GroupedStage stage, UnaryOperator<PendingFailure> keysInOutput, LongUnaryOperator inputRows) {
     super(stage);
     this.stage = stage;
     this.keysInOutput = keysInOutput;
@@ -35,17 +32,11 @@ public final class PacedOperator extends StageOperator {
   }
 
   @Override
-  public FailedRow endGroupsBefore(FailedRow next) {
+  public PendingFailure endGroupsBefore(PendingFailure next) {
     if (stage.waitsFor(next)) {
       putOut(stage.finish());
     }
-    Map<Integer, Block> known = new HashMap<>();
-    for (int i = 0; i < keysInOutput.size(); i++) {
-      if (next.columns().get(stage.keys().get(i)) instanceof Block value) {
-        known.put(keysInOutput.get(i), value);
-      }
-    }
-    return new FailedRow(next.cause(), known);
+    return keysInOutput.apply(next);
   }
 
   @Override

@@ -3,15 +3,14 @@ package dev.lanternfish.operators.stage;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.page.RowOrder;
 import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +38,16 @@ public final class Runs implements GroupedStage {
   /** For a stage that puts out each of its rows. Only a later row shows that a run has ended. */
   public Operator ofRows() {
     return new PacedOperator(
-        this, columns, lacking -> PacedOperator.inputFor(lacking, runRows, runPages));
+        this,
+        row -> row.only(columns),
+        lacking -> PacedOperator.inputFor(lacking, runRows, runPages));
   }
 
   /** For a stage that puts out one row. */
   public Operator ofGroups() {
     Search search = new Search();
     return new PacedOperator(
-        this,
-        IntStream.range(0, columns.size()).boxed().toList(),
-        lacking -> search.nextRows(lacking, allRows));
+        this, row -> row.projected(columns), lacking -> search.nextRows(lacking, allRows));
   }
 
   @Override
@@ -91,12 +90,7 @@ public final class Runs implements GroupedStage {
   }
 
   @Override
-  public List<Integer> keys() {
-    return columns;
-  }
-
-  @Override
-  public boolean waitsFor(FailedRow next) {
+  public boolean waitsFor(PendingFailure next) {
     return run != null && next.differsFrom(firstRow, types, columns);
   }
 }

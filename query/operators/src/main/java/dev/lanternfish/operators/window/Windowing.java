@@ -4,8 +4,8 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.exec.FailedRow;
 import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.RowSizes;
 import dev.lanternfish.operators.sort.Sorter;
@@ -79,12 +79,7 @@ public final class Windowing implements GroupedStage {
   }
 
   @Override
-  public List<Integer> keys() {
-    return partitionBy;
-  }
-
-  @Override
-  public boolean waitsFor(FailedRow failed) {
+  public boolean waitsFor(PendingFailure failed) {
     return next < rows.size() && failed.differsFrom(lastRow, types, partitionBy);
   }
 

@@ -507,6 +507,12 @@ class MovedCallsTest {
           SELECT ticket, count(*) FROM notes n WHERE %s GROUP BY 1 ORDER BY 1 | max
           SELECT DISTINCT ticket, count(*) OVER (PARTITION BY ticket) FROM notes n WHERE %s ORDER BY 1 | min
           SELECT ticket, count(*) FROM notes n WHERE EXISTS (SELECT FROM many m WHERE m.id = n.id AND %s = (m.id > 0)) GROUP BY 1 ORDER BY 1 | min
+          SELECT ticket * 2, count(*) FROM notes n WHERE %s GROUP BY 1 ORDER BY 1 | min
+          SELECT ticket * 2, count(*) FROM notes n WHERE %s GROUP BY 1 ORDER BY 1 | max
+          SELECT ticket, max(ai_summarize(body)) FROM notes n WHERE %s GROUP BY 1 ORDER BY 1 | min
+          SELECT ticket, max(ai_summarize(body)) FROM notes n WHERE %s GROUP BY 1 ORDER BY 1 | max
+          SELECT ticket, count(*) FROM notes n JOIN teams ON teams.id = (%s)::int GROUP BY 1 ORDER BY 1 | min
+          SELECT ticket, count(*) FROM notes n, generate_series(0, (%s)::int) GROUP BY 1 ORDER BY 1 | min
           """)
   void aFailedRowFailsALimitOnlyIfItsGroupIsWanted(String query, String note) throws Exception {
     long refused = (long) sql.number("SELECT " + note + "(id) FROM notes WHERE ticket = 5");
@@ -520,6 +526,16 @@ class MovedCallsTest {
         .isEqualTo(sql.rows(query.formatted("true") + " LIMIT 4"));
     assertThatThrownBy(() -> sql.rows(failing + " LIMIT 5"))
         .hasFieldOrPropertyWithValue("SQLState", "38000");
+  }
+
+  @Test
+  @KnownBug("Z1160")
+  void aFailedRowJustAfterTheLimitDoesNoHarmBelowAGate() throws Exception {
+    aFailedRowFailsALimitOnlyIfItsGroupIsWanted(
+        """
+        SELECT * FROM (SELECT ticket, count(*) AS found FROM notes n WHERE %s GROUP BY 1) g
+        WHERE EXISTS (SELECT FROM tickets WHERE id = ticket AND ai_filter(found || body, 'Is it?')) ORDER BY 1""",
+        "min");
   }
 
   @Test

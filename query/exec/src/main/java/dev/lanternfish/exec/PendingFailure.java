@@ -6,6 +6,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.key.Ordering;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -16,15 +17,26 @@ import java.util.stream.IntStream;
  *
  * @param columns the row's value in those columns that are known
  */
-public record FailedRow(SqlException cause, Map<Integer, Block> columns) {
-  public static FailedRow of(SqlException cause, Page row) {
-    return new FailedRow(
+public record PendingFailure(SqlException cause, Map<Integer, Block> columns) {
+  public static PendingFailure of(SqlException cause, Page row) {
+    return new PendingFailure(
         cause, Maps.toMap(IntStream.range(0, row.getChannelCount()).iterator(), row::getBlock));
   }
 
   /** With no other columns known. */
-  public FailedRow only(List<Integer> kept) {
-    return new FailedRow(cause, Maps.filterKeys(columns, kept::contains));
+  public PendingFailure only(List<Integer> kept) {
+    return new PendingFailure(cause, Maps.filterKeys(columns, kept::contains));
+  }
+
+  /** Made of these columns, in this order. */
+  public PendingFailure projected(List<Integer> outputs) {
+    Map<Integer, Block> known = new HashMap<>();
+    for (int i = 0; i < outputs.size(); i++) {
+      if (columns.get(outputs.get(i)) instanceof Block value) {
+        known.put(i, value);
+      }
+    }
+    return new PendingFailure(cause, known);
   }
 
   /** Whether it is known to be in another group than this single row. */
