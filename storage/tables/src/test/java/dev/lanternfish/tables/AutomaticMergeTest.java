@@ -155,6 +155,7 @@ class AutomaticMergeTest {
     try (Transaction transaction = user.tables.begin()) {
       transaction.truncate(T);
       mergeAround(() -> user.insert(newRows()));
+      assertThat(leader.table().files()).as("the merged file and the new one").hasSize(2);
 
       assertThatThrownBy(transaction::commit).isInstanceOf(ConflictException.class);
     }

@@ -86,6 +86,9 @@ class AutoOptimizeTest {
       cluster.gateway().reset();
       sql.run("REFRESH MATERIALIZED VIEW jokes");
       assertThat(cluster.gateway().stats().inputTokens).isZero();
+
+      sql.run("DROP MATERIALIZED VIEW made");
+      await().atMost(Duration.ofMinutes(1)).until(() -> files(sql, "watched") == 1);
     }
   }
 }
