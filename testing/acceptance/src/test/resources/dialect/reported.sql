@@ -13,6 +13,9 @@ SELECT 'all' AS x, 'all' AS y FROM t GROUP BY ROLLUP (1, 2)
 SELECT 60 * 60 AS k, sum(n) * (60 * 60), 60 * 60 AS again FROM (VALUES (1), (2)) v (n) GROUP BY ROLLUP (k)
 SELECT upper('a') AS k, upper('a') || n, grouping(upper('a')) FROM (VALUES (1), (2)) v (n) GROUP BY CUBE (k, n) HAVING upper('a') = 'A'
 SELECT current_date IS NULL, now() - interval '1 day' IS NULL, count(*) FROM t GROUP BY ROLLUP (current_date, now() - interval '1 day')
+SELECT coalesce(current_schema, 'all'), current_user IS NULL, session_user IS NULL, count(*) FROM t GROUP BY ROLLUP (current_schema, current_user)
+SELECT 'UTF8' AS k, current_setting('server_encoding'), 'int4'::regtype::text FROM t GROUP BY ROLLUP (k)
+SELECT lower(current_setting('server_encoding')), lower(current_setting('client_encoding')), lower('UTF8') FROM t GROUP BY ROLLUP (current_setting('server_encoding'))
 SELECT sum(n) + 7::bigint, 7::bigint FROM (VALUES (1), (2)) v (n) GROUP BY GROUPING SETS ((7::bigint), ())
 SELECT timestamptz '2013-06-01 12:00 MSK', timestamptz '1995-06-01 12:00 MSK', timestamptz '2026-06-01 12:00 MSK', timestamptz '1980-06-01 12:00 SGT'
 SELECT date_trunc('day', timestamptz '2013-01-05 20:30Z', 'MSK')

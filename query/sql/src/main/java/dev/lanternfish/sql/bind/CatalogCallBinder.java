@@ -8,6 +8,7 @@ import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.parse.StatementParser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,12 @@ final class CatalogCallBinder {
         List<@Nullable Object> values = new ArrayList<>();
         arguments.forEach(
             argument -> values.add(typing.constant(argument, "an argument of " + name)));
-        yield new Term.Literal(computed.resultType(), computed.body().apply(values));
+        Term value = new Term.Literal(computed.resultType(), computed.body().apply(values));
+        // A grouping set may lack this call, which must then be told from an equal constant.
+        yield scope.level().hasSeveralSets()
+                && (scope.clause() == Clause.GROUP_BY || scope.clause().followsGrouping())
+            ? Draws.numbered(value, Objects.hash(name, values))
+            : value;
       }
       case CatalogFunction.Inlined inlined -> inline(name, inlined, arguments);
     };

@@ -51,6 +51,10 @@ final class Draws {
     return new Term.Call(NUMBERED, List.of(term, Terms.integer(number)), term.type());
   }
 
+  static boolean isNumbered(Term term) {
+    return term instanceof Term.Call call && call.function().equals(NUMBERED);
+  }
+
   /**
    * The index of the key that a term repeats, or -1. As in PostgreSQL, a draw that is written like
    * a key stands for that key.

@@ -141,15 +141,16 @@ final class Grouping {
 
   /** Such a term keeps its value in every grouping set, even one that lacks an equal key. */
   static boolean isConstant(Term term) {
-    return Typing.isConstant(term) && !Typing.draws(term) && !readsTheTime(term);
+    return Typing.isConstant(term) && !Typing.draws(term) && !readsTimeOrSession(term);
   }
 
   /** PostgreSQL does not fold these, so it takes them for keys like any column. */
-  private static boolean readsTheTime(Term term) {
-    return (term instanceof Term.Call call
+  private static boolean readsTimeOrSession(Term term) {
+    return Draws.isNumbered(term)
+        || (term instanceof Term.Call call
             && call.arguments().isEmpty()
             && Category.of(call.type()) == Category.DATETIME)
-        || term.arguments().stream().anyMatch(Grouping::readsTheTime);
+        || term.arguments().stream().anyMatch(Grouping::readsTimeOrSession);
   }
 
   /** A whole select item can be a key even if it is a constant. */

@@ -17,6 +17,7 @@ final class Level {
   private final Map<String, WindowSpecification> namedWindows;
   private final Map<Object, Term> callsInKeys = new HashMap<>();
   private final Map<Expression, Term> windowKeys = new HashMap<>();
+  private boolean severalSets;
   private int localReferences;
   private int outerReferences;
 
@@ -26,6 +27,15 @@ final class Level {
 
   Grouping grouping() {
     return grouping;
+  }
+
+  void noteSeveralSets() {
+    severalSets = true;
+  }
+
+  /** Whether it has several grouping sets, which is known before their keys are bound. */
+  boolean hasSeveralSets() {
+    return severalSets;
   }
 
   /** What the calls of users' functions in GROUP BY became. */

@@ -28,6 +28,7 @@ final class SelectBinder {
     boolean severalSets = select.groupBy().sets().size() > 1;
     if (severalSets) {
       scope.findings().countGroupingWithSets();
+      level.noteSeveralSets();
     }
     for (List<Expression> set : select.groupBy().sets()) {
       grouping.addSet(
