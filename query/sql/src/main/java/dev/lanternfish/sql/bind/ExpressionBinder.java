@@ -74,7 +74,7 @@ final class ExpressionBinder {
       case Expression.InList in -> predicates.inList(in);
       case Expression.QuantifiedQuery quantified -> predicates.quantified(quantified);
       case Expression.QuantifiedArray quantified -> predicates.quantified(quantified);
-      case Expression.Exists exists -> Terms.exists(QueryBinder.typed(exists.query(), scope).rel());
+      case Expression.Exists exists -> exists(exists.query());
       case Expression.ScalarQuery scalar -> subquery(Term.Subquery.Kind.SCALAR, scalar.query());
       case Expression.ArrayQuery array -> subquery(Term.Subquery.Kind.ARRAY, array.query());
       case Expression.QueryColumn _ ->
@@ -127,7 +127,15 @@ final class ExpressionBinder {
     return whole == whole.intValue() ? Terms.integer(whole) : Terms.bigint(whole);
   }
 
+  private Term exists(QueryExpression query) {
+    scope.findings().volatileReads().noteSubqueryOfManyRows(scope.clause());
+    return Terms.exists(QueryBinder.typed(query, scope).rel());
+  }
+
   private Term subquery(Term.Subquery.Kind kind, QueryExpression query) {
+    if (kind == Term.Subquery.Kind.ARRAY) {
+      scope.findings().volatileReads().noteSubqueryOfManyRows(scope.clause());
+    }
     Output output = QueryBinder.typed(query, scope);
     if (output.fields().size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");

@@ -73,6 +73,17 @@ final class VolatileReads {
     }
   }
 
+  /** An ARRAY, EXISTS or IN can count rows too, unless it only chooses those of its query. */
+  void noteSubqueryOfManyRows(Clause clause) {
+    if (clause != Clause.WHERE && clause != Clause.JOIN) {
+      totals++;
+    }
+  }
+
+  void noteOffset() {
+    totals++;
+  }
+
   Mark mark() {
     return new Mark(reads.size(), calls.size(), totals);
   }

@@ -231,6 +231,33 @@ class VolatileFunctionsTest {
         .hasMessageContaining("STABLE");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cardinality(ARRAY(SELECT id FROM notes))",
+        "coalesce((SELECT 9 FROM notes OFFSET 3 LIMIT 1), 0)",
+        "CASE WHEN EXISTS (SELECT FROM notes WHERE n = 7) THEN 9 ELSE 0 END",
+        "CASE WHEN 7 IN (SELECT n FROM notes) THEN 9 ELSE 0 END"
+      })
+  void aCountWithNoAggregateIsNoWatermark(String count) throws Exception {
+    sql.run("BEGIN; CREATE FUNCTION so_far() RETURNS bigint RETURN " + count);
+
+    assertThatThrownBy(
+            () ->
+                sql.run(
+                    "INSERT INTO notes SELECT id, 7 FROM other, (VALUES (4)) limits (cap) WHERE so_far() < cap"))
+        .hasMessageContaining("STABLE");
+  }
+
+  @Test
+  void aWatermarkMayChooseItsRowsWithASubquery() throws Exception {
+    otherWritesGoThrough(
+        """
+        CREATE FUNCTION last_known() RETURNS int RETURN (SELECT max(id) FROM notes WHERE id IN (TABLE other));
+        INSERT INTO notes SELECT id, 0 FROM other WHERE id > last_known()""",
+        "1:0 2:0 3:0");
+  }
+
   @Test
   void aWatermarkFromAQueryOfOneRowGoesThrough() throws Exception {
     otherWritesGoThrough(
