@@ -123,7 +123,9 @@ public final class RowOrigins {
                   input ->
                       new Traced(
                           new Rel.Sort(
-                              input.rel, concat(sort.orderBy(), input.order()), sort.presorted()),
+                              input.rel,
+                              concat(sort.orderBy(), input.order()).stream().distinct().toList(),
+                              sort.presorted()),
                           input.keys));
       case Rel.Limit limit when !limit.keepsAll() && Rels.order(limit).isEmpty() ->
           Optional.empty();

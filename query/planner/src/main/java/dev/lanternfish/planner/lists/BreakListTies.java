@@ -47,7 +47,10 @@ public final class BreakListTies {
     CollectedLists lists = new CollectedLists(rel);
     if (!lists.reachAQuestion()
         || SharedQueries.nodes(rel).stream()
-            .allMatch(node -> withTies(node).isEmpty() && !(node instanceof Rel.Window))) {
+            .allMatch(
+                node ->
+                    withTies(node).isEmpty()
+                        && !(node instanceof Rel.Window || node instanceof Rel.Limit))) {
       return rel;
     }
     var rule = new BreakListTies();
@@ -89,7 +92,7 @@ public final class BreakListTies {
     if (CollectedLists.collectedBy(node).isEmpty()) {
       return node;
     }
-    Rel collector = Rels.mapInputs(node, this::orderWindows);
+    Rel collector = Rels.mapInputs(node, this::orderPicks);
     Set<Variable> lists = withTies(collector);
     if (lists.isEmpty()) {
       return collector;
@@ -99,13 +102,19 @@ public final class BreakListTies {
         : orderFrames((Rel.Window) collector, lists);
   }
 
-  /** A {@code row_number} or DISTINCT ON beneath a list picks among tied rows too. */
-  private Rel orderWindows(Rel rows) {
+  /** A {@code row_number}, DISTINCT ON or LIMIT beneath a list picks among tied rows too. */
+  private Rel orderPicks(Rel rows) {
     // A sort would keep such a LIMIT from stopping its input.
     if (rows instanceof Rel.Limit && Rels.order(rows).isEmpty()) {
       return rows;
     }
-    Rel node = Rels.mapInputs(rows, this::orderWindows);
+    Rel node = Rels.mapInputs(rows, this::orderPicks);
+    if (node instanceof Rel.Limit limit && !limit.keepsAll()) {
+      return origins
+          .of(limit.input())
+          .map(input -> Rels.withInput(limit, input.rel()))
+          .orElse(node);
+    }
     return node instanceof Rel.Window window && withTies(window).isEmpty()
         ? orderFrames(window, Set.of())
         : node;

@@ -205,6 +205,7 @@ class CollectedListsTest {
   @Test
   void anAnswerCanIndexAListThatIsCollectedWithItsQuestion() throws Exception {
     sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{e,c,a,d,b}'::text[]) AS topic");
+    sql.run("SET model_cache = 'on'");
     String query =
         "SELECT id, (%s)[ai_classify(body, '{1,2,3,4,5}', instructions => %s)::int] FROM tickets%s WHERE id <= 20";
 
@@ -216,6 +217,8 @@ class CollectedListsTest {
                     ", (SELECT array_agg(topic) AS names, array_agg(upper(topic)) AS codes FROM topics) l")))
         .containsExactlyInAnyOrderElementsOf(
             sql.rows(query.formatted("'{E,C,A,D,B}'::text[]", "'e,c,a,d,b'", "")));
+    // The fake model ignores instructions, so only equal keys show that the list kept its order.
+    assertThat(cluster.gateway().stats().arrivals).isEqualTo(20);
   }
 
   @ParameterizedTest
@@ -284,6 +287,27 @@ class CollectedListsTest {
     assertThat(first.get(3)).isEqualTo(first.get(2));
     for (int run = 0; run < 2; run++) {
       assertThat(sql.rows(query)).containsExactly(first);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT * FROM scattered ORDER BY id % 2 LIMIT 5) u",
+        "(SELECT * FROM scattered ORDER BY id % 2 LIMIT 1) u",
+        "(SELECT * FROM scattered ORDER BY id % 2 OFFSET 27) u"
+      })
+  void labelsAndIdsUnderALimitWithTiesAreOfTheSameRows(String rows) throws Exception {
+    sql.run("SET small_table_rows = 0");
+    String query =
+        """
+        SELECT count(*) FROM tickets
+        WHERE id <= 20 AND ai_classify(body, ARRAY(SELECT n FROM @))
+          <> ALL (ARRAY(SELECT md5(id::text) FROM @) || 'none'::text)"""
+            .replace("@", rows);
+
+    for (int run = 0; run < 5; run++) {
+      assertThat(sql.rows(query)).containsExactly(List.of("0"));
     }
   }
 
