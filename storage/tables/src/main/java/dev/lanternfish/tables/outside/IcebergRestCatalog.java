@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.outside;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
@@ -12,7 +11,6 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URLEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -233,10 +231,10 @@ final class IcebergRestCatalog implements OutsideCatalog {
     String message = String.valueOf(Throwables.getRootCause(cause).getMessage());
     if (secret != null) {
       String key = secret.replaceFirst("^[^:]*:(?=.)", "");
-      message = message.replace(key, "***").replace(URLEncoder.encode(key, UTF_8), "***");
+      message = EchoedSecrets.mask(message, key);
     }
     for (String token : List.copyOf(issuedTokens)) {
-      message = message.replace(token, "***");
+      message = EchoedSecrets.mask(message, token);
     }
     boolean refused =
         cause instanceof NotAuthorizedException || cause instanceof ForbiddenException;

@@ -431,7 +431,7 @@ class IcebergCatalogTest {
     lake.refuse();
 
     assertFails(admin, "TABLE lake.support.tickets", "28000")
-        .hasMessageContaining("unknown token ***");
+        .hasMessageContaining("unknown token *** *** ***");
   }
 
   @Test

@@ -119,7 +119,7 @@ final class Lake implements AutoCloseable {
     String token = String.valueOf(request.getHeader("Authorization")).replace("Bearer ", "");
     if (request.getRequestURI().endsWith("/oauth/tokens")
         && CLIENT_SECRET.equals(request.getParameter("client_secret"))) {
-      String issued = "issued-" + logins.incrementAndGet();
+      String issued = "issued/" + logins.incrementAndGet() + "+a=";
       issuedTokens.add(issued);
       response
           .getOutputStream()
@@ -138,12 +138,21 @@ final class Lake implements AutoCloseable {
                       "error",
                       Map.of(
                           "message",
-                          "unknown token " + token,
+                          "unknown token " + inEachEncoding(token),
                           "type",
                           "NotAuthorizedException",
                           "code",
                           401))));
     }
+  }
+
+  /** Plain, as in a URL, and as JSON writers escape it. */
+  private static String inEachEncoding(String token) {
+    return String.join(
+        " ",
+        token,
+        token.replace("/", "%2f").replace("+", "%2B"),
+        token.replace("/", "\\/").replace("=", "\\u003d"));
   }
 
   private static HttpServletRequest inPagesOfOne(HttpServletRequest request) {
