@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -40,7 +41,19 @@ class ManualTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("pages")
   void examplesRun(String page) throws Exception {
-    String script = examples(HOME.resolve(page));
+    run(page, examples(HOME.resolve(page)));
+  }
+
+  @Test
+  void theGettingStartedPagesRunOneAfterAnother() throws Exception {
+    StringBuilder script = new StringBuilder();
+    for (String page : List.of("first-query", "nightly-job", "failed-rows")) {
+      script.append(examples(HOME.resolve("docs/guide/" + page + ".md")));
+    }
+    run("getting started", script.toString());
+  }
+
+  private static void run(String page, String script) throws Exception {
     assertThat(script).as("a test reaches no outside store").doesNotContain("s3://");
     try (TestCluster cluster = TestCluster.start(1, 1);
         Sql sql = cluster.connect()) {
