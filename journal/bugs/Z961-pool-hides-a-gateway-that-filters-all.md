@@ -10,3 +10,5 @@ In a pool, a billed failure now counts once its gateway has given a value for a 
 Asking a second gateway about each failed row was rejected, since it pays twice for every bad row. A count of failures for each gateway would lose the rows before it, and a small gateway might never reach it.
 
 **Limits.** Failures stand as they would at a lone gateway if no other works, if that gateway goes down or is dropped before its probe returns, or if nothing is decided in a minute. A batch's lines are not checked in this way.
+
+A gateway that began to refuse everything in the middle of a job still made 10 of 1,500 rows NULL, in one run. The likely cause, which was not checked, is that it answered requests out of order as it turned.

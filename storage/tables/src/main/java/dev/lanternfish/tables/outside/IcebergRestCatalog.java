@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.outside;
 
-
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import com.google.common.collect.EvictingQueue;
