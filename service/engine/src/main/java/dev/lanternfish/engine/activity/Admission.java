@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -49,6 +50,7 @@ public final class Admission {
   private final Coordinators coordinators;
   private final Map<TrackedStatement, Applicant> applicants = new ConcurrentHashMap<>();
   private final Object deciding = new Object();
+  private volatile Supplier<Map<String, Workload>> jobsUnderWay = Map::of;
 
   public Admission(Catalog catalog, Coordinators coordinators) {
     this.catalog = catalog;
@@ -67,6 +69,11 @@ public final class Admission {
             total(applicants.values().stream().map(Applicant::use))
                 .values()
                 .toArray(GroupUse[]::new));
+  }
+
+  /** Tells which jobs have had a place, by query id, so that they keep it through a takeover. */
+  public void keepPlacesFor(Supplier<Map<String, Workload>> jobs) {
+    jobsUnderWay = jobs;
   }
 
   /** Call it before each of a statement's plans. It blocks while a job has no place. */
@@ -133,7 +140,8 @@ public final class Admission {
       }
       Map<String, Integer> limits = new HashMap<>();
       List<String> granted =
-          Places.grant(claims, group -> limits.computeIfAbsent(group, this::maxRunning));
+          Places.grant(
+              claims, jobsUnderWay.get(), group -> limits.computeIfAbsent(group, this::maxRunning));
       if (!granted.isEmpty()) {
         coordinators.askEvery(GRANT, granted.toArray(String[]::new));
       }

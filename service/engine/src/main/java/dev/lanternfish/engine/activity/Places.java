@@ -72,15 +72,23 @@ final class Places {
   }
 
   /**
-   * The ids of the claims that get a place now. A group's free place goes to the user who runs
-   * fewest, and then to the oldest claim.
+   * The ids of the claims that get a place now. A group's free place goes to a job that is under
+   * way, then to the user who runs fewest, and then to the oldest claim.
+   *
+   * @param underWay the jobs that have had a place, by id. One that is moving to another
+   *     coordinator makes no claim for a moment, and its place is kept for it
    */
-  static List<String> grant(Collection<Claim> claims, ToIntFunction<String> maxRunning) {
+  static List<String> grant(
+      Collection<Claim> claims, Map<String, Workload> underWay, ToIntFunction<String> maxRunning) {
     Places places = new Places(claims);
     List<Claim> waiting = new ArrayList<>(claims);
+    Map<String, Workload> moving = new HashMap<>(underWay);
+    claims.forEach(claim -> moving.remove(claim.id));
+    moving.forEach((id, workload) -> waiting.add(new Claim(id, workload, 0, false)));
     List<String> granted = new ArrayList<>();
     Comparator<Claim> order =
-        Comparator.<Claim>comparingInt(claim -> places.runningByUser.count(claim.user()))
+        Comparator.comparing((Claim claim) -> !underWay.containsKey(claim.id))
+            .thenComparingInt(claim -> places.runningByUser.count(claim.user()))
             .thenComparing(Claim::id);
     while (true) {
       waiting.removeIf(
@@ -91,7 +99,9 @@ final class Places {
       Claim next = Collections.min(waiting, order);
       waiting.remove(next);
       places.count(next);
-      granted.add(next.id);
+      if (!moving.containsKey(next.id)) {
+        granted.add(next.id);
+      }
     }
   }
 

@@ -106,6 +106,30 @@ public record Progress(
         group);
   }
 
+  /** With the same figures, for a job that has yet to ask for a place in a resource group. */
+  public Progress withoutPlace() {
+    return new Progress(
+        fraction,
+        rowsDone,
+        estimatedCalls,
+        calls,
+        failedRows,
+        activeSeconds,
+        null,
+        timeSpent,
+        null);
+  }
+
+  /** Whether it waits for a place in its resource group. */
+  public boolean awaitsPlace() {
+    return waitingFor != null && waitingFor.startsWith(Admission.WAIT);
+  }
+
+  /** Whether a job has been given its place. */
+  public boolean hasPlace() {
+    return group != null && !awaitsPlace();
+  }
+
   public double totalSeconds() {
     return timeSpent.values().stream().mapToDouble(Double::doubleValue).sum();
   }

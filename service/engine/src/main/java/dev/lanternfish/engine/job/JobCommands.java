@@ -278,7 +278,7 @@ public final class JobCommands {
             catalog.put(
                 JobEntry.KEYSPACE,
                 name,
-                now.runningOn(self()).with(Deadline.after(Instant.now(), definition.deadline())));
+                now.resumedOn(self()).with(Deadline.after(Instant.now(), definition.deadline())));
             catalog.put(JobDefinition.KEYSPACE, name, definition);
             if (!started) {
               catalog.add(trial.pin(name));

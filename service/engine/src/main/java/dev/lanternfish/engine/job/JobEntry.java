@@ -141,6 +141,11 @@ public record JobEntry(
         deadline);
   }
 
+  /** Unlike one that is taken over, it waits for its turn again. */
+  JobEntry resumedOn(Peer coordinator) {
+    return with(progress.withoutPlace(), spending()).runningOn(coordinator);
+  }
+
   JobEntry ownedBy(String heir) {
     return new JobEntry(
         name,

@@ -5,8 +5,10 @@ import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.query.Services;
@@ -79,6 +81,7 @@ public final class Jobs {
     this.services = services;
     cancels = new QueryCancels(services.catalog());
     services.audit().spareRuns(JobEntry::liveRuns);
+    services.admission().keepPlacesFor(this::underWay);
     services.tracker().onCancel(cancels::note);
     services.coordinators().answer(CLAIMS, _ -> reachesStore() ? running() : new JobEntry[0]);
     services.coordinators().answer(RUNNING, _ -> shown());
@@ -350,6 +353,19 @@ public final class Jobs {
 
   private boolean isOurs(JobEntry job) {
     return job.holder().equals(services.coordinators().self());
+  }
+
+  /** The running jobs whose saved progress shows that they were given a place, by query id. */
+  private Map<String, Workload> underWay() {
+    var catalog = new CatalogView(services.catalog().cached());
+    Map<String, Workload> jobs = new HashMap<>();
+    for (JobEntry job : runningJobs()) {
+      if (job.progress().hasPlace()) {
+        ResourceGroup group = ResourceGroup.of(catalog, job.user());
+        jobs.put(job.queryId(), new Workload(group.name(), group.weight(), job.user(), true));
+      }
+    }
+    return jobs;
   }
 
   synchronized List<JobEntry> runningJobs() {

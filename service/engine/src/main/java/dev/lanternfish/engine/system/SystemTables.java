@@ -8,7 +8,6 @@ import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.activity.Admission;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
@@ -37,10 +36,7 @@ final class SystemTables {
 
   private record Job(JobEntry entry, String sql) {
     boolean isQueued() {
-      return running()
-          .map(Progress::waitingFor)
-          .filter(why -> why.startsWith(Admission.WAIT))
-          .isPresent();
+      return running().filter(Progress::awaitsPlace).isPresent();
     }
 
     Optional<Progress> running() {

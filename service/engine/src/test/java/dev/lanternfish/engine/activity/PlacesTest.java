@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.engine.activity.Places.Claim;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PlacesTest {
   private final List<Claim> claims = new ArrayList<>();
+  private final Map<String, Workload> underWay = new HashMap<>();
 
   private void claim(Workload workload, int placed, int waiting, double load) {
     for (int i = 0; i < placed + waiting; i++) {
@@ -22,7 +25,7 @@ class PlacesTest {
   }
 
   private List<String> granted(int maxRunning) {
-    return Places.grant(claims, _ -> maxRunning);
+    return Places.grant(claims, underWay, _ -> maxRunning);
   }
 
   @Test
@@ -45,6 +48,20 @@ class PlacesTest {
     claims.add(new Claim("job", new Workload("team", 1, "ana", true), 1, false));
     assertThat(granted(100)).containsExactly("calling", "job");
     assertThat(granted(4)).isEmpty();
+  }
+
+  @Test
+  void aPlaceIsKeptForAJobThatMovesToAnotherCoordinator() {
+    var job = new Workload("team", 1, "zoe", true);
+    claim(user("zoe"), 1, 0, 0);
+    claim(user("ana"), 0, 2, 0);
+    underWay.put("moved", job);
+    assertThat(granted(2)).isEmpty();
+    assertThat(granted(3)).containsExactly("ana0");
+
+    claims.add(new Claim("moved", job, 0, false));
+    assertThat(granted(2)).containsExactly("moved");
+    assertThat(granted(1)).isEmpty();
   }
 
   @Test

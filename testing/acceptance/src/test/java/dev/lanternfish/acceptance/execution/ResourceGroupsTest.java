@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.fakemodel.Answers;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -52,6 +53,7 @@ class ResourceGroupsTest {
     for (Sql session : sessions) {
       end(session);
     }
+    cluster.nodes().up();
     Rig.eventually()
         .until(
             () -> admin.number("SELECT count(*) FROM system.queries WHERE ended_at IS NULL") == 1);
@@ -184,6 +186,38 @@ class ResourceGroupsTest {
         .allMatch(
             row -> row.get(1).equals(Answers.to("[tag:paused] ticket " + row.getFirst()).text()));
     assertThat(cluster.gateway().stats().tag("paused").arrivals).isEqualTo(12_000);
+  }
+
+  @Test
+  void aJobKeepsItsPlaceThroughATakeoverButNotThroughACancel() throws Exception {
+    createUser("hal", "max_running = 1");
+    String submit =
+        "SUBMIT JOB %1$s AS CREATE TABLE %1$s AS SELECT ai_complete('%1$s ' || body) FROM tickets";
+    Sql session = login("hal", 0);
+    login("hal", 1).run(submit.formatted("early"));
+    awaitJobsOfHal("[[early, running, coordinator-1]]");
+    session.run(submit.formatted("late"));
+    awaitJobsOfHal("[[early, running, coordinator-1], [late, queued, coordinator-0]]");
+    String calls = "SELECT calls FROM system.jobs WHERE name = ";
+    Rig.eventually().until(() -> admin.number(calls + "'early'") > 0);
+
+    cluster.nodes().nodes(Role.COORDINATOR).get(1).kill();
+    awaitJobsOfHal("[[early, running, coordinator-0], [late, queued, coordinator-0]]");
+    awaitGroup("hal", 1, 1);
+    awaitJobsOfHal("[[early, running, coordinator-0], [late, queued, coordinator-0]]");
+
+    session.run("CANCEL JOB early");
+    Rig.eventually().until(() -> admin.number(calls + "'late'") > 0);
+    session.run("RESUME JOB early");
+    awaitJobsOfHal("[[early, queued, coordinator-0], [late, running, coordinator-0]]");
+    session.run("CANCEL JOB early");
+    session.run("CANCEL JOB late");
+  }
+
+  private void awaitJobsOfHal(String jobs) {
+    String list =
+        "SELECT name, state, coordinator FROM system.jobs WHERE resource_group = 'hal' ORDER BY 1";
+    Rig.eventually().untilAsserted(() -> assertThat(admin.rows(list)).hasToString(jobs));
   }
 
   @Test
