@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.NodeLoad;
@@ -144,6 +145,23 @@ class DailyLimitsTest {
             ModelSettings.DEFAULT));
     limits.renew();
 
+    assertThat(reservations()).isZero();
+  }
+
+  @Test
+  void aMonthlyReservationIsKeptWithoutWritesAndThenGivenBack() {
+    var group = new ResourceGroup("default", 0, 1, null, 100.0);
+    Edit limit = draft -> draft.put(ResourceGroup.KEYSPACE, group.name(), group);
+    catalog.commit(limit::changeOf);
+    StatementContext statement = start();
+    assertThat(reservations()).as("the day's and the month's").isEqualTo(2);
+    long version = catalog.snapshot().version();
+
+    limits.renew();
+    assertThat(catalog.snapshot().version()).isEqualTo(version);
+
+    limits.release(statement);
+    limits.renew();
     assertThat(reservations()).isZero();
   }
 

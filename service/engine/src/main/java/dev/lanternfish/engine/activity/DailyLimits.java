@@ -141,7 +141,7 @@ public final class DailyLimits implements DailySpending {
   public void renew() {
     Set<RoleSpending.Key> limits = new HashSet<>();
     synchronized (this) {
-      ceilings.keySet().removeIf(key -> !key.day().equals(UsageLedger.today()));
+      ceilings.keySet().removeIf(key -> !key.includes(UsageLedger.today()));
       limits.addAll(ceilings.keySet());
       claims.values().forEach(claim -> limits.addAll(limitsOf(claim.workload)));
     }

@@ -37,7 +37,15 @@ record RoleSpending(Key of, Map<Long, Double> spent, Map<Long, Double> ceilings)
     }
 
     boolean endedBefore(LocalDate other) {
-      return day.isBefore(monthly ? other.withDayOfMonth(1) : other);
+      return day.isBefore(periodOf(other));
+    }
+
+    boolean includes(LocalDate other) {
+      return day.equals(periodOf(other));
+    }
+
+    private LocalDate periodOf(LocalDate other) {
+      return monthly ? other.withDayOfMonth(1) : other;
     }
 
     /** Empty if it has none, or is gone. */
