@@ -33,6 +33,7 @@ public final class StoreLayout {
           StoreLayout::isOurs,
           StoreLayout::knownTo,
           StoreLayout::namedBy,
+          AnswerFiles::isManifest,
           AnswerFiles::series,
           StoreLayout::verify,
           Upgrade.STEPS);

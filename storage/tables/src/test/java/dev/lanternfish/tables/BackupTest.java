@@ -55,6 +55,7 @@ class BackupTest {
           key -> !key.endsWith(".csv"),
           _ -> _ -> true,
           _ -> Set.of(),
+          _ -> false,
           key -> key.replace("+", ""),
           (_, _) -> {},
           Migration.NONE);
@@ -318,6 +319,28 @@ class BackupTest {
   }
 
   @Test
+  void aBackupKeepsTheLastCopyOfAListedFileThatTheStoreHasLost() {
+    var layout =
+        new BackupLayout(
+            LAYOUT.folders(),
+            LAYOUT.isOurs(),
+            LAYOUT.knownTo(),
+            LAYOUT.namedBy(),
+            "answers/list"::equals,
+            LAYOUT.series(),
+            (place, _) -> place.require("answers/a", () -> place.stat("answers/a")),
+            Migration.NONE);
+    store.put("answers/list", new byte[] {2});
+    Backup.run(store, backup, layout);
+    store.delete("answers/a");
+
+    assertFails(() -> Backup.run(store, backup, layout), SqlState.UNDEFINED_FILE, "answers/a");
+    assertThat(backup.get("answers/a")).isPresent();
+    Backup.run(store, at("elsewhere"), layout);
+    assertThat(at("elsewhere").list("answers/")).isEmpty();
+  }
+
+  @Test
   void ofTwoBackupsAtOnceOneWinsWhole() {
     beforeWrite =
         key -> {
@@ -388,6 +411,7 @@ class BackupTest {
             _ -> true,
             _ -> _ -> true,
             _ -> Set.of(key),
+            _ -> false,
             name -> name,
             (place, file) -> Sealed.read(place.get(key).orElseThrow(), Map.class, file.key()),
             Migration.NONE);

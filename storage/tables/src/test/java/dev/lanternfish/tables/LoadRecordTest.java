@@ -46,6 +46,7 @@ class LoadRecordTest {
           _ -> true,
           _ -> _ -> true,
           _ -> Set.of(),
+          _ -> false,
           key -> key,
           (_, _) -> {},
           Migration.NONE);

@@ -47,6 +47,7 @@ class MarkedRowsTest {
           _ -> true,
           _ -> _ -> true,
           _ -> Set.of(),
+          _ -> false,
           key -> key,
           (_, _) -> {},
           Migration.NONE);

@@ -20,6 +20,10 @@ public final class AnswerFiles {
     return Segment.Name.parse(key).isPresent() || Manifest.isOurs(key);
   }
 
+  public static boolean isManifest(String key) {
+    return Manifest.isOurs(key);
+  }
+
   /**
    * Reads a whole file, and fails with its name if it is damaged. A manifest also fails with the
    * names of missing files. Other keys pass.

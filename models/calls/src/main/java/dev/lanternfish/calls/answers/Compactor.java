@@ -52,6 +52,9 @@ final class Compactor {
     /** An idle namespace is not listed. */
     final AtomicLong dueAtMillis = new AtomicLong();
 
+    /** A restored store has runs, but no manifest of them. */
+    volatile boolean runsEntered;
+
     Watched(CacheNamespace namespace, SegmentLoader loader) {
       this.namespace = namespace;
       this.loader = loader;
@@ -112,7 +115,12 @@ final class Compactor {
     if (!files.isEmpty()) {
       each.dueAtMillis.accumulateAndGet(now + policy.patience().toMillis(), Math::min);
     }
-    files.addAll(SegmentListing.list(store, CacheNamespace.runPrefix(id)));
+    List<Listed> runs = SegmentListing.list(store, CacheNamespace.runPrefix(id));
+    if (!each.runsEntered && !runs.isEmpty()) {
+      enter(id, Listed.keys(runs));
+    }
+    each.runsEntered = true;
+    files.addAll(runs);
     Set<Long> growing = local.spooledSeries();
     unreadableAtMillis.values().removeIf(at -> now - at > SET_ASIDE.toMillis());
     files.removeIf(
@@ -150,11 +158,11 @@ final class Compactor {
     }
   }
 
-  /** Enters finished segments in their namespace's manifest. */
-  void enter(long namespace, List<String> segments) {
+  /** Enters finished segments or runs in their namespace's manifest. */
+  void enter(long namespace, List<String> files) {
     write(
         namespace,
-        () -> Manifest.update(store, namespace, segments, List.of(), System.currentTimeMillis()));
+        () -> Manifest.update(store, namespace, files, List.of(), System.currentTimeMillis()));
   }
 
   private void write(long namespace, Runnable work) {

@@ -144,6 +144,20 @@ class AnswerStoreTest {
   }
 
   @Test
+  void runsWithoutAManifestGetOneWhenTheyAreUsed() {
+    List<Entry> entries = inARun(samples.entries(5, 100));
+    String manifest = store.list("").getFirst().key();
+    String run = store.list("").getLast().key();
+    store.delete(manifest);
+    try (Worker worker = start("a", LARGE_DISK)) {
+      worker.find(entries);
+      eventually(() -> store.stat(manifest).isPresent());
+    }
+    store.delete(run);
+    assertThatThrownBy(() -> Manifest.verify(store, manifest, NOW)).hasMessageContaining(run);
+  }
+
+  @Test
   void aRunThatIsCutOffFailsLookUpsByNameUntilItIsRestored() {
     List<Entry> entries = inARun(samples.entries(50, 100));
     String run = SegmentListing.list(store, "").getFirst().file().key();

@@ -67,6 +67,7 @@ public final class Backup {
     restorable().ifPresent(this::carryOn);
     // A file that the store has lost can be put back only while the last backup has it.
     source.checkNamedFiles(previous::containsKey, Source::fail);
+    source.requireIfListed(previous.keySet());
     // Other programs may share the place, and only what is noted here is ever deleted.
     note(FileNames.ROOT, key -> FileNames.parse(key).isPresent());
     note(Inventory.FOLDER, Inventory.KEYS.asMatchPredicate());
@@ -175,11 +176,10 @@ public final class Backup {
         });
   }
 
-  /** Contents move only to later folders, but a file there may name one in an earlier folder. */
+  /** Contents move only to later folders. */
   private void addOtherFiles(BackupLayout layout) {
-    addAll(source.otherFiles());
+    addAll(source.filesToCopy(""));
     layout.folders().forEach(folder -> addFolder(folder, layout.series()));
-    layout.folders().reversed().stream().skip(1).forEach(folder -> addAll(source.filesIn(folder)));
   }
 
   /**
@@ -192,7 +192,7 @@ public final class Backup {
     for (int listing = 0; listing < MAX_LISTINGS; listing++) {
       Predicate<String> wanted = unfinished;
       List<Source.File> files =
-          source.filesIn(folder).stream()
+          source.filesToCopy(folder).stream()
               .filter(file -> wanted.test(series.apply(file.key())))
               .sorted(Comparator.comparing(file -> series.apply(file.key())))
               .toList();

@@ -19,6 +19,8 @@ import java.util.function.UnaryOperator;
  * @param knownTo whether a catalog can reach a key in those folders. A backup lists them after it
  *     has read the catalog, and nothing would erase the others from a restored store
  * @param namedBy the keys in those folders that a catalog names. Their files never change
+ * @param isListing whether a key's file only lists others, so that its check names a missing one. A
+ *     backup leaves it out, since those others change while they are copied
  * @param series gives a key and those of the files in its folder that may replace it one name
  * @param check reads a file of those folders, and throws if it is damaged
  * @param upgrade brings an older catalog to today's format
@@ -28,6 +30,7 @@ public record BackupLayout(
     Predicate<String> isOurs,
     Function<CatalogSnapshot, Predicate<String>> knownTo,
     Function<CatalogSnapshot, Set<String>> namedBy,
+    Predicate<String> isListing,
     UnaryOperator<String> series,
     BiConsumer<ObjectStore, ObjectStore.Listed> check,
     Migration upgrade) {}

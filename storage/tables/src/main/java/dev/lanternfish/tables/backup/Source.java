@@ -208,8 +208,27 @@ final class Source {
         .toList();
   }
 
-  List<File> filesIn(String folder) {
-    return otherFiles().stream().filter(file -> file.key().startsWith(folder)).toList();
+  List<File> filesToCopy(String folder) {
+    return otherFiles().stream()
+        .filter(file -> file.key().startsWith(folder) && !layout.isListing().test(file.key()))
+        .toList();
+  }
+
+  /** Fails if the check of a listing file finds one of these keys missing. */
+  void requireIfListed(Set<String> keys) {
+    for (File file : otherFiles()) {
+      if (layout.isListing().test(file.key())) {
+        var listed = new ObjectStore.Listed(file.key(), file.size(), file.modified());
+        attempt(
+            () -> layout.check().accept(store, listed),
+            problem -> {
+              String message = String.valueOf(problem.getMessage());
+              if (keys.stream().anyMatch(message::contains) && !wasReplaced(file)) {
+                throw problem;
+              }
+            });
+      }
+    }
   }
 
   /** Checks some of the other files that the catalog names. A listing would miss a lost one. */

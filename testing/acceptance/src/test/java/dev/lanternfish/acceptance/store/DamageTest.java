@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.reflect.Reflection;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.server.StoreLayout;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.backup.Backup;
+import dev.lanternfish.tables.backup.Verification;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -200,5 +204,25 @@ class DamageTest {
     String missing = harm(keys("answers/").getFirst(), Harm.REMOVED);
 
     assertThat(Cli.run("verify", "--store=" + root).output()).contains(missing);
+  }
+
+  @Test
+  void aBackupDoesNotMissASegmentThatCameAndWentBetweenItsListings() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run(ASK);
+    }
+    cluster.nodes().down();
+    ObjectStore seen =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) ->
+                method.getName().equals("list") && arguments[0].equals("answers/v1/")
+                    ? List.of()
+                    : method.invoke(store, arguments));
+    ObjectStore backup = new DirectoryStore(cluster.dir().resolve("backup"));
+
+    Backup.run(seen, backup, StoreLayout.CURRENT);
+
+    assertThat(Verification.of(backup, StoreLayout.CURRENT).problems()).isEmpty();
   }
 }
