@@ -161,9 +161,10 @@ final class LogReader {
 
   private CatalogSnapshot readOn(CatalogSnapshot start) {
     for (CatalogSnapshot current = start; ; ) {
-      // Far behind, as after a start, it reads many side by side.
+      // Far behind, as after a start, it overlaps the round trips.
       long first = current.version() + 1;
-      int count = first - start.version() > ONE_AT_A_TIME ? Requests.AT_ONCE : 1;
+      int count =
+          store.isRemote() && first - start.version() > ONE_AT_A_TIME ? Requests.AT_ONCE : 1;
       for (Optional<Entry> next :
           Requests.map(LongStream.range(first, first + count).boxed().toList(), log::read)) {
         if (next.isEmpty()) {
