@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param client null for a job
  * @param listed whether system.queries shows it
- * @param spentEarlier by a job before this run, and so no part of its record
+ * @param spentEarlier by earlier runs of the statement or job, which have their own records
  */
 public record Origin(
     AuditRecord.Event event,

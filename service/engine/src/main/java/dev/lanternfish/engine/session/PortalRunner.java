@@ -355,7 +355,8 @@ final class PortalRunner {
                   : AuditRecord.Event.STATEMENT,
               client.address(),
               session.settings().get(Setting.QUERY_TAG),
-              listed);
+              listed,
+              tracked.progress().calls());
       if (Dispatcher.needsCommit(statement)) {
         transaction.writes().begin(tracked, origin);
       } else {
