@@ -10,7 +10,6 @@ import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.planner.RowSampler;
 import io.airlift.slice.Slice;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 
 /** A uniform sample of texts: those of the lowest draws, up to a share of the rows and a size. */
@@ -34,10 +33,10 @@ public final class Reservoir {
   /** Fills them all in one scan. */
   public static void fill(
       List<Reservoir> samples, RowSampler rows, Subplans subplans, Purpose purpose) {
-    subplans.run(
+    subplans.runWithReplay(
         rows.sample(samples.stream().map(sample -> sample.wanted).toList()),
-        Map.of(),
         purpose,
+        () -> samples.forEach(Reservoir::clear),
         page -> {
           for (int position = 0; position < page.getPositionCount(); position++) {
             Slice text = VARBINARY.getSlice(page.getBlock(0), position);
@@ -47,6 +46,12 @@ public final class Reservoir {
             }
           }
         });
+  }
+
+  private void clear() {
+    kept.clear();
+    textBytes = 0;
+    share = wanted.share();
   }
 
   private void offer(double draw, Slice text) {

@@ -27,6 +27,13 @@ public interface Subplans {
   void run(
       PlannedQuery plan, Map<String, Iterator<Page>> inputs, Purpose purpose, Consumer<Page> rows);
 
+  /**
+   * Begins again if a worker is lost, even after rows have come.
+   *
+   * @param forget drops the rows that have come so far
+   */
+  void runWithReplay(PlannedQuery plan, Purpose purpose, Runnable forget, Consumer<Page> rows);
+
   /** Runs a plan that makes no call. */
   default void run(PlannedQuery plan, Consumer<Page> rows) {
     run(plan, Map.of(), new Purpose(Purpose.Kind.SAMPLE, Map.of()), rows);

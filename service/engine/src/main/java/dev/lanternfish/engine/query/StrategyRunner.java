@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.engine.prepare.Strategy;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a plan between the preliminary steps and the checks of its {@link Strategy strategies}. */
 record StrategyRunner(StatementScope scope, Executions executions) implements Subplans {
+  private static final int MOST_REPLAYS = 3;
 
   /** The stream fails at its end if a decision is refuted. */
   RowStream stream(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
@@ -81,6 +84,24 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
   public void run(
       PlannedQuery plan, Map<String, Iterator<Page>> inputs, Purpose purpose, Consumer<Page> rows) {
     executions.start(plan, inputs, purpose).forEach(rows);
+  }
+
+  @Override
+  public void runWithReplay(
+      PlannedQuery plan, Purpose purpose, Runnable forget, Consumer<Page> rows) {
+    for (int replays = 0; ; replays++) {
+      try {
+        run(plan, Map.of(), purpose, rows);
+        return;
+      } catch (SqlException e) {
+        if (e.state() != SqlState.SERIALIZATION_FAILURE || replays == MOST_REPLAYS) {
+          throw e;
+        }
+        checkNotCancelled();
+        scope.tracked().detach();
+        forget.run();
+      }
+    }
   }
 
   @Override

@@ -2,16 +2,20 @@ package dev.lanternfish.acceptance.calls;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.Labelling;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -150,6 +154,25 @@ class EverydayProxyTest {
     } finally {
       cluster.gateway().configure(Map.of("share_drift", 0));
     }
+  }
+
+  @Test
+  void aQueryOutlivesTheWorkersThatDrawItsSampleThroughAModelsFilter() throws Exception {
+    String rows = " FROM tickets WHERE id < 12000 AND ai_filter(body, 'Late?')";
+    var labelled =
+        new FutureTask<>(() -> sql.number("SELECT count(" + proxied(EXACT) + ")" + rows));
+    Thread.startVirtualThread(labelled);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> cluster.gateway().stats().arrivals > 7000);
+
+    for (var worker : cluster.nodes().nodes(Role.WORKER)) {
+      worker.kill();
+    }
+    cluster.nodes().up();
+
+    assertThat(labelled.get()).isEqualTo(sql.number("SELECT count(*)" + rows));
   }
 
   @Test
