@@ -454,7 +454,10 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public Optional<CatalogFunction> function(String name, int argumentCount) {
-    return scope.system().function(name, argumentCount, scope, effects::mayAct);
+    return scope
+        .system()
+        .function(name, argumentCount, scope, effects::mayAct)
+        .map(found -> inOthersView ? TestedPrivileges.watching(name, found, scope) : found);
   }
 
   private RelationEntry entry(QualifiedName name) {

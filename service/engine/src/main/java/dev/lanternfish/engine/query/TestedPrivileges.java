@@ -5,6 +5,8 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -45,6 +47,30 @@ final class TestedPrivileges {
       case "has_schema_privilege" -> require(onSchemas());
       default -> {}
     }
+  }
+
+  /**
+   * The function as such a view calls it. {@code is_superuser} dates from the login, so a view that
+   * finds it on needs its reader to be an administrator still.
+   */
+  static CatalogFunction watching(String name, CatalogFunction function, StatementScope scope) {
+    if (!name.equals("current_setting") || !(function instanceof CatalogFunction.Computed read)) {
+      return function;
+    }
+    return new CatalogFunction.Computed(
+        read.parameterTypes(),
+        read.resultType(),
+        arguments -> {
+          Object value = read.body().apply(arguments);
+          if ("on".equals(value)
+              && arguments.getFirst() instanceof String setting
+              && Setting.named(setting) == Setting.IS_SUPERUSER) {
+            scope.require(
+                scope.forCurrentUser(
+                    new RequiredPrivilege.Administrator("read a view with is_superuser on")));
+          }
+          return value;
+        });
   }
 
   private Stream<RequiredPrivilege> onRelations(boolean functions) {

@@ -179,6 +179,36 @@ class JobsAcrossChangesTest {
     assertFails(ana, "EXPLAIN TABLE filtered", "42501");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'is_superuser'", "'IS_' || 'Superuser', true"})
+  void aDemotedUsersJobCannotReadAViewThatTestsIsSuperuser(String arguments) throws Exception {
+    createFilteredView("current_setting(%s) = 'on'".formatted(arguments));
+    node.run("ALTER USER ana SUPERUSER");
+    try (LocalSession promoted = node.coordinator.openLocal("ana", "test")) {
+      submitAndCancel(promoted, "filtered");
+      node.run("ALTER USER ana NOSUPERUSER");
+      assertFails(ana, "RESUME JOB j", "42501");
+      assertFails(promoted, "EXPLAIN TABLE filtered", "42501");
+    }
+    ana.query("EXPLAIN TABLE filtered");
+    node.run("REASSIGN OWNED BY ana TO bo");
+    assertFails(bo, "RESUME JOB j", "42501");
+
+    node.run("ALTER USER bo SUPERUSER");
+    resumeAndCommit();
+  }
+
+  @Test
+  void aDemotedUsersJobStillReadsAViewThatTestsAnotherSetting() throws Exception {
+    createFilteredView("team = current_setting('application_name')");
+    node.run("ALTER USER bo SUPERUSER");
+    try (LocalSession promoted = node.coordinator.openLocal("bo", "test")) {
+      submitAndCancel(promoted, "filtered");
+    }
+    node.run("ALTER USER bo NOSUPERUSER");
+    resumeAndCommit();
+  }
+
   private void createFilteredView(String condition) {
     Stream.of(
             "CREATE ROLE hr",
