@@ -7,4 +7,4 @@ Test: `VolatileFunctionsTest.aCountWithNoAggregateIsNoWatermark`, `VolatileFunct
 
 **Fix.** An `OFFSET` now counts as a total, and so does an `ARRAY`, `EXISTS` or `IN` subquery outside a `WHERE` or a join's condition.
 
-**Limit.** A limit that is made of `max` and `min`, as in `max(id) - min(id) < cap`, or of a subquery in the function's own `WHERE`, cannot be told from a watermark. It sees the table as it was.
+That still missed a limit made of `max` and `min`, or of a subquery in the function's own `WHERE`. [Z1280](Z1280-limit-of-max-and-min.md) replaced this fix.

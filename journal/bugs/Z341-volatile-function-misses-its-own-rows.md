@@ -23,7 +23,7 @@ The others call it in a correlated aggregate, in a condition, through a `STABLE`
 `RETURNING next_id()` sees the table as it was, and stores nothing.
 
 **The last design turns the guard round.** Each version so far listed what is unsafe, and let every unknown shape through. Now any call that reads what the write changes is guarded, in any clause and with any body. Two forms are allowed:
-a watermark in `WHERE`, and a call in an uncorrelated query of one row that is needed before the first row is written. `FirstSubqueries` finds the second by entering only shapes where that is certain.
+a watermark in `WHERE`, and a call in an uncorrelated query of one row that is needed before the first row is written. `FirstSubqueries` finds the second by entering only shapes where that is certain. [Z1280](Z1280-limit-of-max-and-min.md) later removed the first.
 A flag in the binder's scope was the plan, but it would have had to be cleared by each construct that delays an operand, which is again a list of what is unsafe.
 
 Comparing with PostgreSQL found three more forms, which the same guard covers. `CASE WHEN id = 1 THEN 7 ELSE (SELECT next_id()) END` needs its subquery only for the second row. `DELETE ... WHERE rows_left() > 1`, which had no guard, deleted the row that PostgreSQL keeps.

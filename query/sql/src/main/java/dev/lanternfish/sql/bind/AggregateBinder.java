@@ -47,7 +47,6 @@ final class AggregateBinder {
 
   /** {@code adjust} may change the call once its parts are bound. */
   Term bind(Call call, List<Expression> arguments, UnaryOperator<Rel.AggregateValue> adjust) {
-    scope.findings().volatileReads().noteAggregate(call.name());
     WindowSpecification over = call.over();
     Scope inside = scope.in(over == null ? Clause.AGGREGATE : Clause.WINDOW);
     if (over != null) {

@@ -29,13 +29,7 @@ final class ExpressionBinder {
   }
 
   Term bind(Expression expression) {
-    VolatileReads reads = scope.findings().volatileReads();
-    VolatileReads.Mark before = reads.mark();
-    Term term = scope.findings().nested(() -> dispatch(expression));
-    if (scope.clause() == Clause.WHERE) {
-      reads.noteCondition(before, expression);
-    }
-    return term;
+    return scope.findings().nested(() -> dispatch(expression));
   }
 
   private Term dispatch(Expression expression) {
@@ -128,14 +122,10 @@ final class ExpressionBinder {
   }
 
   private Term exists(QueryExpression query) {
-    scope.findings().volatileReads().noteSubqueryOfManyRows(scope.clause());
     return Terms.exists(QueryBinder.typed(query, scope).rel());
   }
 
   private Term subquery(Term.Subquery.Kind kind, QueryExpression query) {
-    if (kind == Term.Subquery.Kind.ARRAY) {
-      scope.findings().volatileReads().noteSubqueryOfManyRows(scope.clause());
-    }
     Output output = QueryBinder.typed(query, scope);
     if (output.fields().size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");

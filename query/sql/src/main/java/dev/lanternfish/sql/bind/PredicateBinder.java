@@ -159,7 +159,6 @@ final class PredicateBinder {
   }
 
   Term quantified(Expression.QuantifiedQuery test) {
-    scope.findings().volatileReads().noteSubqueryOfManyRows(scope.clause());
     Output output = QueryBinder.typed(test.query(), scope);
     if (output.values().stream()
         .anyMatch(value -> Typing.draws(value) || Draws.takesRandomAnswer(value))) {

@@ -25,9 +25,6 @@ final class RowCounts {
     this.typing = scope.typing();
     this.offset = bind(limits.offset(), "OFFSET", scope);
     this.count = bind(limits.count(), "LIMIT", scope);
-    if (limits.offset() != null) {
-      scope.findings().volatileReads().noteOffset();
-    }
   }
 
   private static Term bind(@Nullable Expression written, String clause, Scope scope) {

@@ -9,7 +9,6 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionDefinition;
-import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,43 +20,26 @@ import java.util.stream.Stream;
 /**
  * The tables that a statement reads through volatile functions. In PostgreSQL such a function sees
  * the rows that its statement has written so far. Here it cannot, so a write fails at its second
- * row if any call reads what it changes. Two kinds of call are allowed: a watermark, and one that
- * is made once, before the first row is written ({@link FirstSubqueries}).
+ * row if any call reads what it changes. Only a call that PostgreSQL is certain to make once,
+ * before the first row is written, is allowed ({@link FirstSubqueries}).
  */
 final class VolatileReads {
-  private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
-
   /** A scan, with a variable for each of the table's first columns. */
   record Read(QualifiedName table, List<Variable> columns) {}
 
-  /** A point in the binding, by the number of reads, calls and totals before it. */
-  record Mark(int reads, int calls, int totals) {}
-
-  private enum Use {
-    /** Its place in the bound statement decides how often it is made. */
-    PLAIN,
-    /** The same for one that counts or sums up rows. That is a limit, and never a watermark. */
-    TOTAL,
-    /** Compared with a column in WHERE, and documented to read the snapshot. */
-    WATERMARK,
-    /** It may be made for each row, wherever it stands. */
-    REPEATED
-  }
+  /** A point in the binding, by the number of reads and calls before it. */
+  record Mark(int reads, int calls) {}
 
   /**
    * @param body the subqueries by which it is found in the bound statement
+   * @param repeated whether it may be made for each row, wherever it stands
    */
-  private record Call(List<Term.Subquery> body, List<Read> reads, Use use) {
-    Call usedAs(Use other) {
-      return new Call(body, reads, other);
-    }
-  }
+  private record Call(List<Term.Subquery> body, List<Read> reads, boolean repeated) {}
 
   private final List<Read> reads = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
   private final Set<Term> columnsRead;
   private Predicate<Read> seesWrite = _ -> false;
-  private int totals;
 
   VolatileReads(Set<Term> columnsRead) {
     this.columnsRead = columnsRead;
@@ -67,25 +49,8 @@ final class VolatileReads {
     reads.add(read);
   }
 
-  void noteAggregate(String function) {
-    if (!function.equals("max") && !function.equals("min")) {
-      totals++;
-    }
-  }
-
-  /** An ARRAY, EXISTS or IN can count rows too, unless it only chooses those of its query. */
-  void noteSubqueryOfManyRows(Clause clause) {
-    if (clause != Clause.WHERE && clause != Clause.JOIN) {
-      totals++;
-    }
-  }
-
-  void noteOffset() {
-    totals++;
-  }
-
   Mark mark() {
-    return new Mark(reads.size(), calls.size(), totals);
+    return new Mark(reads.size(), calls.size());
   }
 
   private List<Read> readsSince(Mark mark) {
@@ -113,46 +78,22 @@ final class VolatileReads {
               .filter(Term.Subquery.class::isInstance)
               .map(Term.Subquery.class::cast)
               .toList();
-      Use single = totals > mark.totals() ? Use.TOTAL : Use.PLAIN;
-      calls.add(new Call(body, read, repeated ? Use.REPEATED : single));
+      calls.add(new Call(body, read, repeated));
     }
   }
 
   /** Notes that the query bound since the mark uses a column of one around it. */
   void noteCorrelated(Mark mark) {
-    callsSince(mark).replaceAll(call -> call.usedAs(Use.REPEATED));
-  }
-
-  /** Notes a part of a WHERE clause that was bound since the mark. */
-  void noteCondition(Mark mark, Expression part) {
-    boolean comparesColumn =
-        switch (part) {
-          case Expression.Infix(String operator, Expression left, Expression right) ->
-              COMPARISONS.contains(operator) && (isColumn(left) || isColumn(right));
-          case Expression.Between between -> isColumn(between.operand());
-          default -> false;
-        };
-    if (comparesColumn) {
-      callsSince(mark)
-          .replaceAll(call -> call.use() == Use.PLAIN ? call.usedAs(Use.WATERMARK) : call);
-    }
-  }
-
-  private static boolean isColumn(Expression operand) {
-    return operand instanceof Expression.ColumnName
-        || (operand instanceof Expression.Cast cast && isColumn(cast.operand()));
+    callsSince(mark).replaceAll(call -> new Call(call.body(), call.reads(), true));
   }
 
   /** What notes a further use of the view bound since the mark. PostgreSQL runs it for each use. */
   Runnable repetition(Mark mark) {
     List<Read> read = readsSince(mark);
-    List<Read> called =
-        readsOf(callsSince(mark).stream().filter(call -> call.use() != Use.WATERMARK));
-    int summed = totals - mark.totals();
+    List<Read> called = readsOf(callsSince(mark).stream());
     return () -> {
-      totals += Math.min(summed, 1);
       reads.addAll(read);
-      calls.add(new Call(List.of(), called, Use.PLAIN));
+      calls.add(new Call(List.of(), called, true));
     };
   }
 
@@ -177,8 +118,7 @@ final class VolatileReads {
   private Rel guard(Rel rows, Query written, Target target, Predicate<Read> readsChange) {
     QualifiedName table = target.table().name();
     seesWrite = read -> read.table().equals(table) && readsChange.test(read);
-    List<Call> seeing =
-        calls.stream().filter(call -> call.use() != Use.WATERMARK && seesWrite(call)).toList();
+    List<Call> seeing = calls.stream().filter(this::seesWrite).toList();
     if (seeing.isEmpty() || areMadeFirst(seeing, new FirstSubqueries(written))) {
       return rows;
     }
@@ -211,7 +151,6 @@ final class VolatileReads {
 
   private static boolean areMadeFirst(List<Call> calls, FirstSubqueries first) {
     return calls.stream()
-        .allMatch(
-            call -> call.use() != Use.REPEATED && call.body().stream().anyMatch(first::contains));
+        .allMatch(call -> !call.repeated() && call.body().stream().anyMatch(first::contains));
   }
 }

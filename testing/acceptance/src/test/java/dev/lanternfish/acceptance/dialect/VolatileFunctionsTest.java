@@ -250,12 +250,68 @@ class VolatileFunctionsTest {
   }
 
   @Test
+  void aLimitThatIsMadeOfMaxAndMinIsRefused() throws Exception {
+    sql.run(
+        "BEGIN; CREATE FUNCTION span() RETURNS int RETURN (SELECT max(id) - min(id) FROM notes)");
+
+    assertThatThrownBy(
+            () ->
+                sql.run(
+                    "INSERT INTO notes SELECT id + 2, 7 FROM other, (VALUES (3)) limits (cap) WHERE span() < cap"))
+        .hasMessageContaining("STABLE");
+  }
+
+  @Test
+  void aConditionIsRefusedUnlessPostgresCallsItsFunctionOnce() throws Exception {
+    String functions =
+        """
+        CREATE TABLE arrivals AS SELECT * FROM (VALUES (3, 3), (3, 3), (4, 3), (5, 3)) v (id, cap);
+        CREATE FUNCTION spread() RETURNS int RETURN (SELECT max(id) - min(id) FROM notes);
+        CREATE FUNCTION highest() RETURNS int RETURN (SELECT max(id) FROM notes);
+        CREATE FUNCTION latest() RETURNS int RETURN (SELECT id FROM notes ORDER BY id DESC LIMIT 1);
+        CREATE FUNCTION known() RETURNS int RETURN (SELECT max(id) FROM other WHERE id IN (SELECT id FROM notes))""";
+    List<String> conditions =
+        List.of(
+            "(%s spread()) < cap",
+            "(%s highest()) < cap",
+            "(%s known()) < cap",
+            "id > (%s highest())",
+            "id > coalesce((%s latest()), 0)");
+    sql.run(functions);
+    try (Postgres postgres = Postgres.start();
+        Connection connection = postgres.connect();
+        Statement reference = connection.createStatement()) {
+      reference.execute(DEFINITIONS + ";" + functions);
+      for (String condition : conditions) {
+        String write = "INSERT INTO notes SELECT id, 7 FROM arrivals WHERE " + condition;
+        String forEachRow = write.formatted("");
+        String once = write.formatted("SELECT");
+        String expected = notesAfter(reference, once);
+        assertThat(notesAfter(reference, forEachRow)).as(forEachRow).isNotEqualTo(expected);
+
+        fill();
+        assertThatThrownBy(() -> sql.run(forEachRow), forEachRow).hasMessageContaining("STABLE");
+        sql.run(once);
+        assertThat(notes()).as(once).containsExactly(List.of(expected));
+      }
+    }
+  }
+
+  private static String notesAfter(Statement reference, String write) throws SQLException {
+    reference.execute(FILL + ";" + write);
+    try (ResultSet notes = reference.executeQuery(NOTES)) {
+      notes.next();
+      return notes.getString(1);
+    }
+  }
+
+  @Test
   void aWatermarkMayChooseItsRowsWithASubquery() throws Exception {
     otherWritesGoThrough(
         """
         CREATE FUNCTION last_known() RETURNS int RETURN (SELECT max(id) FROM notes WHERE id IN (TABLE other));
-        INSERT INTO notes SELECT id, 0 FROM other WHERE id > last_known()""",
-        "1:0 2:0 3:0");
+        INSERT INTO notes SELECT id, 0 FROM generate_series(1, 4) id WHERE id > (SELECT last_known())""",
+        "1:0 2:0 3:0 4:0");
   }
 
   @Test
