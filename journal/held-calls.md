@@ -23,6 +23,17 @@ No run had a wrong row. The generator lost three shapes in between, so the first
 | A join's held side | `StreamHeldSides` writes the join in a form that `Demand` already reaches | Nothing |
 | A subquery with its own count | `CountedWindow` makes the count a key of the partition. A subquery that is the same for all outer rows runs once, up to their largest count | Two thresholds, a sort for each outer value, and the binder's test of the count's form |
 
+On a million rows, with two workers on a busy machine, one run each:
+
+| Query | Calls | Time |
+|---|---|---|
+| `FULL JOIN ... USING (id) ORDER BY id LIMIT 10`, with a model predicate on each side | 42 | 7.0 s |
+| An `EXISTS` in a `UNION`, `LIMIT 10` | 27 | 0.9 s |
+| An `EXISTS` above temperature 0, `LIMIT 10` | 26 | 0.6 s |
+| `LATERAL (... LIMIT id % 3)` for a million outer rows | 4 | 1.6 s |
+
+The full join reads each side twice and sorts all pairs before its first call. It was not profiled.
+
 **The aim was one mechanism, and that was missed.** None of these was built, so the reasons are reasoning, not measurement:
 
 | Option | Why not |

@@ -12,7 +12,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -44,13 +43,8 @@ class RandomCallsTest {
 
   @BeforeAll
   static void createTables() throws Exception {
-    CLUSTER.gateway().configure(Map.of("true_percent", 50));
-    ours = CLUSTER.connect();
-    ours.run(Scripts.read("uniform-tables.sql"));
-    ours.run(
-        "SET model_cache = 'off'; SET model_hedging = 'off'; SET model_sub_batch = 2; SET statement_timeout = '60s'");
-    reference = new Sql(POSTGRES.connect());
-    reference.run(Scripts.read("uniform-tables.sql") + Scripts.read("reference-model.sql"));
+    ours = ComparedSessions.ours(CLUSTER, "uniform-tables.sql");
+    reference = ComparedSessions.reference(POSTGRES, "uniform-tables.sql");
   }
 
   @TestFactory

@@ -8,7 +8,6 @@ import dev.lanternfish.acceptance.planning.LimitedQueries.Limited;
 import dev.lanternfish.cli.demo.Sql;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
@@ -45,14 +44,9 @@ class RandomLimitsTest {
 
   @BeforeAll
   static void createTables() throws Exception {
-    CLUSTER.gateway().configure(Map.of("true_percent", 50));
-    ours = CLUSTER.connect();
+    ours = ComparedSessions.ours(CLUSTER, "limited-tables.sql");
+    reference = ComparedSessions.reference(POSTGRES, "limited-tables.sql");
     ours.run("CREATE MODEL warm WITH (gateway = 'main', temperature = 0.7)");
-    ours.run(Scripts.read("limited-tables.sql"));
-    ours.run(
-        "SET model_cache = 'off'; SET model_hedging = 'off'; SET model_sub_batch = 2; SET statement_timeout = '60s'");
-    reference = new Sql(POSTGRES.connect());
-    reference.run(Scripts.read("limited-tables.sql") + Scripts.read("reference-model.sql"));
     reference.run("CREATE INDEX ON replies (post); ANALYZE; SET jit = off");
   }
 
