@@ -87,6 +87,14 @@ public final class Spool implements AutoCloseable {
     return segments.stream().mapToLong(segment -> segment.file.length()).sum();
   }
 
+  /** Deletes the segment that is being filled, if all its values are released. */
+  public synchronized void trim() {
+    if (current instanceof Segment last && last.entries == 0) {
+      current = null;
+      dropIfUnused(last);
+    }
+  }
+
   private Segment segmentWithRoom() {
     Segment last = current;
     if (last != null && last.file.length() < SEGMENT_BYTES) {

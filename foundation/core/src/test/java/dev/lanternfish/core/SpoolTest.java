@@ -12,6 +12,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SpoolTest {
   @Test
+  void trimmingDeletesTheLastSegmentOnceItsValuesAreReleased(@TempDir Path directory) {
+    try (Spool spool = new Spool(directory)) {
+      for (byte value = 0; value < 2; value++) {
+        Spool.Entry entry = spool.add(Slices.wrappedBuffer(new byte[] {value}));
+        spool.trim();
+        assertThat(entry.read()).containsExactly(value);
+        entry.release();
+        spool.trim();
+        assertThat(spool.bytes()).isZero();
+      }
+    }
+  }
+
+  @Test
   void aStragglerKeepsOnlyItsOwnSegment(@TempDir Path directory) {
     Random random = new Random(1);
     List<byte[]> values = new ArrayList<>();

@@ -37,6 +37,7 @@ import dev.lanternfish.gateway.batch.BatchApis;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
+import dev.lanternfish.net.Timers;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.store.ObjectStore;
 import io.netty.channel.EventLoop;
@@ -73,6 +74,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
     }
   }
 
+  private static final Duration TRIM_PERIOD = Duration.ofSeconds(2);
+
   private final Rpc rpc;
   private final Cluster cluster;
   private final ObjectStore store;
@@ -96,6 +99,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
     Flusher flusher = new Flusher(loop);
     spool =
         new Spool(config.directory().resolveSibling(config.directory().getFileName() + "-texts"));
+    // An idle node must not keep texts and answers that have been erased elsewhere.
+    Timers.repeat(thread, TRIM_PERIOD, TRIM_PERIOD, spool::trim);
     var outcomeStorage = new OutcomeStorage(store, Thread::startVirtualThread, rpc, loop);
     directories = new HomeDirectories(rpc, cluster.membership(), loop, outcomeStorage);
     Owner.Resources worker = null;
