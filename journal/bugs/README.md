@@ -39,6 +39,12 @@ regressions, or holes in a fix. Every group had some, so a fix that nobody has t
 | PR3 to PR7, PR10, K6, Z407, Z536, Z560, Z820, Z822, `only_new` and REST catalogs | Z920 to Z926 | |
 | Handed-on and raced jobs, collected lists, volatile functions, views' proxies and the audit | Z940 to Z948 | Z947, Z948 |
 | The table of outcomes, pools, Z90, PR1, Z740, Z741, OAuth and the bill | Z960 to Z963 | |
+| Deadlines, flex, both batch APIs, OAuth and a restored copy | Z1145, Z1147, Z1150 | Z1150 |
+| Resource groups, slow workers, rolling restarts and small queries on S3 | Z1180, Z1181 | |
+| Z664, jobs under a feed, the refresh by rows, collection and the history of jobs | Z1200, Z1201 | |
+| An upgrade; PR2, PR8, PR9, PR11, S12, K20, K22, Z455, Z470, Z570, Z584, Z821, and the mends of Z660 to Z663 and Z920 to Z963 | Z1220 to Z1223; Z117's test could not fail | |
+| Page indexes, totals from manifests, the scan kernels and the everyday proxy | Z1240 to Z1242 | |
+| Compacted answers, request templates, the reply reader and the HTTP/2 writer | Z1260 to Z1264 | |
 | Automatic merges, row identities and deadlines | Z660 to Z664 | Z664 |
 
 VACUUM's fixes held through 684 writes beside 167 VACUUMs on two coordinators. The row limit's fix matched a plain SQL function in 8,031 random queries.
