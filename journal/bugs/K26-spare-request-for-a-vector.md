@@ -7,3 +7,6 @@ Of 42,000 further seeds of `ScheduleTest`, 18 failed, and none on a wrong answer
 vectors the model has, and was asked for again meanwhile. Two had a few tokens too many or too few in the ledger, and were not traced. One seed of `FaultScheduleTest` used too little of a quota.
 
 The first kind is fixed: a call whose reply waits for that check is no longer hedged. The test makes it certain with a slow store.
+
+A change in when statements' ends are announced moved every schedule, and the marked seed, 4735, passed without a fix. Seeds up to 11,064 now pass. The marked test runs the next, in which
+a worker still counts as slow when the schedule ends. That was not traced.

@@ -55,7 +55,7 @@ The promise check ran eleven times there. At 5e44a2d9 it ran on six profiles, wi
 
 The last three, at 5f408dd7 to d20fa891, on model functions and clients, the operator's tools and the record of every promise, found Z520 to Z523, Z530 to Z537 and Z545 to Z550. [The closing checks](../closing-checks.md) followed.
 
-**Not tried by a tester:** Z183, PR8, PR9, PR11, Z584, Z821, on a cluster S12, PR2, Z455, Z570, K22 and Z470, and the mends of Z660 to Z663 and Z920 to Z963, which their finders wrote. Only their own scripts were rerun for Z523, Z582, Z84, Z136, Z140, Z160, Z163, Z164, Z167, Z237, Z243, Z250, Z262, Z263,
+**Not tried by a tester:** Z183, Z364, Z473, the narrowing of K9, M8 and Z410, and the mends from Z1140 on, most of which their finders wrote. Only their own scripts were rerun for Z523, Z582, Z84, Z136, Z140, Z160, Z163, Z164, Z167, Z237, Z243, Z250, Z262, Z263,
 Z270 to Z274, Z283, Z285, Z293, Z301 to Z303, Z310, Z314, Z316, Z325 to Z327, Z329, Z330, Z440 to Z444, Z450 and Z451.
 Of the earlier fixes, no tester names A1, A5, A6, C20, E1, E3, G1, G13, H17, J4, J8, J9, K14, K15, O1, P6, R4, R12, S6, U1, Z7, Z8, Z45, Z92, or most of the mends from Z80 to Z125.
 

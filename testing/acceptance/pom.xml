@@ -11,8 +11,8 @@
   <description>Tests of whole clusters through real clients</description>
 
   <properties>
-    <!-- Each test class runs a cluster, so one class runs at a time for every six cores. -->
-    <forkCount>0.167C</forkCount>
+    <!-- Each test class runs a cluster, so seven classes run at a time on 32 cores. -->
+    <forkCount>0.22C</forkCount>
     <jetty.version>12.1.15</jetty.version>
   </properties>
 

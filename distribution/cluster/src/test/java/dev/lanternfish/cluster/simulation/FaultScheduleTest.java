@@ -35,7 +35,7 @@ class FaultScheduleTest {
   @Test
   @KnownBug("K26")
   void theQuotaIsKeptAndUsedForTheOneSeedThatIsKnownToFail() {
-    assertThat(Schedule.run(4735, Bug.NONE).violations()).isEmpty();
+    assertThat(Schedule.run(11065, Bug.NONE).violations()).isEmpty();
   }
 
   @Test
