@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
@@ -98,6 +99,19 @@ class AnswerStoreTest {
     store.readTime = Duration.ofMillis(450);
     try (Worker worker = start("a", LARGE_DISK)) {
       assertThat(worker.find(entries.subList(0, 1000), false).join()).hasSize(1000);
+    }
+  }
+
+  @Test
+  @KnownBug("Z1292")
+  void aSmallStatementFindsAnswersWhileAnEarlierReleasesSegmentsLoad() {
+    List<Entry> entries = samples.entries(200, 10);
+    Lists.partition(entries, 2).forEach(store::addSegment);
+    store.readTime = Duration.ofMillis(450);
+    try (Worker upgraded = start("a", LARGE_DISK)) {
+      int found = upgraded.find(entries, false).join().size();
+      store.readTime = Duration.ZERO;
+      assertThat(found).isEqualTo(entries.size());
     }
   }
 
