@@ -11,4 +11,4 @@ Asking a second gateway about each failed row was rejected, since it pays twice 
 
 **Limits.** Failures stand as they would at a lone gateway if no other works, if that gateway goes down or is dropped before its probe returns, or if nothing is decided in a minute. A batch's lines are not checked in this way.
 
-A gateway that began to refuse everything in the middle of a job still made 10 of 1,500 rows NULL, in one run. The likely cause, which was not checked, is that it answered requests out of order as it turned.
+A gateway that began to refuse everything in the middle of a job still made 10 of 1,500 rows NULL. That was [Z1290](Z1290-a-gateway-turns-with-requests-open.md).

@@ -13,20 +13,20 @@ import java.util.function.Predicate;
 /**
  * The rows that one gateway of a pool has filtered, refused, cut off or answered off the schema. It
  * may do that to every request, and the other gateways' answers would hide it. So such a row fails
- * only once the gateway has given a value for a later request, if need be a probe.
+ * only once the gateway has given a value for a request, if need be a probe, that was sent after
+ * the failure came back. Requests that were open together prove nothing: it may take them in any
+ * order.
  */
 final class BilledFailures {
   private static final long SHORTEST_WAIT = MILLISECONDS.toNanos(250);
   private static final long LONGEST_WAIT = SECONDS.toNanos(60);
 
-  /**
-   * @param request the number of its request on this route
-   */
-  private record Held(Call call, Result.Failure failure, long request, long since) {}
+  private record Held(Call call, Result.Failure failure, long since) {}
 
   private final FailedRows failedRows;
   private final SequencedMap<Call, Held> held = new LinkedHashMap<>();
   private long lastRequestWithValue;
+  private long lastValueAskedAt = Long.MIN_VALUE;
   private long lastFailedProbe;
   private boolean hasAnsweredProbe;
 
@@ -34,8 +34,8 @@ final class BilledFailures {
     this.failedRows = failedRows;
   }
 
-  void hold(Call call, Result.Failure failure, CallGroup group, long now) {
-    held.put(call, new Held(call, failure, group.number, now));
+  void hold(Call call, Result.Failure failure, long now) {
+    held.put(call, new Held(call, failure, now));
   }
 
   void forget(Call call) {
@@ -44,10 +44,6 @@ final class BilledFailures {
 
   boolean isEmpty() {
     return held.isEmpty();
-  }
-
-  boolean hasValueSince(CallGroup group) {
-    return lastRequestWithValue >= group.number;
   }
 
   boolean failsProbes() {
@@ -63,13 +59,14 @@ final class BilledFailures {
   boolean needsProbe(long usualNanos, long now) {
     return !held.isEmpty()
         && !failsProbes()
-        && now - held.firstEntry().getValue().since() > Math.max(SHORTEST_WAIT, usualNanos);
+        && now - held.firstEntry().getValue().since() > SHORTEST_WAIT + usualNanos;
   }
 
   void observe(CallGroup group, Outcome.Answered answered) {
     if (answered.results().stream().anyMatch(Result.Value.class::isInstance)) {
       hasAnsweredProbe |= group.isProbe();
       lastRequestWithValue = Math.max(lastRequestWithValue, group.number);
+      lastValueAskedAt = Math.max(lastValueAskedAt, group.sentAt);
     } else if (group.isProbe() && group.textBytes <= ProbeText.USUAL_BYTES) {
       lastFailedProbe = Math.max(lastFailedProbe, group.number);
     }
@@ -77,7 +74,7 @@ final class BilledFailures {
 
   /** Fails the rows that a later value has shown to be bad, and those that no probe has decided. */
   void failDecided(long now) {
-    fail(each -> each.request() <= lastRequestWithValue || now - each.since() > LONGEST_WAIT);
+    fail(each -> each.since() < lastValueAskedAt || now - each.since() > LONGEST_WAIT);
   }
 
   void failAll() {

@@ -238,16 +238,15 @@ final class RouteQueue
   }
 
   @Override
-  public void billedFailure(Call call, Result.Failure failure, CallGroup group) {
+  public void billedFailure(Call call, Result.Failure failure) {
     long now = site.loop().nanos();
-    if (billedFailures.hasValueSince(group)
-        || !(isPassedOverForFailingEveryRow() || siblings.anotherMayAnswer(this, now))) {
+    if (!(isPassedOverForFailingEveryRow() || siblings.anotherMayAnswer(this, now))) {
       site.failedRows().fail(call, failure);
     } else if (call.state == Call.State.SENT) {
       adopt(call);
       site.stragglers().due.remove(call);
       site.calls().move(call, Call.State.FAILED);
-      billedFailures.hold(call, failure, group, now);
+      billedFailures.hold(call, failure, now);
     }
   }
 

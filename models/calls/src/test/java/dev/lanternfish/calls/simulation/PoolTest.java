@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,45 @@ class PoolTest extends Simulated {
 
     assertThat(job.stats().gatewaysDown()).containsExactly("spare");
     assertThat(spare.arrivals).hasSizeLessThan(300 * (from + 6));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0.2", "5000, 2"})
+  void aGatewayThatTakesRequestsOutOfOrderAsItBeginsToRefuseFailsNoRow(int rows, double from) {
+    long turnsAt = world.time.now() + Timeline.nanos(from);
+    spare.refuses =
+        arrival -> arrival.at + Timeline.nanos(world.time.random.nextDouble(0.2)) > turnsAt;
+
+    Run job = pooled(world.job(rows("row", rows))).with(run -> run.sparePrice = 0.5).finish();
+
+    assertThat(job.assertRight().stats().gatewaysDown()).containsExactly("spare");
+  }
+
+  @Test
+  @KnownBug("Z1291")
+  void aGatewayThatRefusesEverythingForASecondFailsNoRow() {
+    Run job = pooled(world.job(rows("row", 6000))).start();
+    world.time.run(2);
+    spare.refusesAll = true;
+    world.time.run(1);
+    spare.refusesAll = false;
+
+    job.finish().assertRight();
+  }
+
+  @Test
+  void refusedRowsAmongGoodOnesAreBoughtOnceAndCostFewProbes() {
+    gateway.spread = 0;
+    spare.spread = 0;
+    List<String> texts =
+        IntStream.range(0, 8000).mapToObj(i -> (i % 20 == 0 ? "REFUSED " : "row ") + i).toList();
+
+    pooled(world.job(texts)).finish().assertRight();
+
+    var arrivals = Stream.concat(gateway.arrivals.stream(), spare.arrivals.stream()).toList();
+    long probes = arrivals.stream().filter(Service.Arrival::isProbe).count();
+    assertThat(arrivals.size() - probes).isEqualTo(texts.size());
+    assertThat(probes).as("two for each worker and gateway").isLessThanOrEqualTo(12);
   }
 
   @Test

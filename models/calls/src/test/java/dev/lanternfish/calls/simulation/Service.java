@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,9 @@ final class Service {
 
   /** Whether it refuses every request, in a reply that it bills. */
   boolean refusesAll;
+
+  /** Which other requests it refuses in that way. */
+  Predicate<Arrival> refuses = _ -> false;
 
   boolean neverRepeats;
 
@@ -221,6 +225,7 @@ final class Service {
                     text ->
                         text.startsWith("REFUSED")
                             || refusesAll
+                            || refuses.test(arrival)
                             || (refusesAtFirst
                                 && !arrival.isProbe()
                                 && text.hashCode() % 2 == 0
