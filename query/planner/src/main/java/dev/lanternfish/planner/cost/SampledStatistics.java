@@ -14,12 +14,14 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import io.trino.spi.Page;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +31,11 @@ import java.util.stream.Stream;
 public record SampledStatistics(StatisticsSource source, StatementContext context) {
   private static final int MOST_EXAMPLES = 4000;
   private static final long MOST_EXAMPLE_BYTES = 8 << 20;
+
+  /**
+   * Values are computed for so many rows at a time, since they may be far longer than their inputs.
+   */
+  private static final int SLICE_ROWS = 16;
 
   /** The values whose hashes are lowest, once mixed. */
   private static final class Examples {
@@ -113,32 +120,45 @@ public record SampledStatistics(StatisticsSource source, StatementContext contex
     };
   }
 
+  private static List<Page> slices(Page page) {
+    int rows = page.getPositionCount();
+    return IntStream.iterate(0, start -> start < rows, start -> start + SLICE_ROWS)
+        .mapToObj(start -> page.getRegion(start, Math.min(SLICE_ROWS, rows - start)))
+        .toList();
+  }
+
   private Optional<Tally> ofScan(Rel.Scan scan, Term condition, List<Term> values) {
     List<Term> terms = Stream.concat(Stream.of(condition), values.stream()).toList();
     List<Variable> columns = List.copyOf(Terms.variables(terms));
     if (!scan.variables().containsAll(columns) || terms.stream().anyMatch(Terms::isVolatile)) {
       return Optional.empty();
     }
+    List<Variable> inputs = List.copyOf(Terms.variables(values));
     Multiset<Integer> hashes = HashMultiset.create();
     long[] bytes = {0};
     Examples examples = new Examples();
     try {
-      PageProcessor processor =
+      var filter =
           new PageProcessor(
               Terms.toExpr(condition, columns),
-              values.stream().map(value -> Terms.toExpr(value, columns)).toList(),
+              inputs.stream().map(input -> Terms.toExpr(input, columns)).toList(),
               context);
+      var compute =
+          new PageProcessor(
+              null, values.stream().map(value -> Terms.toExpr(value, inputs)).toList(), context);
       double weight =
           source.sample(
               Rels.toScan(scan, columns, condition),
               page -> {
-                for (List<?> row : Values.rows(Terms.types(values), processor.process(page))) {
-                  if (row.stream().allMatch(Objects::nonNull)) {
-                    int hash = row.hashCode();
-                    long size = row.stream().mapToLong(value -> value.toString().length()).sum();
-                    hashes.add(hash);
-                    bytes[0] += size;
-                    examples.offer(row, hash, size);
+                for (Page few : slices(filter.process(page))) {
+                  for (List<?> row : Values.rows(Terms.types(values), compute.process(few))) {
+                    if (row.stream().allMatch(Objects::nonNull)) {
+                      int hash = row.hashCode();
+                      long size = row.stream().mapToLong(value -> value.toString().length()).sum();
+                      hashes.add(hash);
+                      bytes[0] += size;
+                      examples.offer(row, hash, size);
+                    }
                   }
                 }
               });
