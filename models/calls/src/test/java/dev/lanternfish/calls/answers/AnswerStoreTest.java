@@ -144,6 +144,22 @@ class AnswerStoreTest {
   }
 
   @Test
+  @KnownBug("Z1310")
+  void anOlderAnswerDoesNotStandInForAReplacementInAMissingRun() {
+    List<Entry> old = samples.entries(20, 100);
+    inARun(old.stream().map(AnswerStoreTest::replacing).toList());
+    String run = SegmentListing.list(store, "").getFirst().file().key();
+    store.addSegment(old);
+    store.delete(run);
+    try (Worker worker = start("a", LARGE_DISK)) {
+      assertThat(worker.find(old, true).exceptionally(_ -> List.of()).join().size())
+          .as("replaced answers that were served")
+          .isZero();
+      assertThatThrownBy(() -> worker.find(old)).hasMessageContaining(run);
+    }
+  }
+
+  @Test
   void aRunThatWasMissingIsUsedOnceItIsRestored() {
     List<Entry> entries = inARun(samples.entries(50, 100));
     String run = SegmentListing.list(store, "").getFirst().file().key();
