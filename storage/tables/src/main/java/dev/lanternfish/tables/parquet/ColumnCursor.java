@@ -24,6 +24,7 @@ final class ColumnCursor {
   private final FieldDecoder decoder;
   private final int longestGap;
   private final long unselectedRows;
+  private final DictionaryWeigher weigher = new DictionaryWeigher();
   private long nextRow;
   private long decodedBytes;
 
@@ -64,6 +65,12 @@ final class ColumnCursor {
    */
   Block read(long base, int @Nullable [] rows, int count) {
     decodedBytes = 0;
+    Block block = readRuns(base, rows, count);
+    decodedBytes = Math.max(decodedBytes, weigher.bytes(block));
+    return block;
+  }
+
+  private Block readRuns(long base, int @Nullable [] rows, int count) {
     if (count == 0) {
       return field.getType().createBlockBuilder(null, 0).build();
     }
@@ -89,7 +96,7 @@ final class ColumnCursor {
     return joined.build();
   }
 
-  /** What the last read decoded, wanted or not. */
+  /** What the last read decoded, wanted or not, or what its codes stand for if that is more. */
   long decodedBytes() {
     return decodedBytes;
   }

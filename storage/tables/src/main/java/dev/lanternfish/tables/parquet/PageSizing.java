@@ -3,7 +3,7 @@ package dev.lanternfish.tables.parquet;
 /** Chooses how many rows to read at a time, so that their values take about a megabyte at most. */
 final class PageSizing {
   static final int MOST_ROWS = 8192;
-  private static final long MOST_BYTES = 1 << 20;
+  static final long MOST_BYTES = 1 << 20;
 
   private final double storedRowBytes;
   private final double[] widestByColumn;

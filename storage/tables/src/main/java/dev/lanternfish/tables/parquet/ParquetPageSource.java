@@ -199,18 +199,21 @@ final class ParquetPageSource implements PageSource {
 
   /**
    * Values whose size the footer does not bound are read a few at first, to see how large they are.
+   * Each row may repeat a dictionary's longest entry, which is no longer than its chunk.
    */
   private int firstRows(RowSelection selection) {
     BlockMetadata group = selection.rowGroup();
-    if (fields.stream()
-        .allMatch(
-            field ->
-                field instanceof PrimitiveField leaf
-                    && (leaf.getType() instanceof FixedWidthType
-                        || ColumnCursor.yieldsCodes(leaf, chunk(group, leaf))))) {
-      return PageSizing.MOST_ROWS;
+    int few = selection.count() * SCATTERED < group.rowCount() ? SCATTERED : 1;
+    long widestRow = 1;
+    for (Field field : fields) {
+      if (field instanceof PrimitiveField leaf
+          && ColumnCursor.yieldsCodes(leaf, chunk(group, leaf))) {
+        widestRow += chunk(group, leaf).getTotalUncompressedSize();
+      } else if (!(field.getType() instanceof FixedWidthType)) {
+        return few;
+      }
     }
-    return selection.count() * SCATTERED < group.rowCount() ? SCATTERED : 1;
+    return Math.clamp(PageSizing.MOST_BYTES / widestRow, few, PageSizing.MOST_ROWS);
   }
 
   /** A row group lists its chunks in the order of the schema's leaves. */
