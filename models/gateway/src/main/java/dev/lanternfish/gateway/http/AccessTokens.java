@@ -41,16 +41,22 @@ final class AccessTokens implements AutoCloseable {
       Pattern.compile(
           "invalid_(request|client|grant|scope)|unauthorized_client|unsupported_grant_type");
 
-  /** If a token so new is refused and was never accepted, another would do no better. */
+  /** If a token so new is refused and none was {@link #accepted}, another would do no better. */
   private static final long NEW_FOR = SECONDS.toNanos(10);
 
+  /**
+   * Tokens that are refused one after another are not the cause: the gateway denies a model or a
+   * row. So a token takes the blame only if none was revoked for this long.
+   */
+  private static final long CALM_FOR = SECONDS.toNanos(60);
+
   /** Not a record, so that no toString shows it. */
-  static final class Token {
+  final class Token implements Target.StatusListener {
     final String value;
     private final long askedAt;
     private final long life;
-    private boolean accepted;
     private boolean revoked;
+    private boolean takesBlame;
 
     private Token(String value, long askedAt, long life) {
       this.value = value;
@@ -58,9 +64,28 @@ final class AccessTokens implements AutoCloseable {
       this.life = life;
     }
 
-    void drew(int status) {
+    @Override
+    public void drew(int status) {
+      if (revoked) {
+        return;
+      }
       accepted |= status == 200;
-      revoked |= status == 401 && (accepted || System.nanoTime() - askedAt > NEW_FOR);
+      if (status == 401) {
+        long now = System.nanoTime();
+        if (askedAt - lastRevokedAt > 0 && (accepted || now - askedAt > NEW_FOR)) {
+          lastRevocationStoodAlone = accepted && now - lastRevokedAt >= CALM_FOR;
+          lastRevokedAt = now;
+          accepted = false;
+        }
+        // One revocation takes every token that had been asked for by then.
+        revoked = askedAt - lastRevokedAt <= 0;
+        takesBlame = revoked && lastRevocationStoodAlone;
+      }
+    }
+
+    @Override
+    public boolean excuses(int status) {
+      return status == 401 && takesBlame;
     }
 
     /** The last tenth of its life is left for a request to arrive in. */
@@ -77,6 +102,11 @@ final class AccessTokens implements AutoCloseable {
   private @Nullable Token token;
   private @Nullable Trouble trouble;
   private boolean busy;
+  private long lastRevokedAt = System.nanoTime() - CALM_FOR;
+  private boolean lastRevocationStoodAlone;
+
+  /** Whether the gateway has taken a token since the last revocation. */
+  private boolean accepted;
 
   /**
    * @param login {@code id:secret}
@@ -108,7 +138,7 @@ final class AccessTokens implements AutoCloseable {
                 AsciiString.of(
                     "Basic " + Base64.getEncoder().encodeToString(basic.getBytes(UTF_8)))),
             HttpHeaderValues.APPLICATION_X_WWW_FORM_URLENCODED,
-            _ -> {});
+            Target.StatusListener.NONE);
     String form =
         "grant_type=client_credentials"
             + (oauth.scope() == null ? "" : "&scope=" + encode(oauth.scope()));
@@ -124,7 +154,7 @@ final class AccessTokens implements AutoCloseable {
     Token usable = token != null && token.isUsable(now) ? token : null;
     if ((usable == null || now - usable.askedAt > usable.life / 2) && !busy && client.ready(1)) {
       busy = true;
-      client.send(service, grant, new Renewal(now));
+      client.send(service, grant, new Renewal(System.nanoTime()));
       client.flush(() -> true);
     }
     return usable;

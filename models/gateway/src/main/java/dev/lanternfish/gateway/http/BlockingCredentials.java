@@ -68,7 +68,7 @@ public final class BlockingCredentials implements AutoCloseable {
    * @throws ConnectException if the request was refused for a token that another will replace
    */
   void replied(Target used, int status) throws ConnectException {
-    loop.execute(() -> used.onStatus.accept(status));
+    loop.execute(() -> used.onStatus.drew(status));
     if (status == 401 && gateway.oauth() != null && onLoop(this::target).orElse(null) != used) {
       throw new ConnectException("its access token was revoked");
     }

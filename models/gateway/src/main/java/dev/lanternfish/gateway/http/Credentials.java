@@ -149,7 +149,7 @@ public final class Credentials implements AutoCloseable {
         gateway.url(),
         headers,
         HttpHeaderValues.APPLICATION_JSON,
-        token == null ? _ -> {} : token::drew);
+        token == null ? Target.StatusListener.NONE : token);
   }
 
   private void addHeaders(String variable, Map<AsciiString, AsciiString> headers) {

@@ -92,9 +92,11 @@ public final class Exchange {
   }
 
   void reply(Reply reply) {
-    target.onStatus.accept(reply.status());
+    target.onStatus.drew(reply.status());
     arrive();
-    if (end()) {
+    if (target.onStatus.excuses(reply.status())) {
+      turnAway();
+    } else if (end()) {
       listener.replied(reply);
     }
   }

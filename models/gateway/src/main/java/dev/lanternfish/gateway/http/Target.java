@@ -9,31 +9,41 @@ import io.netty.util.AsciiString;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntConsumer;
 
 /** Where requests go, and their secret headers. Not a record, so that no toString shows those. */
 public final class Target {
+  /** Hears the status of each reply, which says whether the headers were accepted. */
+  interface StatusListener {
+    StatusListener NONE = _ -> {};
+
+    void drew(int status);
+
+    /** Whether that status only means that the headers were out of date. */
+    default boolean excuses(int status) {
+      return false;
+    }
+  }
+
   final AsciiString scheme;
   final AsciiString authority;
   final Map<AsciiString, AsciiString> headers;
   final AsciiString contentType;
 
-  /** Hears the status of each reply, which says whether the headers were accepted. */
-  final IntConsumer onStatus;
+  final StatusListener onStatus;
 
   private final URI base;
   private final Map<String, AsciiString> paths = new HashMap<>();
   private final Map<String, Http2Headers> http2Headers = new HashMap<>();
 
   Target(URI url, Map<AsciiString, AsciiString> headers) {
-    this(url, headers, HttpHeaderValues.APPLICATION_JSON, _ -> {});
+    this(url, headers, HttpHeaderValues.APPLICATION_JSON, StatusListener.NONE);
   }
 
   Target(
       URI url,
       Map<AsciiString, AsciiString> headers,
       AsciiString contentType,
-      IntConsumer onStatus) {
+      StatusListener onStatus) {
     this.contentType = contentType;
     this.onStatus = onStatus;
     this.headers = headers;

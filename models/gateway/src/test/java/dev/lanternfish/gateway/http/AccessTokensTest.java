@@ -2,6 +2,7 @@ package dev.lanternfish.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.model.Gateway;
@@ -46,6 +47,24 @@ class AccessTokensTest {
   void aRevokedTokenIsReplacedAfterOneRefusal() {
     assertThat(status()).isEqualTo(200);
     configure(Map.of("token_generation", 1));
+    assertThatThrownBy(this::status).hasMessageContaining("turned away");
+    assertThat(status()).isEqualTo(200);
+  }
+
+  @Test
+  void aRenewedTokenThatIsRefusedAtItsFirstUseCountsAsRevoked() {
+    configure(Map.of("token_life", "2s"));
+    assertThat(status()).isEqualTo(200);
+    long before = tokenRequests();
+    await().until(() -> live.trouble() == null && tokenRequests() >= before + 2);
+    configure(Map.of("fail_with", "unauthorized"));
+    assertThatThrownBy(this::status).hasMessageContaining("turned away");
+  }
+
+  @Test
+  void aSecondRevocationSoonAfterIsReportedAsARefusal() {
+    aRevokedTokenIsReplacedAfterOneRefusal();
+    configure(Map.of("token_generation", 2));
     assertThat(List.of(status(), status())).containsExactly(401, 200);
   }
 

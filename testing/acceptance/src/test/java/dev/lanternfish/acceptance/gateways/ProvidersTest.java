@@ -128,6 +128,8 @@ class ProvidersTest {
 
   @Test
   void aJobOutlivesItsTokensAndTheirRevocation() throws Exception {
+    // Dozens of requests carry the revoked token before its first refusal comes back.
+    configure(Map.of("round_trip", "100ms"));
     configure(Map.of("oauth_client", CLIENT, "oauth_scope", "models", "token_life", "2s"));
     define(oauth("MODEL_CLIENT"));
     sql.run("ALTER GATEWAY " + name + " SET (requests_per_second = 200)");
