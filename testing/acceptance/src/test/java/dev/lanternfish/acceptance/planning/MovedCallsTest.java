@@ -539,6 +539,15 @@ class MovedCallsTest {
   }
 
   @Test
+  @KnownBug("Z1320")
+  void aNegativeCountFailsThoughItsSubqueryHasNoRows() {
+    String query =
+        "SELECT n FROM (VALUES (-1), (1)) c (n), LATERAL (SELECT FROM many WHERE id = n LIMIT n) s";
+
+    assertThatThrownBy(() -> sql.rows(query)).hasFieldOrPropertyWithValue("SQLState", "2201W");
+  }
+
+  @Test
   void aFailedRowJustAfterTheLimitDoesNoHarmInALateralSubquery() throws Exception {
     assertThat(
             sql.rows(
