@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of answers that a namespace should have. It only serves to report one that is missing:
- * look-ups go by the store's listing, so no answer depends on it. Each version is a new file.
+ * The files of answers that a namespace should have. It only serves to notice one that is missing:
+ * look-ups read whatever the store lists, so losing it hides no answer. Each version is a new file.
  *
  * @param removed hashes of the latest keys that were merged away, whose writers may be late to add
  *     them
@@ -44,12 +44,13 @@ record Manifest(List<String> files, List<Long> removed) {
     String prefix = CacheNamespace.runPrefix(namespace);
     // A write may take a number that was used and deleted, so only the newest version confirms it.
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
-      List<String> versions = versions(store, prefix);
+      List<String> keys = store.list(prefix).stream().map(ObjectStore.Listed::key).toList();
+      List<String> versions = keys.stream().filter(Manifest::isOurs).toList();
       Manifest last = versions.isEmpty() ? EMPTY : readToReplace(store, versions.getLast());
       if (last == null) {
         continue;
       }
-      Manifest next = last.with(added, removed, nowMillis);
+      Manifest next = last.with(last.stillToAdd(added, keys), removed, nowMillis);
       if (next.equals(last)) {
         versions.reversed().stream().skip(1).forEach(store::delete);
         return;
@@ -95,6 +96,30 @@ record Manifest(List<String> files, List<Long> removed) {
       }
       return Optional.of(e);
     }
+  }
+
+  /**
+   * The runs that the newest manifest among the keys names: none if there is no sound one. Empty if
+   * a newer version has replaced it. Blocks.
+   */
+  static Optional<List<String>> expectedRuns(ObjectStore store, List<String> keys) {
+    List<String> versions = keys.stream().filter(Manifest::isOurs).toList();
+    try {
+      return (versions.isEmpty() ? Optional.of(EMPTY) : read(store, versions.getLast()))
+          .map(newest -> newest.files.stream().filter(CacheNamespace::isRun).toList());
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      return Optional.of(List.of());
+    }
+  }
+
+  /** Once removals are being forgotten, only the listing can tell that a run was merged away. */
+  private List<String> stillToAdd(List<String> added, List<String> listed) {
+    return removed.size() < MOST_REMOVED
+        ? added
+        : added.stream().filter(key -> !CacheNamespace.isRun(key) || listed.contains(key)).toList();
   }
 
   private Manifest with(List<String> added, List<String> gone, long nowMillis) {

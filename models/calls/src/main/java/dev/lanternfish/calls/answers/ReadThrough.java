@@ -135,6 +135,8 @@ final class ReadThrough {
       if (later != null) {
         later.forEach(again);
       }
+    } else if (SqlException.from(failure) instanceof MissingRun missing) {
+      lookups.forEach(lookup -> lookup.unreadable(missing));
     } else if (SqlException.from(failure).state() == SqlState.DATA_CORRUPTED) {
       var error =
           new SqlException(

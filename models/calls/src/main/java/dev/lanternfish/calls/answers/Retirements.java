@@ -27,6 +27,10 @@ final class Retirements {
     store.put(marker(namespace), new byte[0]);
   }
 
+  static boolean isMarked(ObjectStore store, long namespace) {
+    return store.stat(marker(namespace)).isPresent();
+  }
+
   static void eraseFiles(ObjectStore store, long namespace) {
     for (String prefix :
         List.of(CacheNamespace.runPrefix(namespace), CacheNamespace.prefix(namespace))) {
@@ -53,7 +57,7 @@ final class Retirements {
     for (long namespace : List.copyOf(unchecked)) {
       unchecked.remove(namespace);
       try {
-        if (store.stat(marker(namespace)).isPresent()) {
+        if (isMarked(store, namespace)) {
           if (retired.add(namespace)) {
             eraseLocally.accept(namespace);
           }

@@ -114,6 +114,9 @@ final class RunReader implements AutoCloseable {
   }
 
   private RunCopy open() {
+    if (RunListing.isMissing(listed)) {
+      throw new MissingRun(store.uri(listed.file().key()));
+    }
     opening.lock();
     try {
       RunCopy open = copy;

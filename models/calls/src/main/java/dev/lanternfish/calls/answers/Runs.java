@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One namespace's runs, as the store last listed them. Any thread may use it. */
+/**
+ * One namespace's runs, as last listed. A missing one fails the look-ups in its shards. Any thread
+ * may use it.
+ */
 final class Runs implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Runs.class);
   private static final int RUNS_AT_ONCE = 16;
@@ -42,26 +45,10 @@ final class Runs implements AutoCloseable {
     this.cache = cache;
   }
 
-  /**
-   * Runs that have every answer that was in a run when this was called. One listing may miss both a
-   * file and its replacement, so it lists until two agree. Blocks.
-   */
-  static List<Listed> list(ObjectStore store, long namespace) {
-    String prefix = CacheNamespace.runPrefix(namespace);
-    List<Listed> last = SegmentListing.list(store, prefix);
-    while (true) {
-      List<Listed> next = SegmentListing.list(store, prefix);
-      if (Listed.keys(next).equals(Listed.keys(last))) {
-        return next;
-      }
-      last = next;
-    }
-  }
-
   /** Blocks. */
   void refresh() {
     synchronized (listing) {
-      install(list(store, namespace));
+      install(RunListing.list(store, namespace));
     }
   }
 
@@ -142,7 +129,7 @@ final class Runs implements AutoCloseable {
       List<RunReader> tried = runs;
       try {
         return read(tried, keys, known);
-      } catch (StoreException e) {
+      } catch (StoreException | MissingRun e) {
         refresh();
         if (runs.equals(tried)) {
           throw e;

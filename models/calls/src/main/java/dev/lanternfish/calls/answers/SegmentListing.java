@@ -29,7 +29,12 @@ final class SegmentListing {
   }
 
   static List<Listed> list(ObjectStore store, String prefix) {
-    return store.list(prefix).stream()
+    return parse(store.list(prefix));
+  }
+
+  /** Those of the files that are segments or runs. */
+  static List<Listed> parse(List<ObjectStore.Listed> files) {
+    return files.stream()
         .flatMap(file -> Segment.Name.parse(file.key()).map(n -> new Listed(n, file)).stream())
         .toList();
   }

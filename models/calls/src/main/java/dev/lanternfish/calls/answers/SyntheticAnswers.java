@@ -68,7 +68,7 @@ public final class SyntheticAnswers {
   private List<Listed> due() {
     List<Listed> files =
         new ArrayList<>(SegmentListing.list(store, CacheNamespace.prefix(namespace)));
-    files.addAll(Runs.list(store, namespace));
+    files.addAll(RunListing.list(store, namespace));
     return CompactionPolicy.DEFAULT.choose(files, Segment.allShards(), System.currentTimeMillis());
   }
 }

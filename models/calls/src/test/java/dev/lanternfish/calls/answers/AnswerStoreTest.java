@@ -144,7 +144,6 @@ class AnswerStoreTest {
   }
 
   @Test
-  @KnownBug("Z1310")
   void anOlderAnswerDoesNotStandInForAReplacementInAMissingRun() {
     List<Entry> old = samples.entries(20, 100);
     inARun(old.stream().map(AnswerStoreTest::replacing).toList());
@@ -160,6 +159,19 @@ class AnswerStoreTest {
   }
 
   @Test
+  @KnownBug("Z1311")
+  void anOlderAnswerDoesNotStandInForAReplacementInAMissingSegment() {
+    List<Entry> old = inARun(samples.entries(20, 100));
+    store.addSegment(old.stream().map(AnswerStoreTest::replacing).toList());
+    String segment = store.list(CacheNamespace.ROOT).getFirst().key();
+    Manifest.update(store, NAMESPACE.id(), List.of(segment), List.of(), NOW);
+    store.delete(segment);
+    try (Worker worker = start("a", LARGE_DISK)) {
+      assertThat(worker.find(old, true).exceptionally(_ -> List.of()).join().size()).isZero();
+    }
+  }
+
+  @Test
   void aRunThatWasMissingIsUsedOnceItIsRestored() {
     List<Entry> entries = inARun(samples.entries(50, 100));
     String run = SegmentListing.list(store, "").getFirst().file().key();
@@ -167,9 +179,9 @@ class AnswerStoreTest {
     try (Worker worker = start("a", LARGE_DISK)) {
       worker.find(samples.entries(1, 1));
       store.delete(run);
-      assertThat(worker.find(entries)).isEmpty();
+      assertThatThrownBy(() -> worker.find(entries)).hasMessageContaining(run);
       store.put(run, whole);
-      eventually(() -> worker.find(entries).equals(entries));
+      assertThat(worker.find(entries)).isEqualTo(entries);
     }
   }
 

@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.ShardAssignment;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -214,6 +217,64 @@ class RunsTest {
 
     assertThatThrownBy(() -> AnswerFiles.verify(store, store.list("").getFirst()))
         .hasMessageContaining(run);
+  }
+
+  @Test
+  void aRunThatIsMergedAwayDuringAListingIsNotMissing() {
+    upload(samples.entries(10, 9));
+    compactAll(NOW);
+    for (int request = 0; request < 3; request++) {
+      var untilMerge = new AtomicInteger(request);
+      ObjectStore racing =
+          Reflection.newProxy(
+              ObjectStore.class,
+              (_, method, arguments) -> {
+                if (untilMerge.getAndDecrement() == 0) {
+                  compactAll(NOW);
+                }
+                return method.invoke(store, arguments);
+              });
+      assertThat(RunListing.list(racing, NAMESPACE)).isEqualTo(files());
+      assertThat(untilMerge).hasNegativeValue();
+    }
+  }
+
+  @Test
+  void aRunThatIsErasedOrExpiredByAFastClockIsNotMissing() {
+    upload(samples.entries(10, 9, NOW + DAY / 4));
+    compactAll(NOW);
+    Upkeep.deleteExpired(store, NOW + DAY / 4);
+    assertThat(RunListing.list(store, NAMESPACE)).isEmpty();
+
+    upload(samples.entries(10, 9));
+    compactAll(NOW);
+    store.delete(files().getFirst().file().key());
+    assertThat(RunListing.list(store, NAMESPACE)).singleElement().matches(RunListing::isMissing);
+    Retirements.mark(store, NAMESPACE);
+    assertThat(RunListing.list(store, NAMESPACE)).isEmpty();
+  }
+
+  @Test
+  void aRunThatIsEnteredLongAfterItWasMergedAwayIsNotMissing() {
+    upload(samples.entries(10, 9));
+    compactAll(NOW);
+    List<String> merged = Listed.keys(files());
+    compactAll(NOW);
+    List<String> others = Stream.iterate(0, n -> n + 1).limit(2000).map(n -> "file " + n).toList();
+    Lists.partition(others, 32)
+        .forEach(inputs -> Manifest.update(store, NAMESPACE, List.of(), inputs, NOW));
+    Manifest.update(store, NAMESPACE, merged, List.of(), NOW);
+
+    assertThat(RunListing.list(store, NAMESPACE)).isEqualTo(files());
+  }
+
+  @Test
+  void aDamagedManifestHidesNoRun() {
+    upload(samples.entries(10, 9));
+    compactAll(NOW);
+    store.put(store.list("").getFirst().key(), new byte[3]);
+
+    assertThat(RunListing.list(store, NAMESPACE)).hasSize(1).isEqualTo(files());
   }
 
   @Test

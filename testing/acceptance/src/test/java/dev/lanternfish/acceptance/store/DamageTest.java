@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.calls.answers.SyntheticAnswers;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
@@ -204,6 +205,40 @@ class DamageTest {
     String missing = harm(keys("answers/").getFirst(), Harm.REMOVED);
 
     assertThat(Cli.run("verify", "--store=" + root).output()).contains(missing);
+  }
+
+  @Test
+  void aMissingRunFailsCallsUntilItIsRestoredOrTheCacheIsCleared() throws Exception {
+    List<List<String>> answers;
+    try (Sql sql = cluster.connect()) {
+      answers = sql.rows(ASK);
+    }
+    cluster.nodes().down();
+    while (keys("answers/v2/").stream().allMatch(key -> key.endsWith(".manifest"))) {
+      new SyntheticAnswers(store).add(1, true);
+    }
+    String run = keys("answers/v2/").getLast();
+    byte[] whole = store.get(run).orElseThrow();
+    store.delete(run);
+
+    cluster.nodes().up();
+    try (Sql sql = cluster.connect()) {
+      assertThatThrownBy(() -> sql.run(ASK))
+          .hasMessageContaining(run)
+          .hasFieldOrPropertyWithValue("SQLState", "58P01");
+      store.put(run, whole);
+      sql.run("SET max_model_calls = 0");
+      assertThat(sql.rows(ASK)).isEqualTo(answers);
+    }
+    cluster.nodes().down();
+    store.delete(run);
+
+    cluster.nodes().up();
+    try (Sql sql = cluster.connect()) {
+      assertThatThrownBy(() -> sql.run(ASK)).hasMessageContaining("CLEAR MODEL CACHE");
+      sql.run("CLEAR MODEL CACHE");
+      assertThat(sql.rows(ASK)).hasSameSizeAs(answers);
+    }
   }
 
   @Test
