@@ -42,9 +42,10 @@ regressions, or holes in a fix. Every group had some, so a fix that nobody has t
 | Deadlines, flex, both batch APIs, OAuth and a restored copy | Z1145, Z1147, Z1150 | Z1150 |
 | Resource groups, slow workers, rolling restarts and small queries on S3 | Z1180, Z1181 | |
 | Z664, jobs under a feed, the refresh by rows, collection and the history of jobs | Z1200, Z1201 | |
-| An upgrade; PR2, PR8, PR9, PR11, S12, K20, K22, Z455, Z470, Z570, Z584, Z821, and the mends of Z660 to Z663 and Z920 to Z963 | Z1220 to Z1223; Z117's test could not fail | |
+| An upgrade; PR2, PR8, PR9, PR11, S12, K20, K22, Z455, Z470, Z570, Z584, Z821, and the mends of Z660 to Z663 and Z920 to Z963 | Z1220 to Z1223, Z1280, Z1281, Z1290; Z117's test could not fail | |
 | Page indexes, totals from manifests, the scan kernels and the everyday proxy | Z1240 to Z1242 | |
-| Compacted answers, request templates, the reply reader and the HTTP/2 writer | Z1260 to Z1264 | |
+| Compacted answers, request templates, the reply reader and the HTTP/2 writer | Z1260 to Z1265, Z1310 | |
+| The rows that Z364 and the narrowing of K9 and Z410 return | Z1320 | Z1320 |
 | Automatic merges, row identities and deadlines | Z660 to Z664 | Z664 |
 
 VACUUM's fixes held through 684 writes beside 167 VACUUMs on two coordinators. The row limit's fix matched a plain SQL function in 8,031 random queries.
@@ -55,7 +56,7 @@ The promise check ran eleven times there. At 5e44a2d9 it ran on six profiles, wi
 
 The last three, at 5f408dd7 to d20fa891, on model functions and clients, the operator's tools and the record of every promise, found Z520 to Z523, Z530 to Z537 and Z545 to Z550. [The closing checks](../closing-checks.md) followed.
 
-**Not tried by a tester:** Z183, Z364, Z473, the narrowing of K9, M8 and Z410, and the mends from Z1140 on, most of which their finders wrote. Only their own scripts were rerun for Z523, Z582, Z84, Z136, Z140, Z160, Z163, Z164, Z167, Z237, Z243, Z250, Z262, Z263,
+**Not tried by a tester:** Z183, Z473, the narrowing of M8, and the mends from Z1140 on, most of which their finders wrote. Only their own scripts were rerun for Z523, Z582, Z84, Z136, Z140, Z160, Z163, Z164, Z167, Z237, Z243, Z250, Z262, Z263,
 Z270 to Z274, Z283, Z285, Z293, Z301 to Z303, Z310, Z314, Z316, Z325 to Z327, Z329, Z330, Z440 to Z444, Z450 and Z451.
 Of the earlier fixes, no tester names A1, A5, A6, C20, E1, E3, G1, G13, H17, J4, J8, J9, K14, K15, O1, P6, R4, R12, S6, U1, Z7, Z8, Z45, Z92, or most of the mends from Z80 to Z125.
 
