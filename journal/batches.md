@@ -37,3 +37,12 @@ One run each, with three workers on eight cores of a machine that was overloaded
 
 No provider was called. OpenAI's guide to flex processing gives the batch price and a timeout of 15 minutes. Anthropic's reference gives the paths, and its SDK accepts the fake's replies.
 Its 256 MB, the 64 characters of an id, and that errored or expired lines are free come from third parties who quote it. No source was found for whether OpenAI bills a cancelled batch's finished lines. We count them.
+
+## At 40 million rows
+
+Two runs of `bench job --rows 40000000 --repeats 0 --workers 8 --worker-memory 8g --bad-night` on 32 cores sent no batch. Each had to end within 15 minutes.
+
+- With `--quota 60000 --deadline 720`, the live calls alone need 667 s, and the job said that it had no time to wait.
+- With `--quota 120000 --deadline 780`, they need 333 s, yet the benchmark printed no reason. The whole command took 837 s, so those cores cannot fill that quota. The cause was not traced.
+
+A run with `--quota 60000 --deadline 1800` would be a fairer test.
