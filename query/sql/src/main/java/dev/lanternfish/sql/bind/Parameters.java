@@ -19,7 +19,10 @@ import java.util.function.UnaryOperator;
 
 /** What {@code $n} stands for. */
 sealed interface Parameters {
-  Parameters NONE = new Given(List.of());
+  /** Not a constant, since this interface and {@link Given} could then deadlock as they load. */
+  static Parameters none() {
+    return new Given(List.of());
+  }
 
   Term get(int number, Scope scope);
 

@@ -155,7 +155,7 @@ public final class StatementBinder {
   }
 
   private static Environment plain(BinderCatalog catalog, StatementContext context) {
-    return Environment.start(catalog, context, Parameters.NONE);
+    return Environment.start(catalog, context, Parameters.none());
   }
 
   private static BoundStatement bind(DataStatement statement, Environment environment) {

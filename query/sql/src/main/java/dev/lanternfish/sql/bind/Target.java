@@ -161,7 +161,7 @@ record Target(Environment environment, Relation.Table table) {
     return column.defaultSql() == null
         ? Terms.nullOf(column.type())
         : defaultValue(
-            environment.forStoredText(environment.catalog(), Parameters.NONE),
+            environment.forStoredText(environment.catalog(), Parameters.none()),
             column,
             column.defaultSql());
   }

@@ -44,7 +44,7 @@ final class Views {
   private static Output expand(Relation.View view, Environment environment) {
     Scope inside =
         Scope.root(
-            environment.forStoredText(environment.catalog().insideView(view), Parameters.NONE));
+            environment.forStoredText(environment.catalog().insideView(view), Parameters.none()));
     int hiddenBefore = environment.findings().hiddenSources();
     Output rows =
         QueryBinder.typed(StatementParser.parseQuery(view.sql()), inside)
