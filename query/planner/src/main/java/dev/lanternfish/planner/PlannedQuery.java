@@ -3,6 +3,7 @@ package dev.lanternfish.planner;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.calls.KeyRandomAnswers;
 import dev.lanternfish.planner.explain.CallReport;
@@ -29,6 +30,7 @@ public final class PlannedQuery {
   private final Function<Function<InputSample, OptionalDouble>, CallReport> report;
 
   private final Function<ProxySite.LookUp, List<ProxySite>> proxySites;
+  private final List<Query> logical;
   private final BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume;
 
   PlannedQuery(
@@ -37,7 +39,9 @@ public final class PlannedQuery {
       List<SiteEstimate> sites,
       Function<Function<InputSample, OptionalDouble>, CallReport> report,
       Function<ProxySite.LookUp, List<ProxySite>> proxySites,
+      List<Query> logical,
       BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume) {
+    this.logical = logical;
     this.proxySites = proxySites;
     this.resume = resume;
     this.plan = plan;
@@ -53,6 +57,11 @@ public final class PlannedQuery {
   public List<ProxySite> proxySites(ProxySite.LookUp lookUp) {
     boolean any = plan.callSites().stream().anyMatch(site -> site.agreement() != null);
     return any ? proxySites.apply(lookUp) : List.of();
+  }
+
+  /** The plan as it stood after a phase. */
+  public Query after(Phase phase) {
+    return logical.get(phase.ordinal());
   }
 
   /** Changes the plan as it stood after a phase, and runs the later phases on the result. */

@@ -107,7 +107,7 @@ public final class Planner {
       plans.add(pipeline.run(Phase.values()[plans.size() - 1], plans.getLast()));
     }
     return finish(
-        plans.getLast(),
+        plans.subList(1, plans.size()),
         target,
         pipeline.demand().isPaced(),
         pipeline,
@@ -123,7 +123,7 @@ public final class Planner {
   private PlannedQuery planPart(Query part, Pipeline pipeline) {
     Rel pruned = PruneUnused.apply(PushDownFilters.apply(part.rel()), Pass.outputsOf(part));
     return finish(
-        new Query(pruned, part.outputs()),
+        List.of(new Query(pruned, part.outputs())),
         null,
         false,
         pipeline,
@@ -132,13 +132,18 @@ public final class Planner {
         });
   }
 
-  /** Makes the physical plan of a query that the passes are done with. */
+  /**
+   * Makes the physical plan of a query that the passes are done with.
+   *
+   * @param logical the query after each phase
+   */
   private PlannedQuery finish(
-      Query query,
+      List<Query> logical,
       @Nullable WriteTarget target,
       boolean readInPart,
       Pipeline pipeline,
       BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume) {
+    Query query = logical.getLast();
     Rel rel = query.rel();
     List<Variable> outputs = Pass.outputsOf(query);
     StatementContext context = pipeline.context();
@@ -181,6 +186,7 @@ public final class Planner {
         lookUp ->
             new ProxySites(estimator, part -> planPart(part, pipeline), lookUp)
                 .find(rel, stoppableSites(plan, readInPart)),
+        logical,
         resume);
   }
 

@@ -24,6 +24,11 @@ public interface Strategy {
    */
   PlannedQuery prepare(PlannedQuery plan);
 
+  /** As much of {@link #prepare} as takes no call, for EXPLAIN to show and to price. */
+  default PlannedQuery preview(PlannedQuery plan) {
+    return plan;
+  }
+
   /** Remarks on what {@link #prepare} would do. It makes no call. */
   void explain(PlannedQuery plan);
 

@@ -155,13 +155,16 @@ public final class Queries {
 
   /** The plan with its estimates, for which it reads samples of the tables. */
   public List<String> explain(PlannedQuery plan) {
+    return strategies.explain(plan, this::describe);
+  }
+
+  private List<String> describe(PlannedQuery plan) {
     List<String> lines;
     try (var _ = scope.tracked().cancellation()) {
-      lines = new ArrayList<>(plan.explain(new StoredAnswers(scope, executions)::share));
+      lines = plan.explain(new StoredAnswers(scope, executions)::share);
     }
     // A sample that fails is only left out.
     scope.tracked().checkNotCancelled();
-    lines.addAll(strategies.explain(plan));
     return lines;
   }
 }

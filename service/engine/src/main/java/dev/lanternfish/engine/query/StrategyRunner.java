@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +46,20 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
     return pages;
   }
 
-  List<String> explain(PlannedQuery plan) {
+  /**
+   * @param describe gives the lines of a plan, which the strategies' remarks follow
+   */
+  List<String> explain(PlannedQuery plan, Function<PlannedQuery, List<String>> describe) {
     List<String> lines = new ArrayList<>();
-    strategies(lines::add).all.forEach(strategy -> strategy.explain(plan));
+    List<Strategy> strategies = strategies(lines::add).all;
+    PlannedQuery shown = plan;
+    for (Strategy strategy : strategies) {
+      shown = strategy.preview(shown);
+    }
+    lines.addAll(0, describe.apply(shown));
+    for (Strategy strategy : strategies) {
+      strategy.explain(shown);
+    }
     return lines;
   }
 
