@@ -8,4 +8,4 @@ Places were counted only from live coordinators' claims, and a job makes none wh
 The leader now puts first in line every running job whose saved progress shows that it had a place, whether or not it claims one just then. `RESUME JOB` clears that.
 Letting such a job start without asking was rejected, since the group would then pass `max_running`.
 
-**Limits.** A job whose coordinator is killed before it has saved the new place, which takes a few seconds, waits again. So does one whose group's limit has been lowered and is full.
+**Limit.** A job waits again if its group's limit has been lowered and is full.

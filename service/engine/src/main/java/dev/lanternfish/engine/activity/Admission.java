@@ -51,6 +51,7 @@ public final class Admission {
   private final Map<TrackedStatement, Applicant> applicants = new ConcurrentHashMap<>();
   private final Object deciding = new Object();
   private volatile Supplier<Map<String, Workload>> jobsUnderWay = Map::of;
+  private volatile Runnable savePlaces = () -> {};
 
   public Admission(Catalog catalog, Coordinators coordinators) {
     this.catalog = catalog;
@@ -71,8 +72,14 @@ public final class Admission {
                 .toArray(GroupUse[]::new));
   }
 
-  /** Tells which jobs have had a place, by query id, so that they keep it through a takeover. */
-  public void keepPlacesFor(Supplier<Map<String, Workload>> jobs) {
+  /**
+   * Lets jobs keep their places through a takeover.
+   *
+   * @param jobs those that have had a place, by query id
+   * @param save records a new place, before the job uses it. It may block
+   */
+  public void keepPlacesFor(Supplier<Map<String, Workload>> jobs, Runnable save) {
+    savePlaces = save;
     jobsUnderWay = jobs;
   }
 
@@ -89,6 +96,7 @@ public final class Admission {
     } else if (workload.job()) {
       applicant.hold(reasonToWait(workload));
       tracked.await(applicant.firstPlaced());
+      savePlaces.run();
     }
   }
 

@@ -99,7 +99,7 @@ final class Applicant {
 
   synchronized void place() {
     state = State.PLACED;
-    tracked.holdFor(null);
+    tracked.place();
     firstPlaced.complete(null);
   }
 

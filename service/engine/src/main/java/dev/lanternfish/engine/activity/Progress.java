@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor why it is not advancing
  * @param timeSpent a job's seconds, by what held it back
  * @param group its resource group, or null if it has planned no query
+ * @param placed whether it has been given a place in that group, in this run or an earlier one
  */
 public record Progress(
     double fraction,
@@ -35,7 +36,8 @@ public record Progress(
     double activeSeconds,
     @Nullable String waitingFor,
     Map<String, Double> timeSpent,
-    @Nullable String group) {
+    @Nullable String group,
+    boolean placed) {
   private static final double LEAST_TELLING_FRACTION = 0.01;
 
   public static final Progress NONE = new Progress(0, 0, 0, CallStats.ZERO, Map.of(), 0, null);
@@ -62,7 +64,8 @@ public record Progress(
         activeSeconds,
         waitingFor,
         Map.of(),
-        null);
+        null,
+        false);
   }
 
   public Progress withTimeSpent(Map<String, Double> seconds) {
@@ -75,7 +78,8 @@ public record Progress(
         activeSeconds,
         waitingFor,
         seconds,
-        group);
+        group,
+        placed);
   }
 
   public Progress withFraction(double done) {
@@ -88,7 +92,8 @@ public record Progress(
         activeSeconds,
         waitingFor,
         timeSpent,
-        group);
+        group,
+        placed);
   }
 
   /** With other totals, and the same news of its packs. */
@@ -103,7 +108,8 @@ public record Progress(
         activeSeconds,
         waitingFor,
         timeSpent,
-        group);
+        group,
+        placed);
   }
 
   /** With the same figures, for a job that has yet to ask for a place in a resource group. */
@@ -117,17 +123,13 @@ public record Progress(
         activeSeconds,
         null,
         timeSpent,
-        null);
+        null,
+        false);
   }
 
   /** Whether it waits for a place in its resource group. */
   public boolean awaitsPlace() {
     return waitingFor != null && waitingFor.startsWith(Admission.WAIT);
-  }
-
-  /** Whether a job has been given its place. */
-  public boolean hasPlace() {
-    return group != null && !awaitsPlace();
   }
 
   public double totalSeconds() {
@@ -136,7 +138,7 @@ public record Progress(
 
   public Progress completed(long rows) {
     return new Progress(
-        1, rows, estimatedCalls, calls, failedRows, activeSeconds, null, timeSpent, group);
+        1, rows, estimatedCalls, calls, failedRows, activeSeconds, null, timeSpent, group, placed);
   }
 
   /**
@@ -153,7 +155,8 @@ public record Progress(
         earlier.activeSeconds + (waitingFor == null ? elapsed.toNanos() / 1e9 : 0),
         waitingFor,
         Map.of(),
-        group);
+        group,
+        placed || earlier.placed);
   }
 
   /** At the pace so far, once there is one. */

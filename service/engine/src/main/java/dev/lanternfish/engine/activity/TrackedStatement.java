@@ -89,6 +89,7 @@ public final class TrackedStatement {
   private volatile @Nullable Workload workload;
   private final Object holding = new Object();
   private volatile @Nullable String heldFor;
+  private volatile boolean placed;
   private volatile Demand ofEndedPlans = Demand.NONE;
   private Progress shown;
   private long shownNanos = System.nanoTime();
@@ -157,6 +158,12 @@ public final class TrackedStatement {
   /** Whether any of its plans so far calls models. */
   boolean isCalling() {
     return runs.stream().anyMatch(run -> !run.plan().plan().callSites().isEmpty());
+  }
+
+  /** It has a place in its resource group, and goes on. */
+  void place() {
+    placed = true;
+    holdFor(null);
   }
 
   /** Holds its present and later plans for this reason, or with null lets them go on. */
@@ -417,7 +424,7 @@ public final class TrackedStatement {
     waiting = heldFor instanceof String reason ? reason : waiting;
     String group = workload instanceof Workload known ? known.group() : null;
     return new Progress(
-        fraction, rowsDone, estimatedCalls, calls, failedRows, 0, waiting, Map.of(), group);
+        fraction, rowsDone, estimatedCalls, calls, failedRows, 0, waiting, Map.of(), group, placed);
   }
 
   /** What each call site has used, leaving out the earlier runs of a job. */

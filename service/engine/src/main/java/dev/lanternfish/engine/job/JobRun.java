@@ -137,7 +137,7 @@ final class JobRun {
       Progress saved = now.progress();
       Progress latest = updated.progress();
       if (saved.calls().calls() < latest.calls().calls()
-          || saved.hasPlace() != latest.hasPlace()
+          || saved.placed() != latest.placed()
           || saved.fraction() < latest.fraction()
           || saved.totalSeconds() + leastSeconds < latest.totalSeconds()) {
         catalog.put(JobEntry.KEYSPACE, job.name(), updated);

@@ -81,7 +81,7 @@ public final class Jobs {
     this.services = services;
     cancels = new QueryCancels(services.catalog());
     services.audit().spareRuns(JobEntry::liveRuns);
-    services.admission().keepPlacesFor(this::underWay);
+    services.admission().keepPlacesFor(this::underWay, this::savePlaces);
     services.tracker().onCancel(cancels::note);
     services.coordinators().answer(CLAIMS, _ -> reachesStore() ? running() : new JobEntry[0]);
     services.coordinators().answer(RUNNING, _ -> shown());
@@ -355,12 +355,23 @@ public final class Jobs {
     return job.holder().equals(services.coordinators().self());
   }
 
+  /** The leader must know of a job's place before the job's coordinator can be lost with it. */
+  private void savePlaces() {
+    try {
+      saveProgress();
+      Coordinators coordinators = services.coordinators();
+      coordinators.leader().ifPresent(leader -> coordinators.ask(leader, CHANGED, "").join());
+    } catch (SqlException e) {
+      LOG.debug("a job's place will be saved with its progress", e);
+    }
+  }
+
   /** The running jobs whose saved progress shows that they were given a place, by query id. */
   private Map<String, Workload> underWay() {
     var catalog = new CatalogView(services.catalog().cached());
     Map<String, Workload> jobs = new HashMap<>();
     for (JobEntry job : runningJobs()) {
-      if (job.progress().hasPlace()) {
+      if (job.progress().placed()) {
         ResourceGroup group = ResourceGroup.of(catalog, job.user());
         jobs.put(job.queryId(), new Workload(group.name(), group.weight(), job.user(), true));
       }
