@@ -99,14 +99,14 @@ record Manifest(List<String> files, List<Long> removed) {
   }
 
   /**
-   * The runs that the newest manifest among the keys names: none if there is no sound one. Empty if
-   * a newer version has replaced it. Blocks.
+   * The files that the newest manifest among the keys names: none if there is no sound one. Empty
+   * if a newer version has replaced it. Blocks.
    */
-  static Optional<List<String>> expectedRuns(ObjectStore store, List<String> keys) {
+  static Optional<List<String>> expectedFiles(ObjectStore store, List<String> keys) {
     List<String> versions = keys.stream().filter(Manifest::isOurs).toList();
     try {
       return (versions.isEmpty() ? Optional.of(EMPTY) : read(store, versions.getLast()))
-          .map(newest -> newest.files.stream().filter(CacheNamespace::isRun).toList());
+          .map(Manifest::files);
     } catch (SqlException e) {
       if (e.state() != SqlState.DATA_CORRUPTED) {
         throw e;

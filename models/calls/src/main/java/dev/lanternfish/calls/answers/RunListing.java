@@ -11,7 +11,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Finds the runs that a namespace has, and those that it should have and lacks. Methods block. */
+/**
+ * Finds the runs that a namespace has, and the files that it should have and lacks. Methods block.
+ */
 final class RunListing {
   private static final long MISSING_SIZE = -1;
   private static final int MOST_ATTEMPTS = 100;
@@ -21,30 +23,61 @@ final class RunListing {
 
   private RunListing() {}
 
-  /** Runs that have every answer that was in a run when this was called, missing ones included. */
+  /**
+   * @param runs they have every answer that was in a run at the call, and include missing ones
+   * @param replacements the keys of the segments of replacements that the manifest names
+   */
+  record Found(List<Listed> runs, List<String> replacements) {}
+
   static List<Listed> list(ObjectStore store, long namespace) {
+    return find(store, namespace).runs();
+  }
+
+  static Found find(ObjectStore store, long namespace) {
     String prefix = CacheNamespace.runPrefix(namespace);
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
       List<ObjectStore.Listed> files = listUntilSteady(store, prefix);
-      Optional<List<String>> expected = Manifest.expectedRuns(store, keys(files));
+      Optional<List<String>> expected = Manifest.expectedFiles(store, keys(files));
       if (expected.isEmpty()) {
         continue;
       }
       List<Listed> present = SegmentListing.parse(files);
-      List<Listed> absent = absent(expected.get(), present);
+      List<Listed> absent =
+          absent(expected.get().stream().filter(CacheNamespace::isRun).toList(), present);
+      List<String> replacements =
+          expected.get().stream().filter(RunListing::isSegmentOfReplacements).toList();
       if (absent.isEmpty() || Retirements.isMarked(store, namespace)) {
-        return present;
+        return new Found(present, replacements);
       }
       // A merge writes a new manifest before it deletes anything.
       if (keys(store.list(prefix)).equals(keys(files))) {
-        return Stream.concat(present.stream(), absent.stream()).toList();
+        return new Found(Stream.concat(present.stream(), absent.stream()).toList(), replacements);
       }
     }
     throw StoreException.unclear("other workers keep changing the files in " + prefix, null);
   }
 
-  static boolean isMissing(Listed run) {
-    return run.file().size() == MISSING_SIZE;
+  /** Those of the expected segments that are gone, though no merge or erasure has deleted them. */
+  static List<Listed> missingSegments(
+      ObjectStore store, long namespace, List<String> expected, List<Listed> present) {
+    List<Listed> gone =
+        absent(expected, present).stream()
+            .filter(each -> store.stat(each.file().key()).isEmpty())
+            .toList();
+    if (gone.isEmpty() || Retirements.isMarked(store, namespace)) {
+      return List.of();
+    }
+    List<String> stillExpected = find(store, namespace).replacements();
+    return gone.stream().filter(each -> stillExpected.contains(each.file().key())).toList();
+  }
+
+  private static boolean isSegmentOfReplacements(String key) {
+    return !CacheNamespace.isRun(key)
+        && Segment.Name.parse(key).filter(Segment.Name::replaces).isPresent();
+  }
+
+  static boolean isMissing(Listed listed) {
+    return listed.file().size() == MISSING_SIZE;
   }
 
   /** One listing may miss both a run and its replacement, so it lists until two agree. */

@@ -45,10 +45,12 @@ final class Runs implements AutoCloseable {
     this.cache = cache;
   }
 
-  /** Blocks. */
-  void refresh() {
+  /** Returns the keys of the segments of replacements that should exist. Blocks. */
+  List<String> refresh() {
     synchronized (listing) {
-      install(RunListing.list(store, namespace));
+      RunListing.Found found = RunListing.find(store, namespace);
+      install(found.runs());
+      return found.replacements();
     }
   }
 

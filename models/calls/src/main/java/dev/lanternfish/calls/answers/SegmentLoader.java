@@ -135,7 +135,8 @@ final class SegmentLoader implements NamespaceGate.Loader {
       if (segmentsLeft.get() == 0) {
         return true;
       }
-      if (givesAny(listed.stream().filter(each -> !isUnread(each, shards)))) {
+      if (unread.stream().anyMatch(RunListing::isMissing)
+          || givesAny(listed.stream().filter(each -> !isUnread(each, shards)))) {
         ifSomeAreUnreadable.run();
       }
       return false;
@@ -160,6 +161,9 @@ final class SegmentLoader implements NamespaceGate.Loader {
       return Optional.empty();
     }
     try {
+      if (RunListing.isMissing(segment)) {
+        throw StoreException.missing(store.uri(segment.file().key()));
+      }
       var pairs = ImmutableLongArray.builder();
       boolean whole =
           new SegmentReader(store, segment.file())
@@ -184,8 +188,12 @@ final class SegmentLoader implements NamespaceGate.Loader {
     return new SqlException(
         cause.state(),
         ("a stored answer may have been replaced by one in \"%s\", which cannot be read: %s;"
-                + " restore the file, ask afresh with model_cache = 'off', or delete the file to use the older answers")
-            .formatted(store.uri(segment.file().key()), cause.getMessage()));
+                + " restore the file, ask afresh with model_cache = 'off', or use the older answers"
+                + " by deleting the file and the manifest in \"%s\"")
+            .formatted(
+                store.uri(segment.file().key()),
+                cause.getMessage(),
+                store.uri(CacheNamespace.runPrefix(namespace))));
   }
 
   private void add(Read read, BitSet shards, int generation) {
@@ -200,7 +208,8 @@ final class SegmentLoader implements NamespaceGate.Loader {
 
   /**
    * Lists the segments and then the runs, which is the way that answers move. The index forgets the
-   * series that have moved.
+   * series that have moved. A missing segment of replacements is listed too, as one that cannot be
+   * read.
    */
   private List<Listed> refresh() {
     Set<Long> moved = new HashSet<>();
@@ -217,11 +226,12 @@ final class SegmentLoader implements NamespaceGate.Loader {
       listed = listing.refresh();
       listed.forEach(each -> moved.remove(each.name().series()));
     }
-    runs.of(namespace).refresh();
+    List<String> replacements = runs.of(namespace).refresh();
     if (!moved.isEmpty()) {
       local.forgetSeries(namespace, moved);
     }
-    return listed;
+    List<Listed> missing = RunListing.missingSegments(store, namespace, replacements, listed);
+    return Stream.concat(listed.stream(), missing.stream()).toList();
   }
 
   static BitSet missing(BitSet wanted, BitSet had) {

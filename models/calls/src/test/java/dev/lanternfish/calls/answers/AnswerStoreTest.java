@@ -159,15 +159,19 @@ class AnswerStoreTest {
   }
 
   @Test
-  @KnownBug("Z1311")
   void anOlderAnswerDoesNotStandInForAReplacementInAMissingSegment() {
-    List<Entry> old = inARun(samples.entries(20, 100));
-    store.addSegment(old.stream().map(AnswerStoreTest::replacing).toList());
-    String segment = store.list(CacheNamespace.ROOT).getFirst().key();
+    List<Entry> old = inARun(samples.entries(1, 100));
+    List<Entry> newer = List.of(replacing(old.getFirst()));
+    String segment = fileThatReplaces(old.getFirst());
+    byte[] whole = store.get(segment).orElseThrow();
     Manifest.update(store, NAMESPACE.id(), List.of(segment), List.of(), NOW);
     store.delete(segment);
     try (Worker worker = start("a", LARGE_DISK)) {
-      assertThat(worker.find(old, true).exceptionally(_ -> List.of()).join().size()).isZero();
+      assertThatThrownBy(() -> worker.find(old)).hasMessageContaining(segment);
+      store.put(segment, whole);
+      await()
+          .ignoreExceptions()
+          .untilAsserted(() -> assertThat(worker.find(newer)).isEqualTo(newer));
     }
   }
 
@@ -379,6 +383,7 @@ class AnswerStoreTest {
       assertThat(found.get(2).join()).as("an answer in another shard").hasSize(1);
 
       store.delete(damaged);
+      store.list(CacheNamespace.RUNS).forEach(manifest -> store.delete(manifest.key()));
       store.unreadableKey = "";
       List<Entry> current = List.of(old.get(0), replacing(old.get(1)));
       await().ignoreExceptions().until(() -> wiped.find(current).equals(current));
