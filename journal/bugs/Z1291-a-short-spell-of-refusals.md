@@ -1,11 +1,14 @@
 # Z1291. A short spell of billed refusals at a pool's gateway fails good rows
-Status: open
+Status: fixed
 Found by: a developer (a model), fixing Z1290
-Test: `PoolTest.aGatewayThatRefusesEverythingForASecondFailsNoRow`
+Test: `PoolTest.aGatewayThatRefusesEverythingForASecondFailsNoRow`, `PoolTest.longRunsOfRefusedRowsAreBoughtOnce`
 
-A gateway's billed failures go to another only once it has failed a probe, which takes two or three round trips. If it refuses everything and recovers sooner, its next value makes those failures count, though another gateway would answer the rows.
+A gateway's billed failures went to another only once it had failed a probe, which takes two or three round trips. If it refused everything and recovered sooner, its next value made those failures count.
 
-By the code, they also count if it goes down or is dropped before its probe returns, if no other gateway works just then, or if it refuses only some of the requests that another would answer.
+Seen at one gateway, such rows look like a run of bad ones. But a pool deals rows without regard to their text, so a run of bad rows fails at every gateway at once. Before a held row fails,
+the worker now compares its gateway's share of failures with the others', over the same times of sending. If chance would give that difference less than once in ten million times, the rows are asked again.
 
-To the worker, these rows look like a run of bad ones. Only asking another gateway about a row tells them apart, and that buys a billed failure twice, against the promise that it is bought once.
-Asking about one row of each long run would cost little, but needs that promise to be eased. No fix was tried.
+Only one request in 10 ms counts, since neighbouring rows are alike and leave together. Open requests count against the verdict, since refusals may be faster or slower than values.
+
+Asking another gateway about one row of each run would also work where the others have no rows. It was rejected because it buys a bad row twice with no sign of a fault, which promises 1 and 11 rule out.
+[Z1431](Z1431-a-spell-that-leaves-no-evidence.md) is the limit that follows.

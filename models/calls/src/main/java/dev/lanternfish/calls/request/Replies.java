@@ -23,7 +23,7 @@ final class Replies {
     /** This worker seems unable to use the gateway at all. */
     void standDown();
 
-    void billedFailure(Call call, Result.Failure failure);
+    void billedFailure(Call call, Result.Failure failure, long sentAt);
 
     void probed(CallGroup probe, boolean gotValue);
   }
@@ -272,7 +272,7 @@ final class Replies {
           }
           call.answered(value, answered.servedBy(group.prompt().model()));
         }
-        case Result.Failure failure -> route.billedFailure(call, failure);
+        case Result.Failure failure -> route.billedFailure(call, failure, group.sentAt);
       }
     }
   }

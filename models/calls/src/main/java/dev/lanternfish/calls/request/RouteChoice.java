@@ -169,6 +169,20 @@ final class RouteChoice implements Siblings<RouteQueue> {
   }
 
   @Override
+  public boolean isPool() {
+    return routes.size() > 1;
+  }
+
+  @Override
+  public BilledFailures.Others othersThan(RouteQueue route) {
+    return (first, last) ->
+        routes.stream()
+            .filter(other -> other != route)
+            .map(other -> other.billedFailures.share.between(first, last))
+            .reduce(FailureShare.Counts.NONE, FailureShare.Counts::plus);
+  }
+
+  @Override
   public boolean anyHasAnsweredProbe() {
     return routes.stream().anyMatch(route -> route.billedFailures.hasAnsweredProbe());
   }

@@ -238,7 +238,7 @@ final class RouteQueue
   }
 
   @Override
-  public void billedFailure(Call call, Result.Failure failure) {
+  public void billedFailure(Call call, Result.Failure failure, long sentAt) {
     long now = site.loop().nanos();
     if (!(isPassedOverForFailingEveryRow() || siblings.anotherMayAnswer(this, now))) {
       site.failedRows().fail(call, failure);
@@ -246,7 +246,7 @@ final class RouteQueue
       adopt(call);
       site.stragglers().due.remove(call);
       site.calls().move(call, Call.State.FAILED);
-      billedFailures.hold(call, failure, now);
+      billedFailures.hold(call, failure, sentAt, now);
     }
   }
 
@@ -255,11 +255,11 @@ final class RouteQueue
   }
 
   private void settleBilledFailures(long now) {
-    billedFailures.failDecided(now);
+    billedFailures.decide(siblings.othersThan(this), site.calls(), now);
     if (isPassedOverForFailingEveryRow()) {
       billedFailures.retryIn(site.calls());
     } else if (!inUse || !siblings.anotherMayAnswer(this, now)) {
-      billedFailures.failAll();
+      billedFailures.failAll(site.calls());
     }
   }
 
@@ -434,6 +434,9 @@ final class RouteQueue
     silence.sent(now);
     attribution.sent(group, now);
     probeTiming.sent(group, now);
+    if (siblings.isPool() && !group.isProbe()) {
+      billedFailures.share.sent(group, now);
+    }
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
       if (call.state == Call.State.SENT) {
@@ -499,6 +502,9 @@ final class RouteQueue
     open.unlink(group);
     group.silence().ended(group.sentAt, answered);
     probeTiming.ended(group);
+    if (!answered || group.isInherited()) {
+      billedFailures.share.unanswered(group);
+    }
     if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {
       tally().hedgeEnded(won);
     }

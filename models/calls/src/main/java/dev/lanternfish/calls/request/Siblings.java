@@ -18,6 +18,10 @@ interface Siblings<R> {
   /** Whether another works, and is not known to fail probes in the replies that it bills. */
   boolean anotherMayAnswer(R route, long now);
 
+  boolean isPool();
+
+  BilledFailures.Others othersThan(R route);
+
   boolean anyHasAnsweredProbe();
 
   /** Whether rows wait to learn if any route can answer the probe that theirs has failed. */

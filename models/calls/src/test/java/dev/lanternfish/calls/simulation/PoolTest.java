@@ -145,12 +145,39 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z1291")
-  void aGatewayThatRefusesEverythingForASecondFailsNoRow() {
+  @KnownBug("Z1431")
+  void aShortSpellFailsNoRowThoughNoOtherGatewayHasRowsToCompare() {
+    Run job = pooled(world.job(rows("row", 60))).with(run -> run.sparePrice = 0.5).start();
+    spare.refuses = arrival -> arrival.at < spare.arrivals.getFirst().at + Timeline.nanos(0.1);
+
+    job.finish().assertRight();
+  }
+
+  @Test
+  void longRunsOfRefusedRowsAreBoughtOnce() {
+    gateway.spread = 0;
+    spare.spread = 0;
+    List<String> texts =
+        IntStream.range(0, 12_000)
+            .mapToObj(i -> (i / 600 % 3 == 1 ? "REFUSED " : "row ") + i)
+            .toList();
+
+    pooled(world.job(texts)).finish().assertRight();
+
+    assertThat(
+            Stream.concat(gateway.arrivals.stream(), spare.arrivals.stream())
+                .filter(each -> !each.isProbe())
+                .count())
+        .isEqualTo(texts.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "0, 1", "1, 0.5", "1.5, 2", "0.5, 3"})
+  void aGatewayThatRefusesEverythingForASecondFailsNoRow(double from, double seconds) {
     Run job = pooled(world.job(rows("row", 6000))).start();
-    world.time.run(2);
+    world.time.run(from);
     spare.refusesAll = true;
-    world.time.run(1);
+    world.time.run(seconds);
     spare.refusesAll = false;
 
     job.finish().assertRight();
