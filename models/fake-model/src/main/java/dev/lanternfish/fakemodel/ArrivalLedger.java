@@ -23,9 +23,7 @@ final class ArrivalLedger {
     long nanos = Math.max(0, exchange.arrivalNanos - originNanos);
     double time = originSeconds + nanos / 1e9;
     stats.arrive(question.rows.size(), time);
-    question.tags.forEach(
-        (tag, rows) ->
-            stats.tags.computeIfAbsent(tag, _ -> new Traffic()).arrive(rows.size(), time));
+    question.tags.forEach((tag, rows) -> traffic(tag).arrive(rows.size(), time));
     stats.arrivalsHttp2 += exchange.http2 ? 1 : 0;
     asked.addAll(question);
     int tokens = Math.clamp(question.countedTokens(behavior.tokenCounting), 0, 10_000_000);
@@ -67,6 +65,7 @@ final class ArrivalLedger {
     stats.cacheWriteTokens += question.cacheWriteTokens;
     double cost = question.cost(behavior);
     stats.bill += cost;
+    question.tags.keySet().forEach(tag -> traffic(tag).bill += cost);
     stats.billByTier.merge(Ascii.toLowerCase(question.tier.name()), cost, Double::sum);
   }
 
@@ -97,6 +96,10 @@ final class ArrivalLedger {
     stats.maxMinuteOutputTokens = arrived.minuteOutput.most();
     stats.now = now();
     return Reply.json(stats);
+  }
+
+  private Traffic traffic(String tag) {
+    return stats.tags.computeIfAbsent(tag, _ -> new Traffic());
   }
 
   private void countRepeats(String tag, List<Answers> rows) {

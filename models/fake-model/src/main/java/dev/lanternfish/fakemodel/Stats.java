@@ -13,11 +13,10 @@ public final class Stats extends Traffic {
   public long distinctInputs;
   public long distinctAnswered;
 
-  /** Over answered requests, as are {@link #outputTokens} and {@link #bill}. */
+  /** Over answered requests, as are {@link #outputTokens}. */
   public long inputTokens;
 
   public long outputTokens;
-  public double bill;
   public long abandonedInputTokens;
 
   /** The bill's parts: standard, flex and batch. */

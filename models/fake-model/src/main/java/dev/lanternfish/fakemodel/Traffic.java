@@ -30,6 +30,9 @@ public class Traffic {
   public double firstArrival;
   public double lastArrival;
 
+  /** For answered requests, and for the lines of batches. */
+  public double bill;
+
   enum Outcome {
     ANSWERED,
     REFUSED,

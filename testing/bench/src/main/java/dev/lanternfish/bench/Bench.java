@@ -13,6 +13,7 @@ import dev.lanternfish.bench.job.ProxyBench;
 import dev.lanternfish.bench.job.RefreshBench;
 import dev.lanternfish.bench.job.ShapesBench;
 import dev.lanternfish.bench.job.SharesBench;
+import dev.lanternfish.bench.job.TokensBench;
 import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.job.WholeTableBench;
 import dev.lanternfish.bench.sql.EverydayBench;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
       ShapesBench.class,
       ProxyBench.class,
       WholeTableBench.class,
+      TokensBench.class,
       NightBench.class,
       PipelineBench.class,
       CallsBench.class,

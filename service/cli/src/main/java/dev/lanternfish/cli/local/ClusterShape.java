@@ -67,6 +67,10 @@ public record ClusterShape(
     return new ClusterShape(workers, coordinators, port, store, memory, coordinatorMemory);
   }
 
+  public ClusterShape withCoordinatorMemory(NodeMemory memory) {
+    return new ClusterShape(workers, coordinators, port, store, workerMemory, memory);
+  }
+
   /** The same at each start, so that an open page finds it again. If it is taken, 0 for any. */
   int consolePort(int coordinator) {
     int usual = port + coordinator + CONSOLE_PORT_OFFSET;

@@ -1,10 +1,12 @@
 package dev.lanternfish.bench.job;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lanternfish.bench.job.AnalystQuestion.Kind;
+import dev.lanternfish.bench.session.RetryingSession;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.cli.tickets.Tickets;
-import dev.lanternfish.fakemodel.Answers;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -21,30 +22,23 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
-/**
- * Users who each hold a connection, and now and then ask about 100 tickets that no one has asked
- * about.
- */
+/** Users who each hold a connection, and now and then ask an {@link AnalystQuestion}. */
 final class Analysts {
-  static final String TAG = "analyst";
-  static final int LIMIT = 100;
-
   static final String PASSWORD = "benchmark-only";
 
-  private static final int EXAMPLES = 10;
-  private static final int TRUE_PERCENT = 20;
-  private static final int MAX_ATTEMPTS = 5;
+  private static final int STATEMENTS_A_COMMIT = 50;
 
   /**
    * @param seconds retries included
-   * @param filtered whether it had a model predicate
    */
-  record Query(Instant start, double seconds, boolean filtered) {}
+  record Query(Instant start, double seconds, Kind kind) {}
 
   /** The queries, and the SQLSTATEs that were retried. */
-  record Waits(List<Query> queries, Map<String, Integer> retried) {
+  record Waits(List<Query> queries, Multiset<String> retried) {
     Waits of(Predicate<Query> which) {
       return new Waits(queries.stream().filter(which).toList(), retried);
     }
@@ -56,64 +50,90 @@ final class Analysts {
 
     /** The calls that they need, on average. */
     long neededCalls() {
-      return queries.stream()
-          .mapToLong(query -> query.filtered ? EXAMPLES * 100 / TRUE_PERCENT : LIMIT)
-          .sum();
+      return queries.stream().mapToLong(query -> query.kind.neededCalls).sum();
+    }
+
+    String times() {
+      return "%,d queries: p50 %.2f s, p99 %.2f s, worst %.2f s"
+          .formatted(queries.size(), percentile(50), percentile(99), percentile(100));
     }
 
     @Override
     public String toString() {
-      return "%,d queries: p50 %.2f s, p99 %.2f s, worst %.2f s; retried %s"
-          .formatted(queries.size(), percentile(50), percentile(99), percentile(100), retried);
+      return times() + "; retried " + retried;
     }
   }
 
   private final Rig rig;
   private final Duration meanPause;
-  private final double filteredShare;
+  private final Map<Kind, Double> otherQuestions;
   private final Queue<Query> queries = new ConcurrentLinkedQueue<>();
-  private final Map<String, Integer> retried = new ConcurrentHashMap<>();
+  private final Multiset<String> retried = ConcurrentHashMultiset.create();
   private final CountDownLatch stop = new CountDownLatch(1);
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Future<?>> users = new ArrayList<>();
 
   static void createUsers(Rig rig, int count) throws SQLException {
     try (Sql sql = rig.connect()) {
-      for (int i = (int) sql.number("SELECT count(*) FROM pg_roles WHERE rolname LIKE 'analyst%'");
-          i < count;
-          i++) {
-        sql.run(
-            "CREATE USER analyst%1$d PASSWORD '%2$s'; GRANT SELECT ON tickets TO analyst%1$d; GRANT USAGE ON MODEL small TO analyst%1$d"
-                .formatted(i, PASSWORD));
+      int existing =
+          (int) sql.number("SELECT count(*) FROM pg_roles WHERE rolname LIKE 'analyst%'");
+      runForEach(
+          sql,
+          IntStream.range(existing, count),
+          i ->
+              "CREATE USER analyst%1$d PASSWORD '%2$s'; GRANT SELECT ON tickets TO analyst%1$d; GRANT USAGE ON MODEL small TO analyst%1$d"
+                  .formatted(i, PASSWORD));
+    }
+  }
+
+  /** Deals them out to resource groups of these weights. */
+  static void divideIntoGroups(Sql sql, int count, int[] weights) throws SQLException {
+    var existing = sql.rows("SELECT name FROM system.resource_groups");
+    for (int i = 0; i < weights.length; i++) {
+      if (!existing.contains(List.of("team" + i))) {
+        sql.run("CREATE RESOURCE GROUP team%d WITH (weight = %d)".formatted(i, weights[i]));
       }
+    }
+    runForEach(
+        sql,
+        IntStream.range(0, count),
+        i -> "ALTER USER analyst%d SET resource_group = team%d".formatted(i, i % weights.length));
+  }
+
+  private static void runForEach(Sql sql, IntStream users, IntFunction<String> statement)
+      throws SQLException {
+    for (var some : Lists.partition(users.mapToObj(statement).toList(), STATEMENTS_A_COMMIT)) {
+      sql.run(String.join("; ", some));
     }
   }
 
   /**
    * Connects them all, then lets them begin.
    *
-   * @param filteredShare of the queries, which look for ten examples with a model predicate instead
+   * @param otherQuestions the share of each kind of question. The rest are small ones
    */
-  Analysts(Rig rig, int count, Duration meanPause, double filteredShare) throws SQLException {
-    this.filteredShare = filteredShare;
+  Analysts(Rig rig, int count, Duration meanPause, Map<Kind, Double> otherQuestions)
+      throws SQLException, InterruptedException {
+    this.otherQuestions = otherQuestions;
     this.rig = rig;
     this.meanPause = meanPause;
-    List<Sql> connections = new ArrayList<>();
+    List<RetryingSession> sessions = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      connections.add(rig.connect("analyst" + i, PASSWORD));
+      String user = "analyst" + i;
+      sessions.add(new RetryingSession(() -> rig.connect(user, PASSWORD), retried));
+      sessions.getLast().call(Sql::connection);
     }
-    for (int i = 0; i < count; i++) {
-      int user = i;
-      users.add(threads.submit(() -> work("analyst" + user, connections.get(user))));
-    }
+    sessions.forEach(session -> users.add(threads.submit(() -> work(session))));
   }
 
+  /** Waits for the open queries. Fails if any query failed for good, or had a wrong answer. */
+  @CanIgnoreReturnValue
   Waits finish() throws ExecutionException, InterruptedException {
     stop.countDown();
+    threads.close();
     for (Future<?> user : users) {
       user.get();
     }
-    threads.close();
     return waitsAfter(0);
   }
 
@@ -122,79 +142,34 @@ final class Analysts {
     return new Waits(queries.stream().skip(first).toList(), retried);
   }
 
-  private boolean work(String user, Sql first) throws SQLException, InterruptedException {
-    Sql sql = first;
-    while (!stop.await(
-        (long) (meanPause.toMillis() * ThreadLocalRandom.current().nextExponential()),
-        TimeUnit.MILLISECONDS)) {
-      Instant begun = Instant.now();
-      long start = System.nanoTime();
-      boolean filtered = ThreadLocalRandom.current().nextDouble() < filteredShare;
-      for (int attempt = 1; ; attempt++) {
-        try {
-          sql = sql.connection().isClosed() ? rig.connect(user, PASSWORD) : sql;
-          ask(sql, filtered);
-          break;
-        } catch (SQLException e) {
-          String state = String.valueOf(e.getSQLState());
-          if (attempt == MAX_ATTEMPTS || !state.matches("08...|40001|57P..")) {
-            throw e;
-          }
-          retried.merge(state, 1, Integer::sum);
-        }
+  private boolean work(RetryingSession session) throws SQLException, InterruptedException {
+    try (session) {
+      while (!stop.await(
+          (long) (meanPause.toMillis() * ThreadLocalRandom.current().nextExponential()),
+          TimeUnit.MILLISECONDS)) {
+        Instant begun = Instant.now();
+        long start = System.nanoTime();
+        Kind kind = randomKind();
+        var question = AnalystQuestion.random(rig.job);
+        queries.add(
+            session.call(
+                sql -> {
+                  question.ask(sql, kind);
+                  return new Query(begun, (System.nanoTime() - start) / 1e9, kind);
+                }));
       }
-      queries.add(new Query(begun, (System.nanoTime() - start) / 1e9, filtered));
     }
-    sql.close();
     return true;
   }
 
-  private void ask(Sql sql, boolean filtered) throws SQLException {
-    Tickets tickets = rig.job.tickets();
-    long from =
-        ThreadLocalRandom.current()
-            .nextLong(tickets.firstOfLastMonth(), tickets.rows() - 10 * LIMIT);
-    String prompt =
-        "[tag:%s] Question %x about ticket ".formatted(TAG, ThreadLocalRandom.current().nextLong());
-    if (filtered) {
-      findExamples(sql, tickets, from, prompt);
-    } else {
-      askAboutEach(sql, tickets, from, prompt);
+  private Kind randomKind() {
+    double draw = ThreadLocalRandom.current().nextDouble();
+    for (var share : otherQuestions.entrySet()) {
+      draw -= share.getValue();
+      if (draw < 0) {
+        return share.getKey();
+      }
     }
-  }
-
-  private static void findExamples(Sql sql, Tickets tickets, long from, String prompt)
-      throws SQLException {
-    var rows =
-        sql.rows(
-            "SELECT id FROM tickets WHERE id >= %d AND ai_filter('%s' || id || ': ' || body, 'Late?') LIMIT %d"
-                .formatted(from, prompt, EXAMPLES));
-    checkState(rows.stream().distinct().count() == EXAMPLES, "LIMIT %s gave %s", EXAMPLES, rows);
-    for (var row : rows) {
-      long id = Long.parseLong(row.get(0));
-      checkState(
-          id >= from && Answers.to(prompt + id + ": " + tickets.get(id).body()).yes(TRUE_PERCENT),
-          "ticket %s does not pass",
-          id);
-    }
-  }
-
-  private void askAboutEach(Sql sql, Tickets tickets, long from, String prompt)
-      throws SQLException {
-    var rows =
-        sql.rows(
-            "SELECT id, ai_complete('%s' || id || ': ' || body) FROM tickets WHERE id >= %d LIMIT %d"
-                .formatted(prompt, from, LIMIT));
-    checkState(rows.size() == LIMIT, "LIMIT %s gave %s rows", LIMIT, rows.size());
-    for (var row : rows) {
-      long id = Long.parseLong(row.get(0));
-      checkState(
-          id >= from
-              && Answers.to(prompt + id + ": " + tickets.get(id).body())
-                  .text(rig.job.variant().answerTokens())
-                  .equals(row.get(1)),
-          "ticket %s has a wrong answer",
-          id);
-    }
+    return Kind.SMALL;
   }
 }

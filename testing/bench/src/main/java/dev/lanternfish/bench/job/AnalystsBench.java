@@ -2,6 +2,7 @@ package dev.lanternfish.bench.job;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lanternfish.bench.job.AnalystQuestion.Kind;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -71,13 +73,16 @@ public final class AnalystsBench implements Callable<Integer> {
         SlowOwner.SETTLING_SECONDS);
     try (Rig rig = new Rig(options)) {
       Analysts.createUsers(rig, analysts);
-      Analysts alone = new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds), predicates);
+      Analysts alone =
+          new Analysts(
+              rig, analysts, Duration.ofSeconds(pauseSeconds), Map.of(Kind.SEARCH, predicates));
       Thread.sleep(Duration.ofSeconds(idleSeconds));
       Analysts.Waits idle = alone.finish();
       System.out.println("idle            " + idle);
 
       Analysts besideJob =
-          new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds), predicates);
+          new Analysts(
+              rig, analysts, Duration.ofSeconds(pauseSeconds), Map.of(Kind.SEARCH, predicates));
       rig.gateway.reset();
       FutureTask<Boolean> greed = new FutureTask<>(() -> greedy && askAboutEverything(rig));
       Thread.ofVirtual().start(greed);
@@ -111,11 +116,7 @@ public final class AnalystsBench implements Callable<Integer> {
             busy.queries().stream()
                 .map(
                     query ->
-                        query.start().toEpochMilli()
-                            + ","
-                            + query.seconds()
-                            + ","
-                            + query.filtered())
+                        query.start().toEpochMilli() + "," + query.seconds() + "," + query.kind())
                 .toList());
       }
       if (crowded != null) {
@@ -126,11 +127,13 @@ public final class AnalystsBench implements Callable<Integer> {
           "added wait      %.2f s at p99%n", busy.percentile(99) - idle.percentile(99));
       System.out.printf(
           "extra calls     %.2f%% of what the analysts needed%n",
-          100.0 * stats.tag(Analysts.TAG).rows / busy.neededCalls() - 100);
+          100.0 * stats.tag(AnalystQuestion.TAG).rows / busy.neededCalls() - 100);
       System.out.printf(
           "the job         %,d requests; analysts %,d; greedy or large queries %,d%n",
-          stats.arrivals - stats.tag(Analysts.TAG).arrivals - stats.tag(LargeQueries.TAG).arrivals,
-          stats.tag(Analysts.TAG).arrivals,
+          stats.arrivals
+              - stats.tag(AnalystQuestion.TAG).arrivals
+              - stats.tag(LargeQueries.TAG).arrivals,
+          stats.tag(AnalystQuestion.TAG).arrivals,
           stats.tag(LargeQueries.TAG).arrivals);
       System.out.print(rig.check(table, stats, elapsed).format(stats.bill));
       if (slowOwnerSeconds > 0) {

@@ -4,6 +4,7 @@ import dev.lanternfish.cluster.Member.Role;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
@@ -31,7 +32,7 @@ public final class CoordinatorBench implements Callable<Integer> {
     options.behavior.putIfAbsent("tail_share", "0");
     try (Rig rig = new Rig(options)) {
       Analysts.createUsers(rig, analysts);
-      Analysts users = new Analysts(rig, analysts, Duration.ZERO, 0);
+      Analysts users = new Analysts(rig, analysts, Duration.ZERO, Map.of());
       Thread.sleep(Duration.ofSeconds(warmUp));
       int earlier = users.waitsAfter(0).queries().size();
       double before = processorSeconds(rig);

@@ -45,6 +45,34 @@ final class DeadlineRun {
   boolean compareLive;
 
   void run(Rig rig, boolean badNight) throws IOException, InterruptedException, SQLException {
+    enableBatches(rig, badNight);
+    rig.gateway.reset();
+    Duration elapsed;
+    try (var faults = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> crash = faults.submit(() -> badNight ? killLeader(rig) : null);
+      try {
+        elapsed =
+            rig.runJob(
+                "digest", " DEADLINE '%d seconds'".formatted(seconds), rig.job.statement("digest"));
+      } finally {
+        crash.cancel(true);
+      }
+      printNotices(rig, "digest");
+      checkState(rig.gateway.stats().batches.created > 0, "the job sent no batch");
+      checkState(
+          crash.state() == Future.State.SUCCESS, "the coordinator was not killed and restarted");
+    }
+    Stats stats = rig.gateway.stats();
+    print(rig, rig.check("digest", stats, elapsed));
+    if (compareLive) {
+      double live = liveBill(rig);
+      System.out.printf(
+          "live and exact  $%.4f, of which the bill is %.1f%%%n", live, 100 * stats.bill / live);
+    }
+  }
+
+  /** Sets up the batch API of the rig's gateway, on both sides. */
+  void enableBatches(Rig rig, boolean badNight) throws SQLException {
     rig.gateway.configure(
         Map.of(
             "batch_median",
@@ -63,27 +91,6 @@ final class DeadlineRun {
       sql.run(
           "ALTER GATEWAY main SET (batch = 'on', batch_poll = '%s', batch_max_requests = %d, batch_queue_tokens = %d)"
               .formatted(scaled(Duration.ofSeconds(30)), batchRequests, queueTokens));
-    }
-    rig.gateway.reset();
-    Duration elapsed;
-    try (var faults = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<?> crash = faults.submit(() -> badNight ? killLeader(rig) : null);
-      try {
-        elapsed = rig.runJob("digest", " DEADLINE '%d seconds'".formatted(seconds));
-      } finally {
-        crash.cancel(true);
-      }
-      printNotices(rig);
-      checkState(rig.gateway.stats().batches.created > 0, "the job sent no batch");
-      checkState(
-          crash.state() == Future.State.SUCCESS, "the coordinator was not killed and restarted");
-    }
-    Stats stats = rig.gateway.stats();
-    print(rig, rig.check("digest", stats, elapsed));
-    if (compareLive) {
-      double live = liveBill(rig);
-      System.out.printf(
-          "live and exact  $%.4f, of which the bill is %.1f%%%n", live, 100 * stats.bill / live);
     }
   }
 
@@ -121,10 +128,10 @@ final class DeadlineRun {
     }
   }
 
-  private static void printNotices(Rig rig) throws SQLException {
+  static void printNotices(Rig rig, String job) throws SQLException {
     try (Sql sql = rig.connect();
         var wait = sql.connection().createStatement()) {
-      wait.execute("WAIT FOR JOB digest");
+      wait.execute("WAIT FOR JOB " + job);
       for (SQLWarning notice = wait.getWarnings();
           notice != null;
           notice = notice.getNextWarning()) {

@@ -22,24 +22,54 @@ import java.util.Map;
  * the smallest is bound by tokens.
  */
 final class GatewayPool implements AutoCloseable {
-  private static final double MAIN_SHARE = 0.4;
-
   /** What a request takes beyond its ticket's text, as measured on the reference job. */
   private static final int OTHER_TOKENS = 30;
 
-  private record Shape(String name, double share, String median, boolean byTokens) {}
+  record Shape(String name, double share, String median, boolean byTokens) {}
 
+  private static final Shape MAIN = new Shape("main", 0.4, "300ms", false);
+  private static final Shape QUICK = new Shape("quick", 0.2, "150ms", false);
   private static final List<Shape> OTHERS =
       List.of(
-          new Shape("slow", 0.3, "600ms", false),
-          new Shape("quick", 0.2, "150ms", false),
-          new Shape("metered", 0.1, "400ms", true));
+          new Shape("slow", 0.3, "600ms", false), QUICK, new Shape("metered", 0.1, "400ms", true));
 
   /**
    * @param tokensPerMinute 0 for no limit
    */
-  private record Member(
-      String name, FakeModelClient service, long requestsPerSecond, long tokensPerMinute) {
+  record Member(
+      Shape shape,
+      FakeModelClient service,
+      RigOptions options,
+      long requestsPerSecond,
+      long tokensPerMinute) {
+    String name() {
+      return shape.name();
+    }
+
+    /** Tells the service its limits and its latency. */
+    void configure() {
+      service.configure(
+          Map.of(
+              "quota",
+              requestsPerSecond,
+              "median",
+              shape.median(),
+              "tokens_per_minute",
+              tokensPerMinute,
+              "token_counting",
+              "usage"));
+      options.configure(service);
+    }
+
+    void checkLimits(Stats stats) {
+      checkState(
+          stats.refused429 == 0
+              && stats.maxWindow <= requestsPerSecond
+              && (tokensPerMinute == 0 || stats.maxMinuteTokens <= tokensPerMinute),
+          "gateway %s was over a limit",
+          name());
+    }
+
     /** The requests a second that its limits allow, at the sizes that it met. */
     double capacity(Stats stats) {
       return tokensPerMinute == 0 || stats.answered == 0
@@ -54,14 +84,12 @@ final class GatewayPool implements AutoCloseable {
   private final List<Member> members = new ArrayList<>();
 
   /** Lowers the quota of the rig's gateway, and adds the others to its model. */
-  void define(Rig rig, RigOptions options, List<URI> running) throws IOException, SQLException {
+  void define(Rig rig, RigOptions options) throws IOException, SQLException {
+    List<URI> running = options.poolGateways;
     checkArgument(
         running.isEmpty() || running.size() == OTHERS.size(), "give three gateways or none");
     try (Sql sql = rig.connect()) {
-      long mainQuota = Math.round(MAIN_SHARE * options.quota);
-      sql.run("ALTER GATEWAY main SET (requests_per_second = %d)".formatted(mainQuota));
-      rig.gateway.configure(Map.of("quota", mainQuota));
-      members.add(new Member("main", rig.gateway, mainQuota, 0));
+      add(sql, MAIN, rig.gateway, options);
       for (Shape shape : OTHERS) {
         if (running.isEmpty()) {
           processes.add(FakeModelProcess.start());
@@ -80,27 +108,33 @@ final class GatewayPool implements AutoCloseable {
     long share = Math.round(shape.share() * options.quota);
     long requests = shape.byTokens() ? 2 * share : share;
     long tokens = shape.byTokens() ? 60 * share * (options.textBytes / 4 + OTHER_TOKENS) : 0;
-    service.configure(
-        Map.of(
-            "quota",
-            requests,
-            "median",
-            shape.median(),
-            "tokens_per_minute",
-            tokens,
-            "token_counting",
-            "usage"));
-    options.configure(service);
-    sql.run(
-        "CREATE GATEWAY %s WITH (url = %s, http = %s, requests_per_second = %d%s)"
+    var member = new Member(shape, service, options, requests, tokens);
+    member.configure();
+    members.add(member);
+    String settings =
+        "url = %s, http = %s, requests_per_second = %d%s"
             .formatted(
-                shape.name(),
                 Sql.literal(service.url()),
                 Sql.literal(options.http),
                 requests,
-                tokens == 0 ? "" : ", token_counting = 'usage', tokens_per_minute = " + tokens));
-    sql.run("ALTER MODEL small ADD GATEWAY " + shape.name());
-    members.add(new Member(shape.name(), service, requests, tokens));
+                tokens == 0 ? "" : ", token_counting = 'usage', tokens_per_minute = " + tokens);
+    if (sql.rows("SELECT name FROM system.gateways").contains(List.of(shape.name()))) {
+      sql.run("ALTER GATEWAY %s SET (%s)".formatted(shape.name(), settings));
+    } else {
+      sql.run("CREATE GATEWAY %s WITH (%s)".formatted(shape.name(), settings));
+      sql.run("ALTER MODEL small ADD GATEWAY " + shape.name());
+    }
+  }
+
+  List<Member> members() {
+    return List.copyOf(members);
+  }
+
+  /** Kills the local gateway that has a fifth of the quota, and returns its name. */
+  String killOne() {
+    checkState(!processes.isEmpty(), "the pool's gateways are not this command's to kill");
+    processes.get(OTHERS.indexOf(QUICK)).close();
+    return QUICK.name();
   }
 
   /** Submits the job, checks every row and every limit, and prints what each gateway did. */
@@ -133,13 +167,7 @@ final class GatewayPool implements AutoCloseable {
       if (perSecond) {
         System.out.println("each second     " + stats.arrivalsPerSecond);
       }
-      checkState(
-          stats.refused429 == 0
-              && stats.maxWindow <= member.requestsPerSecond()
-              && (member.tokensPerMinute() == 0
-                  || stats.maxMinuteTokens <= member.tokensPerMinute()),
-          "gateway %s was over a limit",
-          member.name());
+      member.checkLimits(stats);
       capacity += member.capacity(stats);
       answered += stats.answered;
     }

@@ -10,10 +10,8 @@ import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
-import java.net.URI;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.DoubleSupplier;
 import picocli.CommandLine.Command;
@@ -56,12 +54,6 @@ public final class JobBench implements Callable<Integer> {
       names = "--pool",
       description = "Split the quota over four unequal gateways, one of them bound by tokens.")
   boolean pool;
-
-  @Option(
-      names = "--pool-gateways",
-      split = ",",
-      description = "The URLs of three running services, for the pool's other gateways.")
-  List<URI> poolGateways = List.of();
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
@@ -108,7 +100,7 @@ public final class JobBench implements Callable<Integer> {
         "--pool excludes --bad-night, --again and --real-limit");
     try (GatewayPool gateways = new GatewayPool();
         Rig rig = new Rig(options)) {
-      gateways.define(rig, options, poolGateways);
+      gateways.define(rig, options);
       gateways.runJob(rig, "digest", perSecond);
       if (warm) {
         clearAnswers(rig);

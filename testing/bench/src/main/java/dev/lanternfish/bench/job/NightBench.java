@@ -1,69 +1,117 @@
 package dev.lanternfish.bench.job;
 
-import dev.lanternfish.cli.demo.JobReport;
-import dev.lanternfish.fakemodel.Stats;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Stopwatch;
+import dev.lanternfish.bench.job.NightFaults.Fault;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/**
- * The overnight job as it meets a real gateway: long rows, slow answers, a token limit, distance.
- */
+/** Everything that a cluster meets in one night, all at once. */
 @Command(
     name = "night",
-    description = "Run the job with a join under a token limit, beside analysts.")
+    description =
+        "Run two jobs over a pool of gateways, beside a feed, analysts and large scans, while nodes fail.")
 public final class NightBench implements Callable<Integer> {
-  @Mixin RigOptions options = realNight();
+  private static final int[] GROUP_WEIGHTS = {1, 3, 6};
 
-  @Option(names = "--analysts", description = "Connected users, who each ask once a minute.")
-  int analysts = 300;
+  enum Step {
+    PREPARE,
+    RUN
+  }
 
-  @Option(names = "--per-second", description = "Print the tokens of each second.")
-  boolean perSecond;
+  @Mixin RigOptions options = defaults();
 
-  private static RigOptions realNight() {
-    RigOptions night = new RigOptions();
-    night.rows = 3_000_000;
-    night.textBytes = 4000;
-    night.join = true;
-    night.answerTokens = 50;
-    night.tokensPerMinute = 600_000_000;
-    night.tokenCounting = "usage";
+  @Option(names = "--analysts", description = "Connected users, who each ask every 20 s.")
+  int analysts = 1000;
+
+  @Option(names = "--scans", description = "The large scans that one of them keeps running.")
+  int scans = 300;
+
+  @Option(names = "--writers", description = "Each feeds the table with a commit a second.")
+  int writers = 10;
+
+  @Option(names = "--deadline-rows", description = "The tickets of the job that uses batches.")
+  long deadlineRows = 2_000_000;
+
+  @Option(names = "--deadline", description = "Its seconds, which stand for eight hours.")
+  long deadlineSeconds = 300;
+
+  @Option(names = "--stored-millions", description = "Earlier answers that no ticket asks for.")
+  int storedMillions = 20;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      arity = "0..1",
+      description = "Any of ${COMPLETION-CANDIDATES}. With --connect, faults are up to you.")
+  List<Fault> faults = List.of(Fault.values());
+
+  @Option(
+      names = "--steps",
+      split = ",",
+      description =
+          "${COMPLETION-CANDIDATES}. With --connect, restart the workers between the two, so that they find the earlier answers.")
+  List<Step> steps = List.of(Step.values());
+
+  private final Stopwatch clock = Stopwatch.createStarted();
+
+  private static RigOptions defaults() {
+    var night = new RigOptions();
+    night.rows = 24_000_000;
+    night.months = 2;
+    night.quota = 60_000;
+    night.workers = 12;
+    night.coordinators = 3;
+    night.workerMemory = NodeMemory.parse("5g");
+    night.coordinatorMemory = NodeMemory.parse("3g");
     return night;
   }
 
   @Override
-  public Integer call() throws IOException, InterruptedException, SQLException, ExecutionException {
-    options.behavior.putIfAbsent("per_output_token", "54ms");
-    options.behavior.putIfAbsent("round_trip", "80ms");
-    try (Rig rig = new Rig(options)) {
-      Analysts.createUsers(rig, analysts);
-      Analysts beside = new Analysts(rig, analysts, Duration.ofMinutes(1), 0);
-      rig.gateway.reset();
-      Duration elapsed = rig.runJob("digest");
-      Stats stats = rig.gateway.stats();
-      Analysts.Waits waits = beside.finish();
-      JobReport report = rig.check("digest", stats, elapsed);
-
-      double billed = (double) stats.inputTokens + stats.outputTokens;
-      double needed = billed * Math.min(1, (double) stats.distinctAnswered / stats.rowsAnswered);
-      double limit = 60 * needed / options.tokensPerMinute;
-      if (perSecond) {
-        System.out.println("each second     " + stats.tokensPerSecond);
-      }
-      System.out.print(report.format(stats.bill));
-      System.out.println("analysts        " + waits);
-      System.out.printf(
-          "busiest minute  %,d of %,d tokens%n", stats.maxMinuteTokens, options.tokensPerMinute);
-      System.out.printf(
-          "physical limit  %.1f s; took %.1f s, or %.3f times%n",
-          limit, report.seconds(), report.seconds() / limit);
+  public Integer call() throws Exception {
+    checkArgument(deadlineRows <= options.rows, "--deadline-rows must be at most --rows");
+    if (options.connect != null) {
+      checkArgument(
+          options.gateway != null && !options.poolGateways.isEmpty(),
+          "--connect needs --gateway and --pool-gateways");
+      checkArgument(
+          storedMillions == 0
+              || !steps.contains(Step.PREPARE)
+              || (options.store != null && steps.size() == 1),
+          "with --connect, earlier answers need --store, and one of the --steps at a time");
+      faults = List.of();
     }
-    return 0;
+    options.prepared |= !steps.contains(Step.PREPARE);
+    try (GatewayPool pool = new GatewayPool();
+        Rig rig = new Rig(options)) {
+      pool.define(rig, options);
+      if (steps.contains(Step.PREPARE)) {
+        prepare(rig);
+      }
+      return !steps.contains(Step.RUN) || new Night(this, rig, pool).run() ? 0 : 1;
+    }
+  }
+
+  private void prepare(Rig rig) throws IOException, InterruptedException, SQLException {
+    announce("Creating %,d analysts".formatted(analysts));
+    Analysts.createUsers(rig, analysts);
+    try (Sql sql = rig.connect()) {
+      Analysts.divideIntoGroups(sql, analysts, GROUP_WEIGHTS);
+    }
+    announce("Storing %d million earlier answers".formatted(storedMillions));
+    EarlierNights.storeUnrelatedAnswers(rig, storedMillions * 1_000_000L);
+    announce("Prepared");
+  }
+
+  void announce(String stage) {
+    System.out.printf("%s (%d s after the start)%n", stage, clock.elapsed().toSeconds());
   }
 }

@@ -2,8 +2,11 @@ package dev.lanternfish.bench.job;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.util.concurrent.Futures;
+import dev.lanternfish.bench.session.RetryingSession;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.tickets.Tickets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +27,7 @@ final class Repeaters implements AutoCloseable {
   /** A query that gives one number. */
   record Question(String sql, double answer) {}
 
+  private final RetryingSession.Connector connector;
   private final List<Sql> sessions = new ArrayList<>();
   private final List<Future<?>> loops = new ArrayList<>();
   private final Queue<Analysts.Query> answered = new ConcurrentLinkedQueue<>();
@@ -31,33 +35,52 @@ final class Repeaters implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private volatile boolean closed;
 
-  Repeaters(Rig rig, String user, int count, Question question, Duration pause)
-      throws SQLException {
-    for (int i = 0; i < count; i++) {
-      sessions.add(rig.connect(user, Analysts.PASSWORD));
-    }
-    sessions.forEach(sql -> loops.add(threads.submit(() -> repeat(sql, question, pause))));
+  /** Reads every ticket's text. A feed's tickets, whose ids are negative, do not count. */
+  static Question largeScan(Tickets tickets) {
+    return new Question(
+        "SELECT count(*) FROM tickets WHERE id >= 0 AND md5(upper(body)) <> ''", tickets.rows());
   }
 
-  private boolean repeat(Sql sql, Question question, Duration pause) throws InterruptedException {
-    try {
-      while (!closed) {
-        Instant start = Instant.now();
-        asked.put(sql, start);
+  Repeaters(Rig rig, String user, int count, Question question, Duration pause)
+      throws SQLException {
+    connector = () -> rig.connect(user, Analysts.PASSWORD);
+    for (int i = 0; i < count; i++) {
+      sessions.add(connector.connect());
+    }
+    List.copyOf(sessions)
+        .forEach(sql -> loops.add(threads.submit(() -> repeat(sql, question, pause))));
+  }
+
+  /** It does without a {@link RetryingSession}, since a queued query may be silent for any time. */
+  private boolean repeat(Sql first, Question question, Duration pause) throws InterruptedException {
+    for (Sql sql = first; !closed; ) {
+      try {
+        Instant start = asked.computeIfAbsent(first, _ -> Instant.now());
+        sql = sql.connection().isClosed() ? keep(connector.connect()) : sql;
         double answer = sql.number(question.sql());
         checkState(answer == question.answer(), "%s gave %s", question, answer);
-        asked.remove(sql);
+        asked.remove(first);
         answered.add(since(start));
         Thread.sleep(pause);
+      } catch (SQLException e) {
+        checkState(closed || RetryingSession.isTransient(e), "%s failed: %s", question, e);
+        Thread.sleep(200);
       }
-    } catch (SQLException e) {
-      checkState(closed, "%s failed: %s", question, e);
     }
     return true;
   }
 
+  private synchronized Sql keep(Sql sql) throws SQLException {
+    sessions.add(sql);
+    if (closed) {
+      sql.close();
+    }
+    return sql;
+  }
+
   private static Analysts.Query since(Instant start) {
-    return new Analysts.Query(start, Duration.between(start, Instant.now()).toNanos() / 1e9, false);
+    return new Analysts.Query(
+        start, Duration.between(start, Instant.now()).toNanos() / 1e9, AnalystQuestion.Kind.SMALL);
   }
 
   int answers() {
@@ -68,14 +91,16 @@ final class Repeaters implements AutoCloseable {
   Analysts.Waits waits() {
     return new Analysts.Waits(
         Stream.concat(answered.stream(), asked.values().stream().map(Repeaters::since)).toList(),
-        Map.of());
+        ImmutableMultiset.of());
   }
 
   @Override
   public void close() throws SQLException {
-    closed = true;
-    for (Sql sql : sessions) {
-      sql.connection().abort(Runnable::run);
+    synchronized (this) {
+      closed = true;
+      for (Sql sql : sessions) {
+        sql.connection().abort(Runnable::run);
+      }
     }
     threads.close();
     loops.forEach(Futures::getUnchecked);

@@ -1,7 +1,10 @@
 package dev.lanternfish.bench.job;
 
 import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.collect.MoreCollectors.onlyElement;
 
+import com.google.common.collect.HashMultiset;
+import dev.lanternfish.bench.session.RetryingSession;
 import dev.lanternfish.cli.demo.DigestCheck;
 import dev.lanternfish.cli.demo.JobReport;
 import dev.lanternfish.cli.demo.OvernightJob;
@@ -14,6 +17,9 @@ import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.fakemodel.FakeModelClient;
 import dev.lanternfish.fakemodel.Stats;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.S3Settings;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -53,7 +59,8 @@ final class Rig implements AutoCloseable {
     if (options.connect == null) {
       ClusterShape shape =
           ClusterShape.onFreePorts(scratch.dir(), options.workers, options.coordinators)
-              .withWorkerMemory(options.workerMemory);
+              .withWorkerMemory(options.workerMemory)
+              .withCoordinatorMemory(options.coordinatorMemory);
       start(shape);
       List<String> hosts = new ArrayList<>();
       for (int i = 0; i < options.coordinators; i++) {
@@ -138,6 +145,34 @@ final class Rig implements AutoCloseable {
     return new Sql(DriverManager.getConnection(url + "?loadBalanceHosts=true", user, userPassword));
   }
 
+  /** Connects as the administrator to any coordinator that is up. */
+  Sql connectToAny() throws SQLException {
+    return connect("admin", password);
+  }
+
+  boolean isLocal() {
+    return options.connect == null;
+  }
+
+  ObjectStore openStore() throws IOException {
+    String location =
+        isLocal() ? cluster().shape().orElseThrow().store().location() : options.store;
+    return ObjectStores.open(
+        Objects.requireNonNull(location, "--store is not given"),
+        new S3Settings(options.s3Endpoint, System.getenv()));
+  }
+
+  /** The local node that these clauses put first in {@code system.nodes}. */
+  LocalNode firstNode(String clauses) throws IOException, InterruptedException, SQLException {
+    try (var session = new RetryingSession(this::connect, HashMultiset.create())) {
+      var names = session.call(sql -> sql.rows("SELECT name FROM system.nodes " + clauses));
+      checkState(!names.isEmpty(), "there is no node %s", clauses);
+      return cluster().nodes().stream()
+          .filter(node -> names.getFirst().contains(node.name()))
+          .collect(onlyElement());
+    }
+  }
+
   LocalCluster cluster() {
     return scratch.cluster();
   }
@@ -153,25 +188,21 @@ final class Rig implements AutoCloseable {
 
   /** Submits the job, and waits for its commit through the loss of any coordinator. */
   Duration runJob(String table) throws SQLException, InterruptedException {
-    return runJob(table, "");
+    return runJob(table, "", job.statement(table));
   }
 
-  Duration runJob(String table, String clauses) throws SQLException, InterruptedException {
+  Duration runJob(String name, String clauses, String statement)
+      throws SQLException, InterruptedException {
     long start = System.nanoTime();
-    for (int attempt = 1; ; attempt++) {
-      try (Sql sql = connect()) {
-        // A power cut leaves the connection open. A live one carries notices of the progress.
-        sql.connection().setNetworkTimeout(Runnable::run, 60_000);
-        // Its name is its receipt, so it runs once however often it is submitted.
-        sql.run("SUBMIT JOB " + table + clauses + " AS " + job.statement(table));
-        sql.run("WAIT FOR JOB " + table);
-        return Duration.ofNanos(System.nanoTime() - start);
-      } catch (SQLException e) {
-        if (attempt == 100 || !String.valueOf(e.getSQLState()).matches("08...|57P..")) {
-          throw e;
-        }
-        Thread.sleep(200);
-      }
+    try (var session = new RetryingSession(this::connect, HashMultiset.create())) {
+      return session.call(
+          sql -> {
+            // Its name is its receipt, so it runs once however often it is submitted.
+            sql.run("SUBMIT JOB " + name + clauses + " AS " + statement);
+            // Notices of the progress keep the connection from falling silent.
+            sql.run("WAIT FOR JOB " + name);
+            return Duration.ofNanos(System.nanoTime() - start);
+          });
     }
   }
 
@@ -195,7 +226,7 @@ final class Rig implements AutoCloseable {
   }
 
   private List<LocalNode> localNodes() throws IOException {
-    return options.connect == null ? cluster().nodes() : List.of();
+    return isLocal() ? cluster().nodes() : List.of();
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.lanternfish.server.NodeMemory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,9 @@ public final class RigOptions {
   @Option(names = "--worker-memory")
   NodeMemory workerMemory = NodeMemory.parse("2g");
 
+  @Option(names = "--coordinator-memory", description = "Not with --nodes-of.")
+  NodeMemory coordinatorMemory = NodeMemory.parse("1g");
+
   @Option(names = "--quota", description = "Requests a second.")
   long quota = 15_000;
 
@@ -92,6 +96,12 @@ public final class RigOptions {
   @Nullable URI gateway;
 
   @Option(
+      names = "--pool-gateways",
+      split = ",",
+      description = "The URLs of three more such services, for a pool's other gateways.")
+  List<URI> poolGateways = List.of();
+
+  @Option(
       names = "--behavior",
       description = "An option of the model service, such as tail_share=0.")
   Map<String, String> behavior = new LinkedHashMap<>();
@@ -101,6 +111,14 @@ public final class RigOptions {
       description =
           "The JDBC URL of a running, empty cluster, instead of a local one. PGPASSWORD holds admin's password.")
   @Nullable String connect;
+
+  @Option(
+      names = "--store",
+      description = "That cluster's store, for a benchmark that writes to it. AWS_* hold its keys.")
+  @Nullable String store;
+
+  @Option(names = "--s3-endpoint", description = "The URL of that store's server.")
+  @Nullable URI s3Endpoint;
 
   @Option(
       names = "--files",

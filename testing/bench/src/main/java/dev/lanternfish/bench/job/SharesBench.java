@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntToDoubleFunction;
@@ -59,8 +60,8 @@ public final class SharesBench implements Callable<Integer> {
       for (Part part : parts) {
         System.out.printf("%n%s%n", part);
         switch (part) {
-          case CALM -> besideJob(rig, admin, 0, largeScan());
-          case SCANS -> besideJob(rig, admin, scans, largeScan());
+          case CALM -> besideJob(rig, admin, 0, Repeaters.largeScan(options.tickets()));
+          case SCANS -> besideJob(rig, admin, scans, Repeaters.largeScan(options.tickets()));
           case CALLING_SCANS -> besideJob(rig, admin, scans, calls(LargeQueries.TAG));
           case GROUP_QUOTA, GROUP_CORES -> inGroups(rig, admin, part == Part.GROUP_QUOTA);
         }
@@ -72,10 +73,6 @@ public final class SharesBench implements Callable<Integer> {
   /** One of the users beyond the analysts. */
   private String user(int index) {
     return "analyst" + (analysts + index);
-  }
-
-  private Question largeScan() {
-    return new Question("SELECT count(*) FROM tickets WHERE md5(upper(body)) <> ''", options.rows);
   }
 
   /** It makes more calls than any measurement has time for. */
@@ -103,7 +100,7 @@ public final class SharesBench implements Callable<Integer> {
     admin.run(
         "SUBMIT JOB %1$s AS CREATE TABLE %1$s AS SELECT id, ai_complete('[tag:%2$s] %1$s ' || id || body) FROM tickets"
             .formatted(job, JOB));
-    Analysts small = new Analysts(rig, analysts, Duration.ofSeconds(20), 0);
+    Analysts small = new Analysts(rig, analysts, Duration.ofSeconds(20), Map.of());
     Thread.sleep(Duration.ofSeconds(WINDOW_SECONDS));
     try (Repeaters heavy = new Repeaters(rig, user(0), count, large, Duration.ZERO);
         Repeaters sums = aggregates(rig)) {

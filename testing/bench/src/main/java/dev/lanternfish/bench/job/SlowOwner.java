@@ -1,10 +1,8 @@
 package dev.lanternfish.bench.job;
 
 import static com.google.common.base.Preconditions.checkState;
-import static com.google.common.collect.MoreCollectors.onlyElement;
 
 import dev.lanternfish.bench.process.Signals;
-import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
@@ -12,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * A time in which one owner ran for only 50 ms in every 500.
@@ -35,25 +34,18 @@ record SlowOwner(String name, Instant start, double gatewayTime, int seconds) {
   static SlowOwner inflict(Rig rig, int seconds)
       throws IOException, InterruptedException, SQLException {
     Thread.sleep(Duration.ofSeconds(WARM_UP_SECONDS + CALM_SECONDS));
-    LocalNode victim = busiestOwner(rig);
-    List<ProcessHandle> process = List.of(victim.process().orElseThrow());
+    LocalNode victim = rig.firstNode("ORDER BY calls_in_flight DESC");
     var fault = new SlowOwner(victim.name(), Instant.now(), rig.gateway.stats().now, seconds);
-    while (Instant.now().isBefore(fault.start.plusSeconds(seconds))) {
-      Signals.pause(process, STOPPED_MILLIS);
-      Thread.sleep(RUNNING_MILLIS);
-    }
+    throttle(victim, () -> Instant.now().isAfter(fault.start.plusSeconds(seconds)));
     return fault;
   }
 
-  private static LocalNode busiestOwner(Rig rig) throws IOException, SQLException {
-    try (Sql sql = rig.connect()) {
-      String name =
-          sql.rows("SELECT name FROM system.nodes ORDER BY calls_in_flight DESC")
-              .getFirst()
-              .getFirst();
-      return rig.cluster().nodes().stream()
-          .filter(node -> node.name().equals(name))
-          .collect(onlyElement());
+  static void throttle(LocalNode node, BooleanSupplier over)
+      throws IOException, InterruptedException {
+    List<ProcessHandle> process = List.of(node.process().orElseThrow());
+    while (!over.getAsBoolean()) {
+      Signals.pause(process, STOPPED_MILLIS);
+      Thread.sleep(RUNNING_MILLIS);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -53,6 +54,7 @@ public final class WholeTableBench implements Callable<Integer> {
     try (Rig rig = new Rig(options)) {
       if (part == null) {
         try (Sql sql = rig.connect()) {
+          sql.run("ALTER GATEWAY main SET (requests_per_second = %d)".formatted(options.quota));
           sql.run("DROP MODEL IF EXISTS bulk");
           OvernightJob.addModel(sql, "bulk", packRows);
         }
@@ -68,19 +70,19 @@ public final class WholeTableBench implements Callable<Integer> {
   private void run(Rig rig)
       throws InterruptedException, SQLException, ExecutionException, IOException {
     Analysts.createUsers(rig, analysts);
-    Analysts alone = new Analysts(rig, analysts, ANALYSTS_PAUSE, 0);
+    Analysts alone = new Analysts(rig, analysts, ANALYSTS_PAUSE, Map.of());
     Thread.sleep(Duration.ofSeconds(idleSeconds));
     System.out.println("analysts alone  " + alone.finish());
 
-    Analysts beside = new Analysts(rig, analysts, ANALYSTS_PAUSE, 0);
+    Analysts beside = new Analysts(rig, analysts, ANALYSTS_PAUSE, Map.of());
     rig.gateway.reset();
     Duration cpuBefore = rig.cpu();
     FutureTask<Duration> job = new FutureTask<>(() -> rig.runJob(table));
     Thread.ofVirtual().start(job);
     double seconds = follow(job, rig, beside).toMillis() / 1e3;
     Stats stats = rig.gateway.stats();
-    long requests = stats.arrivals - stats.tag(Analysts.TAG).arrivals;
-    long asked = stats.rows - stats.tag(Analysts.TAG).rows;
+    long requests = stats.arrivals - stats.tag(AnalystQuestion.TAG).arrivals;
+    long asked = stats.rows - stats.tag(AnalystQuestion.TAG).rows;
     System.out.println("each second     " + stats.arrivalsPerSecond);
     System.out.printf(
         "time            %.1f s, or %,.0f rows an hour%n", seconds, options.rows / seconds * 3600);
@@ -129,7 +131,7 @@ public final class WholeTableBench implements Callable<Integer> {
   }
 
   private void check(Rig rig, int part) throws SQLException {
-    try (Sql sql = rig.connect("admin", rig.password)) {
+    try (Sql sql = rig.connectToAny()) {
       DigestCheck check = DigestCheck.ofPart(rig.job, sql, table, part, parts);
       System.out.printf(
           "checked         %d rows, of which %d differ from the model: %.3f%% agree%n",

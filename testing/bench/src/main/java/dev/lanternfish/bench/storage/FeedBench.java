@@ -28,8 +28,7 @@ import picocli.CommandLine.Option;
         "Time a table that is fed by many small commits, planning over many files, and a job under the feed.")
 public final class FeedBench implements Callable<Integer> {
   private static final int ROUNDS = 5;
-  private static final Feeder.Target FEED =
-      new Feeder.Target("feed", "(%d, 1, 'ticket')", "UPDATE feed SET n = n + 1 WHERE id = %d");
+  private static final Feeder.Target FEED = new Feeder.Target("feed", "1, 'ticket'", "n = n + 1");
   private static final String TABLES =
       "CREATE TABLE feed (id bigint, n int, body text); CREATE TABLE other (i int)";
 
@@ -114,12 +113,15 @@ public final class FeedBench implements Callable<Integer> {
   }
 
   private void compareWithOneLoad() throws Exception {
-    var feeder = new Feeder(FEED);
+    var feeder = new Feeder(FEED, Duration.ZERO);
     List<Timings> fed =
         onDistantStore(
             (scratch, _) -> {
               double rate =
-                  feeder.run(scratch.cluster(), writers, () -> feeder.inserts.count() >= commits);
+                  feeder.run(
+                      Feeder.inTurn(scratch.cluster()),
+                      writers,
+                      () -> feeder.inserts.count() >= commits);
               figures.add(
                   "%.1f commits/s (target 50), p99 %.2f s (2), another table's p99 %.2f s and worst %.2f s (1)"
                       .formatted(
@@ -135,7 +137,7 @@ public final class FeedBench implements Callable<Integer> {
         onDistantStore(
             (scratch, sql) -> {
               sql.run(
-                  "INSERT INTO feed SELECT i - 1, 1, 'ticket' FROM generate_series(1, %d) i"
+                  "INSERT INTO feed SELECT -i, 1, 'ticket' FROM generate_series(1, %d) i"
                       .formatted(feeder.rows()));
               System.out.println("The same rows, loaded at once:");
               return measureTable(scratch.cluster(), feeder.rows(), 0);

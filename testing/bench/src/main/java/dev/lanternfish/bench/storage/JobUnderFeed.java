@@ -8,6 +8,7 @@ import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.FakeModelProcess;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.cli.tickets.Tickets;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -15,13 +16,6 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Times the overnight job on a quiet table, and again while that table is fed and merged. */
 record JobUnderFeed(ScratchCluster scratch, Sql sql, long rows, int quota) {
-  /** These tickets are from after the job's month. */
-  private static final Feeder.Target TICKETS =
-      new Feeder.Target(
-          "tickets",
-          "(-1 - %d, localtimestamp, 1, 'open', 'other', 'ticket')",
-          "UPDATE tickets SET status = 'closed' WHERE id = -1 - %d");
-
   /** Returns the line of figures. */
   String measure(int writers) throws Exception {
     var tickets =
@@ -47,8 +41,8 @@ record JobUnderFeed(ScratchCluster scratch, Sql sql, long rows, int quota) {
       var _ = run(job, "warm_up");
       double quiet = run(job, "quiet");
       Future<Double> fed = thread.submit(() -> run(job, "fed"));
-      var feeder = new Feeder(TICKETS);
-      double rate = feeder.run(scratch.cluster(), writers, fed::isDone);
+      var feeder = new Feeder(Feeder.TICKETS, Duration.ZERO);
+      double rate = feeder.run(Feeder.inTurn(scratch.cluster()), writers, fed::isDone);
 
       checkState(sql.number("SELECT count(*) FROM tickets WHERE id < 0") == feeder.rows());
       return "The job: %.1f s alone, %.1f s beside %.1f commits/s, or %.2f times as long"

@@ -6,8 +6,8 @@ import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /** The seconds that each of some like operations took. Thread-safe. */
-final class Timings {
-  interface Work {
+public final class Timings {
+  public interface Work {
     void run() throws Exception;
   }
 
@@ -39,11 +39,11 @@ final class Timings {
     seconds.add(taken);
   }
 
-  int count() {
+  public int count() {
     return seconds.size();
   }
 
-  double percentile(int index) {
+  public double percentile(int index) {
     return Quantiles.percentiles().index(index).compute(seconds);
   }
 

@@ -1,0 +1,191 @@
+package dev.lanternfish.bench.job;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
+import dev.lanternfish.bench.job.AnalystQuestion.Kind;
+import dev.lanternfish.bench.storage.Feeder;
+import dev.lanternfish.bench.storage.Timings;
+import dev.lanternfish.cli.demo.DigestCheck;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.tickets.Tickets;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+
+/**
+ * One run of {@link NightBench} on a prepared cluster. The analysts, the scans, the feed and the
+ * faults last from the main job's submission to its commit.
+ */
+final class Night {
+  private static final Map<Kind, Double> OTHER_QUESTIONS = Map.of(Kind.SEARCH, 0.2);
+  private static final Duration ANALYSTS_PAUSE = Duration.ofSeconds(20);
+  private static final Duration FEED_PERIOD = Duration.ofSeconds(1);
+  private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
+
+  private final NightBench settings;
+  private final Rig rig;
+  private final GatewayPool pool;
+  private final String name = "night_" + System.currentTimeMillis() / 1000;
+  private final DeadlineJob deadlineJob;
+  private final Feeder feeder = new Feeder(Feeder.TICKETS, FEED_PERIOD);
+  private final List<GatewayWatch> watches = new ArrayList<>();
+  private final NightReport report = new NightReport();
+
+  Night(NightBench settings, Rig rig, GatewayPool pool) {
+    this.settings = settings;
+    this.rig = rig;
+    this.pool = pool;
+    deadlineJob = new DeadlineJob(rig.job, name + "_replies", settings.deadlineRows);
+  }
+
+  /** Prints the figures, and returns whether every check passed. */
+  boolean run() throws Exception {
+    var batches = new DeadlineRun();
+    batches.seconds = settings.deadlineSeconds;
+    batches.enableBatches(rig, true);
+    removeFedRows();
+    settings.announce("Running the night before");
+    long stored = EarlierNights.askAboutOldestTickets(rig, name + "_before");
+    settings.announce("Connecting the analysts");
+    try {
+      pool.members().forEach(member -> watches.add(new GatewayWatch(member)));
+      work(stored);
+    } finally {
+      watches.forEach(GatewayWatch::close);
+    }
+    settings.announce("Done");
+    System.out.print(report);
+    return report.passed();
+  }
+
+  private void work(long stored) throws Exception {
+    var analysts = new Analysts(rig, settings.analysts, ANALYSTS_PAUSE, OTHER_QUESTIONS);
+    settings.announce("Submitting the jobs");
+    PoolCounts atSubmit = counts();
+    int earlierQueries = analysts.waitsAfter(0).queries().size();
+    Future<Duration> job = start(() -> rig.runJob(name));
+    String deadline = " DEADLINE '%d seconds'".formatted(settings.deadlineSeconds);
+    Future<Duration> second =
+        start(() -> rig.runJob(deadlineJob.table(), deadline, deadlineJob.statement()));
+    Future<Double> feed = start(() -> feeder.run(rig::connectToAny, settings.writers, job::isDone));
+    Future<?> progress = start(() -> printProgress(analysts, List.of(job, second)));
+    var faults = new NightFaults(rig, pool, settings.faults, this::shareOfCallsMade);
+    var scans =
+        new Repeaters(
+            rig, "analyst0", settings.scans, Repeaters.largeScan(rig.job.tickets()), Duration.ZERO);
+
+    Duration elapsed;
+    PoolCounts atCommit;
+    try {
+      elapsed = job.get();
+      atCommit = counts();
+    } finally {
+      check("the faults", faults::close);
+    }
+    check("the analysts", analysts::finish);
+    check("the scans", scans::close);
+    check("the feed", feed::get);
+    check("the second job", second::get);
+    progress.cancel(true);
+    watches.forEach(GatewayWatch::close);
+
+    settings.announce("Checking every row");
+    PoolCounts atEnd = counts();
+    try (Sql sql = rig.connect()) {
+      check(
+          "the job",
+          () ->
+              report.addJob(
+                  DigestCheck.of(rig.job, sql, name), stored, elapsed, atSubmit, atCommit));
+      if (second.state() == Future.State.SUCCESS) {
+        DeadlineRun.printNotices(rig, deadlineJob.table());
+        check("the second job", () -> deadlineJob.check(sql));
+        report.addDeadlineJob(deadlineJob.rows(), second.get(), settings.deadlineSeconds, atEnd);
+      }
+      check("the fed rows", () -> feeder.check(sql));
+    }
+    report.addGateways(atEnd);
+    report.addAnalysts(analysts.waitsAfter(earlierQueries), settings.scans, scans.answers());
+    check("the feed", () -> report.addFeed(feeder, elapsed));
+    report.addFaults(faults.inflicted());
+    check("the limits", atEnd::checkLimits);
+    if (report.passed()) {
+      check("removing the fed rows", this::removeFedRows);
+    }
+  }
+
+  /** Leaves the table as other benchmarks expect it. */
+  private void removeFedRows() throws SQLException {
+    try (Sql sql = rig.connect()) {
+      sql.run("DELETE FROM tickets WHERE id < 0");
+    }
+  }
+
+  private static <T> Future<T> start(Callable<T> work) {
+    var task = new FutureTask<>(work);
+    Thread.ofVirtual().start(task);
+    return task;
+  }
+
+  /** One failure must not cost the rest of a long run's findings. */
+  private void check(String subject, Timings.Work check) {
+    try {
+      check.run();
+    } catch (Exception e) {
+      System.out.print(Throwables.getStackTraceAsString(e));
+      report.addFailure(subject + ": " + Throwables.getRootCause(e).getMessage());
+    }
+  }
+
+  private PoolCounts counts() {
+    return new PoolCounts(watches.stream().map(GatewayWatch::reading).toList());
+  }
+
+  private double shareOfCallsMade() {
+    Tickets tickets = rig.job.tickets();
+    double distinct = (tickets.rows() - rig.job.firstId()) * (1 - tickets.repeats());
+    return counts().ofMainJob(traffic -> traffic.arrivals)
+        / (distinct - distinct / EarlierNights.PARTS);
+  }
+
+  private boolean printProgress(Analysts analysts, List<Future<?>> jobs)
+      throws InterruptedException {
+    Stopwatch clock = Stopwatch.createStarted();
+    PoolCounts before = counts();
+    int reported = analysts.waitsAfter(0).queries().size();
+    while (!jobs.stream().allMatch(Future::isDone)) {
+      Thread.sleep(PROGRESS_PERIOD);
+      PoolCounts now = counts();
+      Analysts.Waits waits = analysts.waitsAfter(reported);
+      System.out.printf(
+          "%4d s  job %.0f%% done; quota %.0f%% used; %d queries, p50 %.1f s, p99 %.1f s; %.0f batches; %s%n",
+          clock.elapsed().toSeconds(),
+          100 * shareOfCallsMade(),
+          100
+              * (now.sum(stats -> stats.arrivals) - before.sum(stats -> stats.arrivals))
+              / (now.allowedRequests() - before.allowedRequests()),
+          waits.queries().size(),
+          waits.percentile(50),
+          waits.percentile(99),
+          now.sum(stats -> stats.batches.created),
+          nodes());
+      before = now;
+      reported += waits.queries().size();
+    }
+    return true;
+  }
+
+  private String nodes() {
+    try (Sql sql = rig.connect()) {
+      sql.connection().setNetworkTimeout(Runnable::run, (int) PROGRESS_PERIOD.toMillis());
+      return "nodes " + sql.rows("SELECT state, count(*) FROM system.nodes GROUP BY 1 ORDER BY 1");
+    } catch (SQLException e) {
+      return e.toString();
+    }
+  }
+}

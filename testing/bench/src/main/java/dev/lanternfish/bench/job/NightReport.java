@@ -1,0 +1,144 @@
+package dev.lanternfish.bench.job;
+
+import com.google.common.base.Ascii;
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
+import dev.lanternfish.bench.job.AnalystQuestion.Kind;
+import dev.lanternfish.bench.storage.Feeder;
+import dev.lanternfish.cli.demo.DigestCheck;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A night's figures, in under 2,000 characters. Calls and bills are as the gateways count them. */
+final class NightReport {
+  private static final int FAILURE_CHARACTERS = 300;
+
+  private final StringBuilder lines = new StringBuilder();
+  private final List<String> failures = new ArrayList<>();
+
+  /**
+   * @param stored how many of its answers the night before has bought
+   */
+  void addJob(
+      DigestCheck digest, long stored, Duration elapsed, PoolCounts atSubmit, PoolCounts atCommit) {
+    double seconds = elapsed.toMillis() / 1e3;
+    long needed = digest.distinctRequests() - stored;
+    double calls = atCommit.ofMainJob(traffic -> traffic.arrivals);
+    double answered = atCommit.ofMainJob(traffic -> traffic.answered);
+    double others =
+        atCommit.ofOthers(traffic -> traffic.answered)
+            - atSubmit.ofOthers(traffic -> traffic.answered);
+    double useful = Math.min((double) needed, answered) + others;
+    double allowed = atCommit.allowedRequests() - atSubmit.allowedRequests();
+    add(
+        "job",
+        "%,d rows in %.1f s: %,.0f rows an hour",
+        digest.rows(),
+        seconds,
+        digest.rows() / seconds * 3600);
+    add(
+        "calls",
+        "%.3f a row; %,.0f answered for %,d new inputs",
+        calls / digest.rows(),
+        answered,
+        needed);
+    add(
+        "quota",
+        "%.1f%% useful, %.1f points of it beside the job; %.1f%% if dead gateways count",
+        100 * useful / allowed,
+        100 * others / allowed,
+        100 * useful / atCommit.requestsPerSecond() / seconds);
+  }
+
+  void addDeadlineJob(long rows, Duration elapsed, long deadlineSeconds, PoolCounts counts) {
+    double live = counts.sum(stats -> stats.tag(DeadlineJob.TAG).answered);
+    double batched = counts.sum(stats -> stats.batches.billedLines);
+    double bill = counts.sum(stats -> stats.tag(DeadlineJob.TAG).bill);
+    // Batches are half price, so the discount equals their bill.
+    double discount = counts.sum(stats -> stats.billByTier.getOrDefault("batch", 0.0));
+    add(
+        "deadline",
+        "%,d rows in %d s of %d, at %.1f%% of the live price; %,.0f live; %.0f batches, %.0f stalled",
+        rows,
+        elapsed.toSeconds(),
+        deadlineSeconds,
+        100 * bill / ((bill + discount) / (live + batched) * rows),
+        live,
+        counts.sum(stats -> stats.batches.created),
+        counts.sum(stats -> stats.batches.stalled));
+  }
+
+  void addGateways(PoolCounts counts) {
+    add(
+        "bill",
+        "$%.2f: job $%.2f, deadline $%.2f, analysts $%.2f",
+        counts.sum(stats -> stats.bill),
+        counts.ofMainJob(traffic -> traffic.bill),
+        counts.sum(stats -> stats.tag(DeadlineJob.TAG).bill),
+        counts.sum(stats -> stats.tag(AnalystQuestion.TAG).bill));
+    List<String> peaks = new ArrayList<>();
+    for (GatewayWatch.Reading gateway : counts.gateways()) {
+      GatewayPool.Member limits = gateway.member();
+      peaks.add(
+          "%d/%d".formatted(gateway.max(stats -> stats.maxWindow), limits.requestsPerSecond()));
+      if (limits.tokensPerMinute() > 0) {
+        peaks.add(
+            "tokens %d/%d"
+                .formatted(gateway.max(stats -> stats.maxMinuteTokens), limits.tokensPerMinute()));
+      }
+    }
+    add(
+        "peaks",
+        "%s; %.0f refused",
+        String.join(", ", peaks),
+        counts.sum(stats -> stats.refused429));
+  }
+
+  void addAnalysts(Analysts.Waits waits, int scans, int scansEnded) {
+    add("analysts", "%s", waits);
+    for (Kind kind : Kind.values()) {
+      add(
+          " " + Ascii.toLowerCase(kind.name()),
+          "%s",
+          waits.of(query -> query.kind() == kind).times());
+    }
+    add("scans", "%,d ended, with %d open at a time", scansEnded, scans);
+  }
+
+  void addFeed(Feeder feeder, Duration elapsed) {
+    add(
+        "feed",
+        "%.1f commits/s; visible after p50 %.2f s, p99 %.2f s, worst %.2f s",
+        feeder.visible.count() * 1e3 / elapsed.toMillis(),
+        feeder.visible.percentile(50),
+        feeder.visible.percentile(99),
+        feeder.visible.percentile(100));
+  }
+
+  void addFaults(List<String> faults) {
+    add("faults", "%s", faults.isEmpty() ? "none by this command" : String.join("; ", faults));
+  }
+
+  void addFailure(String failure) {
+    failures.add(failure);
+  }
+
+  boolean passed() {
+    return failures.isEmpty();
+  }
+
+  @FormatMethod
+  private void add(String label, @FormatString String format, Object... values) {
+    lines.append("%-10s%s%n".formatted(label, String.format(format, values)));
+  }
+
+  @Override
+  public String toString() {
+    String verdict =
+        passed()
+            ? "PASSED: every row is right, and no gateway's limit was passed"
+            : "FAILED: " + Ascii.truncate(String.join("; ", failures), FAILURE_CHARACTERS, "...");
+    return "%n%s%s%n".formatted(lines, verdict);
+  }
+}
