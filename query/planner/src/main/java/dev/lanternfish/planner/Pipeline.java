@@ -26,6 +26,7 @@ import dev.lanternfish.planner.calls.StreamSharedGroups;
 import dev.lanternfish.planner.calls.SubqueryByRow;
 import dev.lanternfish.planner.calls.UnmatchedToAnti;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.estimate.EstimateSite;
 import dev.lanternfish.planner.lists.BreakListTies;
 import dev.lanternfish.planner.lists.CollectedLists;
 import dev.lanternfish.planner.lists.SortQuestionLists;
@@ -130,6 +131,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
   private List<Pass> decorrelate() {
     Decorrelate decorrelate = new Decorrelate(estimator);
     return List.of(
+        whole("LowerEstimates", EstimateSite::lowerAll),
         each("ComputeKeysOutside", ComputeKeysOutside::apply),
         each("SubqueriesToJoins", SubqueriesToJoins::apply),
         each("MatchTestedRandomAnswers", MatchTestedRandomAnswers::apply),

@@ -32,6 +32,7 @@ public final class Builtins {
     Ranges.declare(LIBRARY);
     ModelHelpers.declare(LIBRARY);
     SystemFunctions.declare(LIBRARY);
+    EstimateFunctions.declare(LIBRARY);
     Aggregates.declare(LIBRARY);
     LIBRARY.declareWindow(
         "row_number() int8",

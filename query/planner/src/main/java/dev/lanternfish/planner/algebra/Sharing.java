@@ -181,7 +181,8 @@ public final class Sharing {
     return Rels.rewrite(shared.query().rel(), node -> Rels.substitute(node, arguments));
   }
 
-  private static Deferred withoutCalls(Rel rel) {
+  /** Defers all the calls that can be made above the relation. */
+  public static Deferred withoutCalls(Rel rel) {
     if (!Rels.hasCalls(rel)) {
       return Deferred.of(rel);
     }

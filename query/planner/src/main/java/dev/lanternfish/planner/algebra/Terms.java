@@ -35,7 +35,16 @@ public final class Terms {
       Set.of(RAISE_ERROR, "sqrt", "ln", "log", "log10");
 
   private static final Set<String> NEVER_FAIL =
-      Set.of("= any", "<> all", "lower", "upper", "starts_with");
+      Set.of(
+          "= any",
+          "<> all",
+          "lower",
+          "upper",
+          "starts_with",
+          "sample_stream",
+          "sample_draw",
+          "sample_group",
+          "sample_rate");
   private static final List<SqlType> WIDER_NUMBERS =
       List.of(
           SqlType.SMALLINT,

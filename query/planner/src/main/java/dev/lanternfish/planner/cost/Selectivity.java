@@ -13,6 +13,12 @@ import java.util.Set;
 
 /** The share of rows that a condition keeps. */
 public final class Selectivity {
+  /**
+   * Wraps a condition with the number of rows that pass it. With a third argument, that is the most
+   * for each of its values.
+   */
+  public static final String EXPECT_ROWS = "expect_rows";
+
   private static final double EQUALITY = 0.1;
   private static final double UNSAMPLED_VALUE = 0.01;
   private static final double RANGE = 1 / 3.0;
@@ -69,6 +75,7 @@ public final class Selectivity {
       case Term.Literal literal -> Boolean.TRUE.equals(literal.value()) ? 1 : 0;
       case Term.Call call ->
           switch (call.function()) {
+            case EXPECT_ROWS -> ofExpectedRows(arguments, input);
             case "=" -> ofEquality(arguments, input);
             case "<>" -> 1 - ofEquality(arguments, input);
             case "<", "<=", ">", ">=" -> RANGE;
@@ -94,6 +101,19 @@ public final class Selectivity {
           };
       default -> OTHER;
     };
+  }
+
+  /** It is over 1 if the input has been underestimated. */
+  private static double ofExpectedRows(List<Term> arguments, Estimate input) {
+    if (!(arguments.get(1) instanceof Term.Literal(_, Double rows)
+        && rows >= 0
+        && Double.isFinite(rows))) {
+      return OTHER;
+    }
+    double share = rows / Math.max(1, input.rows());
+    return arguments.size() == 2
+        ? share
+        : Math.min(1, share * input.distinct(arguments.subList(2, 3)));
   }
 
   /** The share of rows in which the first operand equals any of the others. */

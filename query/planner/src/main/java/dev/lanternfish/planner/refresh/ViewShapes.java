@@ -5,6 +5,7 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.EstimateCall;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -86,13 +87,8 @@ public final class ViewShapes {
                         || Rels.hasCalls(subquery.query()))
         && switch (node) {
           case Rel.Scan scan -> scan.source() instanceof ScanSource.Table;
-          case Rel.Rows _,
-              Rel.Filter _,
-              Rel.Compute _,
-              Rel.Generate _,
-              Rel.Barrier _,
-              Rel.Aggregate _ ->
-              true;
+          case Rel.Rows _, Rel.Filter _, Rel.Compute _, Rel.Generate _, Rel.Barrier _ -> true;
+          case Rel.Aggregate _ -> !EstimateCall.isIn(node);
           case Rel.Join join -> !Rels.hasCalls(join);
           default -> false;
         };

@@ -95,6 +95,7 @@ final class CallBinder {
     return (function.schema() == null || SCHEMAS.contains(function.schema()))
         && (Functions.kindOf(name).isPresent()
             || ModelCallBinder.isModelFunction(name)
+            || EstimateBinder.isEstimate(name)
             || SYNONYMS.containsKey(name)
             || CAST_FUNCTIONS.contains(name)
             || SPECIAL.contains(name)
@@ -109,6 +110,9 @@ final class CallBinder {
     checkSchema(call);
     if (ModelCallBinder.isModelFunction(call.name())) {
       return new ModelCallBinder(scope).bind(call);
+    }
+    if (EstimateBinder.isEstimate(call.name())) {
+      return new EstimateBinder(scope).bind(call);
     }
     if (call.name().equals(RowBinder.EXPAND_ARRAY)) {
       return new RowBinder(scope).expandArray(call, "x");

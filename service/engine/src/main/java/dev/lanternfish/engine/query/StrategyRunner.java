@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Purpose;
+import dev.lanternfish.engine.estimate.StatementEstimates;
 import dev.lanternfish.engine.prepare.Strategy;
 import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.engine.prepare.ViewDecisions;
@@ -41,7 +42,9 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
       scope.remark(refuted.getMessage() + "; starting again without it");
       strategies.all.forEach(Strategy::withdraw);
       pages.clear();
-      executions.start(plan, inputs, strategies.purpose.get()).forEach(pages::add);
+      // Nothing refutes the rates of a sample, and they would be costly to go without.
+      PlannedQuery sampled = new StatementEstimates(this, _ -> {}).prepare(plan);
+      executions.start(sampled, inputs, strategies.purpose.get()).forEach(pages::add);
     }
     return pages;
   }
@@ -157,6 +160,7 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
             scope.caller().now(),
             scope.caller().settings().timeZone(),
             remarks);
-    return new Strategies(List.of(proxies), proxies::purpose);
+    return new Strategies(
+        List.of(new StatementEstimates(this, remarks), proxies), proxies::purpose);
   }
 }

@@ -17,6 +17,7 @@ import dev.lanternfish.expr.function.FunctionKind;
 import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.library.Quoting;
 import dev.lanternfish.expr.type.TypeNames;
+import dev.lanternfish.plan.logical.EstimateCall;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
@@ -119,7 +120,10 @@ final class PgFunctions {
                             Declaration.ANY,
                             false))));
     Streams.concat(
-            Functions.declarations().stream(), CatalogFunctions.declarations(), modelFunctions())
+            Functions.declarations().stream(),
+            CatalogFunctions.declarations(),
+            modelFunctions(),
+            estimates())
         // Operators are declared as functions too.
         .filter(function -> Character.isLetter(function.name().charAt(0)))
         .distinct()
@@ -146,6 +150,20 @@ final class PgFunctions {
             scalar("ai_similarity", twoTexts, SqlType.DOUBLE),
             aboutACall("ai_error"),
             aboutACall("ai_source")));
+  }
+
+  private static Stream<Declaration> estimates() {
+    return Stream.concat(
+        Arrays.stream(EstimateCall.Kind.values())
+            .map(
+                kind ->
+                    declare(
+                        kind.sqlName(),
+                        FunctionKind.AGGREGATE,
+                        kind.parameterTypes(),
+                        SqlType.DOUBLE)),
+        Stream.of("estimate_low", "estimate_high")
+            .map(name -> scalar(name, List.of(SqlType.DOUBLE), SqlType.DOUBLE)));
   }
 
   private static Declaration aboutACall(String name) {

@@ -1,0 +1,88 @@
+package dev.lanternfish.planner.estimate;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Conditions that tell why a term with model calls is NULL. */
+final class Outcomes {
+  private Outcomes() {}
+
+  /**
+   * False only in rows where the term is NULL though no call failed. It makes only the calls that
+   * choose a branch of a CASE, so a sample can pass over such rows without asking about them.
+   */
+  static Term mayHaveValue(Term term) {
+    if (!Terms.hasCalls(term)) {
+      return term instanceof Term.Literal literal
+          ? (literal.value() == null ? Logic.FALSE : Logic.TRUE)
+          : Logic.not(Logic.isNull(term));
+    }
+    List<Term> arguments = term.arguments();
+    List<Term> ofArguments = Lists.transform(arguments, Outcomes::mayHaveValue);
+    return switch (term) {
+      case Term.ModelAnswer call -> hasText(call);
+      case Term.Call call when call.function().equals("= any") -> ofArguments.getLast();
+      case Term.Call call
+          when Functions.resolve(call.function(), Terms.types(arguments)).strict() ->
+          Logic.and(List.copyOf(ofArguments));
+      case Term.Special special ->
+          switch (special.form()) {
+            case CAST, ASSIGN, NOT, IN -> ofArguments.getFirst();
+            case AND, OR, COALESCE -> Logic.or(List.copyOf(ofArguments));
+            case CASE -> ofBranchTaken(arguments, Outcomes::mayHaveValue);
+            default -> Logic.TRUE;
+          };
+      default -> Logic.TRUE;
+    };
+  }
+
+  private static Term hasText(Term.ModelAnswer call) {
+    Term text = call.arguments().getFirst();
+    boolean onlyText = call.arguments().size() == call.function().parameterTypes().size();
+    if (Terms.hasCalls(text)
+        || !text.type().equals(SqlType.TEXT)
+        || !call.function().skipsBlankText()
+        || !onlyText) {
+      return mayHaveValue(text);
+    }
+    return Logic.isTrue(Logic.compare(text, "~", new Term.Literal(SqlType.TEXT, "[^ \\t\\r\\n]")));
+  }
+
+  /**
+   * Whether a failed call leaves the term's value unknown. One that COALESCE or IS NULL deals with
+   * does not. It makes no call that the term would not make.
+   */
+  static Term failed(Term term) {
+    if (!Terms.hasCalls(term) || term instanceof Term.ModelError) {
+      return Logic.FALSE;
+    }
+    if (Logic.is(term, Expr.Form.CASE)) {
+      return ofBranchTaken(term.arguments(), Outcomes::failed);
+    }
+    Term inArguments = Logic.or(term.arguments().stream().map(Outcomes::failed).toList());
+    return term instanceof Term.ModelAnswer
+        ? Logic.or(List.of(Logic.not(Logic.isNull(new Term.ModelError(term))), inArguments))
+        : Logic.and(List.of(Logic.isNull(term), inArguments));
+  }
+
+  /** Tests the result that a CASE chooses. True if a failed call leaves that choice open. */
+  private static Term ofBranchTaken(List<Term> branches, UnaryOperator<Term> test) {
+    List<Term> tested = new ArrayList<>();
+    for (int i = 0; i + 1 < branches.size(); i += 2) {
+      if (Terms.hasCalls(branches.get(i))) {
+        tested.addAll(List.of(failed(branches.get(i)), Logic.TRUE));
+      }
+      tested.addAll(List.of(branches.get(i), test.apply(branches.get(i + 1))));
+    }
+    tested.add(test.apply(branches.getLast()));
+    return new Term.Special(Expr.Form.CASE, tested, SqlType.BOOLEAN);
+  }
+}
