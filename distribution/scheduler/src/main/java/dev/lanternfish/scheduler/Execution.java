@@ -1,6 +1,7 @@
 package dev.lanternfish.scheduler;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.exec.call.SearchOrder;
 import io.trino.spi.Page;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,11 @@ public interface Execution extends AutoCloseable {
   /** How long its calls were held back only by the slack that a LIMIT allows. */
   default Duration slackWait() {
     return Duration.ZERO;
+  }
+
+  /** The order of its searches under a LIMIT. It is plain, unless learning is allowed here. */
+  default SearchOrder searchOrder() {
+    return new SearchOrder();
   }
 
   /** Stops whatever still runs. */

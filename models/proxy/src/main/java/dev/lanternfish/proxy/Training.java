@@ -3,6 +3,7 @@ package dev.lanternfish.proxy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -53,7 +54,31 @@ final class Training {
   static LinearModel fit(List<Example> examples, int labels, Runnable checkpoint) {
     Training training = new Training(examples);
     return LinearModel.of(
-        training.squares, labels, label -> rounded(training.separate(label, checkpoint)));
+        training.squares,
+        labels,
+        label -> rounded(training.separate(label, COST, COST, checkpoint)));
+  }
+
+  /**
+   * Scores rows for one label, which few examples may have. Those weigh as much in all as the
+   * others. Its weights are not rounded, and it uses one thread.
+   */
+  static ToDoubleFunction<int[]> fitRare(List<Example> examples, int label) {
+    Training training = new Training(examples);
+    long own = examples.stream().filter(example -> example.label == label).count();
+    double half = COST * examples.size() / 2;
+    float[] weights =
+        training.separate(label, half / own, half / (examples.size() - own), () -> {});
+    byte[] squares = training.squares;
+    return slots -> {
+      float sum = 0;
+      int length = 0;
+      for (int slot : slots) {
+        sum += weights[slot];
+        length += squares[slot];
+      }
+      return sum / Math.sqrt(length);
+    };
   }
 
   private static byte[] rounded(float[] weights) {
@@ -65,9 +90,11 @@ final class Training {
     return bytes;
   }
 
-  /** The weights that tell one label from the rest, each multiplied by its slot's value. */
-  private float[] separate(int label, Runnable checkpoint) {
-    double diagonal = 0.5 / COST;
+  /**
+   * The weights that tell one label from the rest, each multiplied by its slot's value. The costs
+   * are those of an error on a row with the label, and on any other.
+   */
+  private float[] separate(int label, double ownCost, double otherCost, Runnable checkpoint) {
     float[] weights = new float[Features.SLOTS];
     double[] duals = new double[examples.size()];
     int[] active = IntStream.range(0, duals.length).toArray();
@@ -84,6 +111,7 @@ final class Training {
         int row = active[drawn];
         active[drawn] = active[i];
         Example example = examples.get(row);
+        double diagonal = 0.5 / (example.label == label ? ownCost : otherCost);
         double signedScale = example.label == label ? scales[row] : -scales[row];
         float sum = 0;
         for (int slot : example.slots) {

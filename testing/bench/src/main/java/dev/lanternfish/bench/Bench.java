@@ -11,6 +11,7 @@ import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.PipelineBench;
 import dev.lanternfish.bench.job.ProxyBench;
 import dev.lanternfish.bench.job.RefreshBench;
+import dev.lanternfish.bench.job.SearchBench;
 import dev.lanternfish.bench.job.ShapesBench;
 import dev.lanternfish.bench.job.SharesBench;
 import dev.lanternfish.bench.job.TokensBench;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
       JobBench.class,
       ShapesBench.class,
       ProxyBench.class,
+      SearchBench.class,
       WholeTableBench.class,
       TokensBench.class,
       NightBench.class,

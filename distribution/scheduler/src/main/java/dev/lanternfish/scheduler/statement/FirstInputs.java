@@ -33,10 +33,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the coordinator's calls under a LIMIT whose input is the same rows in every attempt. */
-final class FirstInputs {
+public final class FirstInputs {
   private FirstInputs() {}
 
-  static Map<ModelCall, FirstInput> of(DistributedPlan plan) {
+  public static Map<ModelCall, FirstInput> of(DistributedPlan plan) {
     Map<ModelCall, FirstInput> inputs = new HashMap<>();
     for (Fragment fragment : plan.fragments()) {
       for (PlanNode node : fragment.root().descendants().toList()) {

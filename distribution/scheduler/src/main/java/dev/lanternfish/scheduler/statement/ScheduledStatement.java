@@ -9,6 +9,7 @@ import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.exec.call.ClientDemand;
+import dev.lanternfish.exec.call.SearchOrder;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -97,7 +98,8 @@ final class ScheduledStatement {
     this.context = context;
     this.rows = rows;
     this.history =
-        new LimitHistory(FirstInputs.of(plan), FirstInputs.ofLimits(plan), new LongAdder());
+        new LimitHistory(
+            FirstInputs.of(plan), FirstInputs.ofLimits(plan), new LongAdder(), new SearchOrder());
     this.scanOrder = ScanOrder.of(plan);
     this.replayable = !readsCoordinatorRows();
     this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.exec.call.ClientDemand;
+import dev.lanternfish.exec.call.SearchOrder;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Fragment;
@@ -279,6 +280,11 @@ final class StreamingStatement implements Execution {
   @Override
   public Duration slackWait() {
     return Duration.ofNanos(statement.history.slackWaitNanos().sum());
+  }
+
+  @Override
+  public SearchOrder searchOrder() {
+    return statement.history.searchOrder();
   }
 
   @Override

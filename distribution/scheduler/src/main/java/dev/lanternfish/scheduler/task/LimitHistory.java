@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.task;
 
 import dev.lanternfish.exec.call.FirstInput;
 import dev.lanternfish.exec.call.KeptRows;
+import dev.lanternfish.exec.call.SearchOrder;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import java.util.Map;
@@ -15,9 +16,10 @@ import java.util.concurrent.atomic.LongAdder;
 public record LimitHistory(
     Map<ModelCall, FirstInput> firstInputs,
     Map<Limit, KeptRows> chosenRows,
-    LongAdder slackWaitNanos) {
+    LongAdder slackWaitNanos,
+    SearchOrder searchOrder) {
   public static LimitHistory none() {
-    return new LimitHistory(Map.of(), Map.of(), new LongAdder());
+    return new LimitHistory(Map.of(), Map.of(), new LongAdder(), new SearchOrder());
   }
 
   public void clear() {

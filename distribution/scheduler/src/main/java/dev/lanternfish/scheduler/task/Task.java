@@ -148,13 +148,16 @@ final class Task {
   }
 
   private FragmentPlanner plan(int count) {
+    LimitHistory history =
+        site.ties() instanceof RootTies ties ? ties.history() : LimitHistory.none();
     CallEnvironment calls =
         new CallEnvironment(
             this::openCaller,
             spec.size().tasks(),
             site.assignment().slack(),
             this::demandOn,
-            site.ties() instanceof RootTies ties ? ties.history().firstInputs() : Map.of(),
+            history.firstInputs(),
+            history.searchOrder(),
             site.node().proxies(),
             counters);
     PlanNode root = spec.fragment().root();

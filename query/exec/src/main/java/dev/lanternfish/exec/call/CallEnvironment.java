@@ -22,5 +22,6 @@ public record CallEnvironment(
     long slack,
     Function<ModelCall, ClientDemand> demand,
     Map<ModelCall, FirstInput> firstInputs,
+    SearchOrder searchOrder,
     ProxyCache proxies,
     CallCounters counters) {}

@@ -77,14 +77,13 @@ final class CallOperator implements Operator {
   private final Spool spool;
   private final DiskBuffer disk;
   private final long trialRows;
+  private final Intake intake;
   private final Exit exit;
   private final long firstKey = UUID.randomUUID().getLeastSignificantBits();
 
   /** Null once all rows are wanted. */
   private @Nullable LimitWindow limitWindow;
 
-  private @Nullable Page input;
-  private int inputPosition;
   private boolean inputEnded;
   private long startedRows;
   private long waitingRows;
@@ -106,6 +105,7 @@ final class CallOperator implements Operator {
       ModelCall node,
       ClientDemand demand,
       GateFailures.@Nullable Listener gate,
+      Intake.Factory intakes,
       CallEnvironment environment,
       int drivers) {
     this.gate = gate;
@@ -131,6 +131,7 @@ final class CallOperator implements Operator {
     ready.whenComplete((_, _) -> inbox.wake());
     trialRows =
         route.order().hasChoice() ? (long) TRIAL_SUB_BATCHES * settings.subBatch() : Limit.ALL;
+    intake = intakes.create(route, context.task().memory());
     exit = node.keepOrder() ? new Exit.InOrder(node) : new Exit.AsAnswered(node);
     caller = environment.callers().get();
     spool = new Spool(context.task().spillDirectory());
@@ -150,19 +151,19 @@ final class CallOperator implements Operator {
   @Override
   public boolean needsInput() {
     inbox.check();
-    return input == null;
+    return intake.needsInput();
   }
 
   @Override
   public void addInput(Page page) {
-    input = page;
-    inputPosition = 0;
+    intake.add(page);
     counters.received(page.getPositionCount());
   }
 
   @Override
   public void finish() {
     inputEnded = true;
+    intake.finish();
   }
 
   @Override
@@ -189,13 +190,14 @@ final class CallOperator implements Operator {
     long allowed = wantedRows() - outputRows;
     Page page = allowed > 0 ? exit.take(allowed) : null;
     outputRows += page == null ? 0 : page.getPositionCount();
-    working = page == null && (judgeAnswered() | startRows());
+    working = page == null && (judgeAnswered() | chooseRows() | startRows());
     memory.forceResize(heldBytes());
     if (hasAskedAll()) {
       inbox.noteAllAsked();
     }
-    boolean mayAsk = input != null || backlogs.haveParked() || limitWindow != null;
-    if (waitingRows > 0 && (mayAsk || waitsForQuota)) {
+    boolean mayAsk = !intake.isEmpty() || backlogs.haveParked() || limitWindow != null;
+    boolean choosing = !intake.isEmpty() && intake.ready() == 0 && lacksRows();
+    if (choosing || (waitingRows > 0 && (mayAsk || waitsForQuota))) {
       inbox.wakeSoon();
     }
     return page;
@@ -203,7 +205,7 @@ final class CallOperator implements Operator {
 
   /** Whether every row has started, and no answer can lead to another call or spare one. */
   private boolean hasAskedAll() {
-    return (startedRows >= node.limit() || (inputEnded && input == null))
+    return (startedRows >= node.limit() || (inputEnded && intake.isEmpty()))
         && gate == null
         && node.steps().size() == 1
         && node.steps().getFirst().keep() == null;
@@ -243,21 +245,28 @@ final class CallOperator implements Operator {
   }
 
   private long heldBytes() {
-    return startedBytes() + (input == null ? 0 : input.getRetainedSizeInBytes());
+    return startedBytes() + intake.bytes();
+  }
+
+  private boolean lacksRows() {
+    return startedRows - waitingRows - droppedRows < wantedRows();
+  }
+
+  private boolean chooseRows() {
+    long now = System.nanoTime();
+    return limitWindow != null && lacksRows() && intake.work(limitWindow.awaited(now), now);
   }
 
   private boolean startRows() {
-    Page page = input;
-    if (page == null || !ready.isDone()) {
+    int admitted = intake.ready() > 0 && ready.isDone() ? admit() : 0;
+    if (admitted == 0) {
       return false;
     }
-    int count = admit(page);
-    if (count == 0) {
-      return false;
-    }
-    Page taken = page.getRegion(inputPosition, count);
+    Page taken = intake.take(admitted);
+    int count = taken.getPositionCount();
     List<WaitingRow> rows =
         route.keys(taken, firstKey + startedRows).mapToObj(WaitingRow::new).toList();
+    intake.started(rows);
     rows.forEach(exit::enter);
     if (limitWindow instanceof LimitWindow limited) {
       long now = System.nanoTime();
@@ -270,23 +279,17 @@ final class CallOperator implements Operator {
     moveOn(NO_STEPS, route.widen(taken), rows);
     started.add(count, asker.asked() > askedBefore);
     bytesPerRow = (startedBytes() - before) / count;
-    inputPosition += count;
-    if (inputPosition == page.getPositionCount()) {
-      input = null;
-    }
     return true;
   }
 
   /** How many rows may start now. Room for them and their answers is then reserved. */
-  private int admit(Page page) {
+  private int admit() {
     long credits =
         limitWindow == null ? Limit.ALL : limitWindow.room(wantedRows(), System.nanoTime());
-    long wish = Math.min(credits, page.getPositionCount() - inputPosition);
+    long wish = Math.min(credits, intake.ready());
     long untried = Math.max(trialRows, 2 * (startedRows - waitingRows)) - waitingRows;
     long room = Math.min(backlogs.room(), untried);
-    long rowBytes =
-        Math.max(
-            bytesPerRow, page.getSizeInBytes() / page.getPositionCount() + route.answerBytes());
+    long rowBytes = Math.max(bytesPerRow, intake.rowBytes() + route.answerBytes());
     int subBatch = settings.subBatch();
     // The first sub-batch shows how large the arguments are.
     long most = startedRows == 0 ? subBatch : Math.clamp(PAGE_BYTES / rowBytes, 1, PAGE_ROWS);
@@ -396,6 +399,7 @@ final class CallOperator implements Operator {
     for (WaitingRow row : rows) {
       waitingBytes -= row.bytes;
       row.decide(fate);
+      intake.decided(row);
       if (limitWindow != null) {
         limitWindow.decided(row, now);
       }
@@ -417,12 +421,13 @@ final class CallOperator implements Operator {
   @Override
   public boolean isFinished() {
     return outputRows == node.limit()
-        || (inputEnded && input == null && waitingRows == 0 && exit.isEmpty());
+        || (inputEnded && intake.isEmpty() && waitingRows == 0 && exit.isEmpty());
   }
 
   @Override
   public void close() {
     noteWaitForQuota(false);
+    intake.close();
     caller.close();
     spool.close();
     disk.close();

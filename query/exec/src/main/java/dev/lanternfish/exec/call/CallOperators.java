@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.call;
 
+import com.google.common.base.Suppliers;
 import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
@@ -11,6 +12,7 @@ import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -42,9 +44,7 @@ public final class CallOperators implements OperatorPlanner {
     if (demand.rows() == Limit.ALL && isLimited(call.input())) {
       input.then(Barrier.MINIMUM_BYTES, context -> new Barrier(context.memory()));
     }
-    if (environment.firstInputs().get(call) instanceof FirstInput first) {
-      input.then(context -> new SameRowsFirst(first, call.input().types(), context.memory()));
-    }
+    Intake.Factory intake = planIntake(call, input);
     // Rows in a buffer would be hidden from the node below that counts those under way.
     boolean counted = call.input().isPaced() || call.input() instanceof GroupGate;
 
@@ -59,6 +59,8 @@ public final class CallOperators implements OperatorPlanner {
             : 1;
     Pipeline pipeline = counted ? input : planner.buffer(input, drivers);
     for (ModelCall phase : bounded ? phases(call) : List.of(call)) {
+      Intake.Factory own = intake;
+      intake = Intake.PLAIN;
       pipeline.then(
           CallOperator.MINIMUM_BYTES,
           context ->
@@ -67,10 +69,28 @@ public final class CallOperators implements OperatorPlanner {
                   phase,
                   paced ? new ClientDemand(0) : demand,
                   gate,
+                  own,
                   environment,
                   drivers));
     }
     return Optional.of(drivers == 1 ? pipeline : planner.gather(pipeline));
+  }
+
+  /** Chooses the order in which the input's rows start, in this attempt and in a replay. */
+  private Intake.Factory planIntake(ModelCall call, Pipeline input) {
+    FirstInput first = environment.firstInputs().get(call);
+    if (first == null) {
+      return Intake.PLAIN;
+    }
+    SearchOrder order = environment.searchOrder();
+    boolean learns = order.mayLearn() && SearchOrder.questionOf(call).isPresent();
+    Supplier<FirstInput.Attempt> attempt = Suppliers.memoize(first::start);
+    input.then(
+        context ->
+            new SameRowsFirst(attempt.get(), !learns, call.input().types(), context.memory()));
+    return learns
+        ? (route, memory) -> new LearnedOrder(call, order, attempt.get(), route::firstTexts, memory)
+        : Intake.PLAIN;
   }
 
   private static boolean isLimited(PlanNode node) {

@@ -94,11 +94,17 @@ final class LimitWindow {
     if (passesAreFinal) {
       double enough =
           lacking > 0 ? Math.max(FEWEST_ROWS, lacking * (1 + MARGIN * dropsPerPass)) : 0;
-      long promising = started - kept - dropped - overdue.size();
+      long promising = awaited(now);
       slackBinds = slack > 0 && ceiling == slack && enough - promising > allowed + promising;
       allowed = Math.min(allowed, (long) enough - promising);
     }
     return Math.max(0, allowed);
+  }
+
+  /** The undecided rows that are not overdue. */
+  long awaited(long now) {
+    markOverdue(now);
+    return started - kept - dropped - overdue.size();
   }
 
   /** Whether, at the last look, more slack would have let twice as many rows be under way. */

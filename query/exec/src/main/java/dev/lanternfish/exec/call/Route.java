@@ -6,6 +6,7 @@ import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.proxy.ProxyCache;
+import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
@@ -128,6 +129,15 @@ final class Route {
     return input.getChannelCount() > inputColumns
         ? rows.mapToLong(row -> BigintType.BIGINT.getLong(input.getBlock(inputColumns), row))
         : rows.mapToLong(row -> first + row);
+  }
+
+  /** The text of each input row's first call, or null if it makes none. */
+  List<@Nullable Slice> firstTexts(Page input) {
+    List<@Nullable Slice> texts = new ArrayList<>(input.getPositionCount());
+    for (List<Object> arguments : questions.getFirst().getFirst().argumentsOf(widen(input))) {
+      texts.add(arguments != null && arguments.getFirst() instanceof Slice text ? text : null);
+    }
+    return texts;
   }
 
   /** Input rows as wide rows, with no answers yet. */

@@ -21,10 +21,9 @@ import org.jspecify.annotations.Nullable;
  * them. Every attempt's input must be the same rows, in any order. A sorted input stays sorted.
  */
 final class SameRowsFirst implements Operator {
-  private static final long MAX_BYTES = 16 << 20;
 
-  private final FirstInput first;
-  private final int attempt;
+  private final FirstInput.Attempt attempt;
+  private final boolean remembers;
   private final Reservation memory;
   private final RowCodec codec;
   private final ArrayDeque<Page> output;
@@ -32,24 +31,24 @@ final class SameRowsFirst implements Operator {
   /** The rows that were put out ahead of the input, and have not come from it yet. */
   private final Multiset<ByteBuffer> ahead = HashMultiset.create();
 
-  private long bytes;
-  private boolean full;
   private boolean inputEnded;
 
-  SameRowsFirst(FirstInput first, List<SqlType> types, Reservation memory) {
-    this.first = first;
+  /**
+   * @param remembers false if rows may start in another order, and are remembered as they do
+   */
+  SameRowsFirst(
+      FirstInput.Attempt attempt, boolean remembers, List<SqlType> types, Reservation memory) {
+    this.attempt = attempt;
+    this.remembers = remembers;
     this.memory = memory;
     codec = RowCodec.ofAllColumns(types);
-    FirstInput.Start start = first.start();
-    attempt = start.attempt();
-    output = new ArrayDeque<>(start.pages());
+    output = new ArrayDeque<>(attempt.earlierPages());
     for (Page page : output) {
-      bytes += page.getRetainedSizeInBytes() + page.getSizeInBytes();
       for (int position = 0; position < page.getPositionCount(); position++) {
         ahead.add(row(page, position));
       }
     }
-    memory.forceResize(bytes);
+    memory.forceResize(attempt.earlierBytes());
   }
 
   private ByteBuffer row(Page page, int position) {
@@ -65,7 +64,9 @@ final class SameRowsFirst implements Operator {
   public void addInput(Page page) {
     Page fresh = ahead.isEmpty() ? page : withoutThoseAhead(page);
     if (fresh.getPositionCount() > 0) {
-      remember(fresh);
+      if (remembers) {
+        attempt.remember(fresh, memory);
+      }
       output.add(fresh);
     }
   }
@@ -76,14 +77,6 @@ final class SameRowsFirst implements Operator {
             .filter(position -> !ahead.remove(row(page, position)))
             .toArray();
     return page.copyPositions(kept, 0, kept.length);
-  }
-
-  private void remember(Page page) {
-    bytes += page.getRetainedSizeInBytes();
-    full = full || bytes > MAX_BYTES || !memory.tryResize(bytes);
-    if (!full) {
-      first.add(attempt, page);
-    }
   }
 
   @Override

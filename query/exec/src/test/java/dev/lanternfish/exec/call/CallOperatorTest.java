@@ -153,6 +153,7 @@ class CallOperatorTest {
                 SLACK,
                 _ -> demand,
                 Map.of(),
+                new SearchOrder(),
                 new ProxyCache(_ -> storedProxy),
                 counters)));
   }

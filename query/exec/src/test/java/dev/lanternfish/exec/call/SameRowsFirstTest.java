@@ -43,7 +43,8 @@ class SameRowsFirstTest {
   }
 
   private SameRowsFirst attempt() {
-    return new SameRowsFirst(first, List.of(SqlType.TEXT), pool.account("q", true).reserve());
+    return new SameRowsFirst(
+        first.start(), true, List.of(SqlType.TEXT), pool.account("q", true).reserve());
   }
 
   private static List<Object> feed(SameRowsFirst operator, String... texts) {

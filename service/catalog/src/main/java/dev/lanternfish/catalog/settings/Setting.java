@@ -28,6 +28,7 @@ public enum Setting {
    */
   MODEL_CACHE("model_cache", "on", SettingValues::onOffOrOnly),
   MODEL_HEDGING("model_hedging", "on", SettingValues::onOff),
+  MODEL_SEARCH_ORDER("model_search_order", "learned", SettingValues.oneOf("learned", "plain")),
   MODEL_SUB_BATCH("model_sub_batch", "16", SettingValues.integer(1, 65_536)),
 
   /**

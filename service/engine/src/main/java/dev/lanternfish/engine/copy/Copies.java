@@ -95,7 +95,7 @@ public final class Copies {
             ? DecimalExport::write
             : text.isPresent() ? new CopyLines(text.get())::write : BinaryCopy::write;
 
-    Result.Rows rows = new Queries(scope).select(copy.query(), Long.MAX_VALUE);
+    Result.Rows rows = new Queries(scope).export(copy.query());
     try {
       if (copy.path() == null) {
         // Left open on a failure, so that the client does not take part of the rows for all.

@@ -28,10 +28,18 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Plans a statement's queries, and starts each plan as it is, under the statement's cancel. */
-public record Executions(StatementScope scope) {
+/**
+ * Plans a statement's queries, and starts each plan as it is, under the statement's cancel.
+ *
+ * @param learnsOrder whether the result's searches may be {@link LearnedSearches}
+ */
+public record Executions(StatementScope scope, boolean learnsOrder) {
   private static final int BULK_ROWS = 1000;
   private static final int NOTABLE_SECONDS = 3;
+
+  public Executions(StatementScope scope) {
+    this(scope, false);
+  }
 
   /** Submits a plan that only serves another. */
   private record Aside(Caller caller) implements Submitter {
@@ -106,9 +114,13 @@ public record Executions(StatementScope scope) {
                 scope.context(looksUp ? ModelSettings.Cache.ONLY : cache(), deferral),
                 rows,
                 purpose.isAside() ? new Aside(scope.caller()) : scope.submitter());
+    if (learnsOrder && !purpose.isAside()) {
+      execution.searchOrder().allowLearning();
+    }
     scope.tracked().attach(plan, execution, purpose);
     return new RowStream() {
       private boolean paced;
+      private boolean toldOfOrder;
 
       @Override
       public @Nullable Page next() {
@@ -118,6 +130,10 @@ public record Executions(StatementScope scope) {
         } finally {
           // An error, too, can quote a row.
           scope.tracked().awaitStartRecord();
+        }
+        if (!toldOfOrder && execution.searchOrder().wasLearned()) {
+          toldOfOrder = true;
+          scope.remark(LearnedSearches.NOTICE);
         }
         if (page == null) {
           scope.tracked().detach();

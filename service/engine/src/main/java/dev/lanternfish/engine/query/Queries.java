@@ -70,10 +70,23 @@ public final class Queries {
    * @param rowLimit how many rows the client asks for at first, or {@code Long.MAX_VALUE}
    */
   public Result.Rows select(DataStatement.Query query, long rowLimit) {
+    return run(query, rowLimit, new StrategyRunner(scope, new Executions(scope, learnsOrder())));
+  }
+
+  /** As {@link #select}, for rows that are written out. Its searches keep the plain order. */
+  public Result.Rows export(DataStatement.Query query) {
+    return run(query, Long.MAX_VALUE, strategies);
+  }
+
+  private boolean learnsOrder() {
+    return LearnedSearches.areAllowed(scope.caller().settings());
+  }
+
+  private Result.Rows run(DataStatement.Query query, long rowLimit, StrategyRunner runner) {
     var bound = (BoundStatement.Rows) bind(query);
     return new Result.Rows(
         bound.columns(),
-        strategies.stream(planToRun(bound.query(), null, rowLimit), Map.of()),
+        runner.stream(planToRun(bound.query(), null, rowLimit), Map.of()),
         "SELECT %d");
   }
 
@@ -156,6 +169,15 @@ public final class Queries {
   /** The plan with its estimates, for which it reads samples of the tables. */
   public List<String> explain(PlannedQuery plan) {
     return strategies.explain(plan, this::describe);
+  }
+
+  /** As {@link #explain}, for a plan that {@link #select} would run. */
+  public List<String> explainSelect(PlannedQuery plan) {
+    List<String> lines = new ArrayList<>(explain(plan));
+    if (learnsOrder()) {
+      lines.addAll(LearnedSearches.explain(plan.plan()));
+    }
+    return lines;
   }
 
   private List<String> describe(PlannedQuery plan) {

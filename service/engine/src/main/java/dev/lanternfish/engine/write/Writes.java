@@ -160,7 +160,10 @@ public final class Writes {
 
   /** The plan with its estimates, for which it reads samples of the tables. */
   public List<String> explain(BoundStatement statement) {
-    return queries.explain(plan(statement));
+    PlannedQuery plan = plan(statement);
+    return statement instanceof BoundStatement.Rows
+        ? queries.explainSelect(plan)
+        : queries.explain(plan);
   }
 
   /** The query that makes the statement's calls. */

@@ -1,0 +1,24 @@
+# A search learns its order
+
+**Problem.** `WHERE ai_filter(...) LIMIT 100` asked about rows as the scan gave them, so at a pass rate of 1% it made 10,000 calls. A Python prototype had shown that a linear model, fitted
+again after each round of answers, finds 100 rows in a few hundred.
+
+## Where it sits
+
+| Option | Judgement |
+|---|---|
+| A strategy: sample a pool by draws, run each round as a subplan, and plan the query over the rows that passed | Not built. A query must start as before, so each would become several plans, or be stopped and planned again. A round would wait for its 40 s straggler, a second piece of code would have to keep the LIMIT's allowance, and a drawn pool touches most pages of a table |
+| **An order inside the call operator** | Calls under a LIMIT already run in one task, whose window keeps the allowance whichever rows start. So only the choice of the next row is new. No plan changes, rows still leave as they pass, and the pool is the scan's next pages |
+
+The price is that the pool is no uniform sample, and moves on only as its rows are asked about. Rows far down a table are found no sooner than by reading up to them. Putting a dried-up pool on disk,
+to be asked about last, would mend that. It was not built.
+
+The quarter of each round that ignores the scores takes the oldest rows, where the prototype drew them. That makes four times the plain order's rows a bound, and not just an expectation, also on a sorted table.
+
+## Details that matter
+
+- **The question is an example that passed.** The prototype used its features as weights until the first hit. One mechanism does both, and the rejected rows cancel words such as "is this about".
+- **The trial stops at 100 rows** once its answers are coming in. Otherwise the window replaces each rejected row, and over 200 have started before the verdict.
+- **A short search waits for a round's answers,** apart from overdue ones, and trains on them in the order of asking. So a repeat chooses the same rows, and finds their answers stored.
+- **A replay begins with the rows that were started,** and not with those that were read. Its pool may differ, and the rows that passed before would otherwise be paid for on top of the allowance.
+- **Features are not kept.** Those of a text take about four times its bytes, so each round computes them again.

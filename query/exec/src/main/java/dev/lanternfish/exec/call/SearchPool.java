@@ -1,0 +1,161 @@
+package dev.lanternfish.exec.call;
+
+import static java.util.Comparator.comparingDouble;
+
+import dev.lanternfish.exec.page.RowCodec;
+import io.airlift.slice.Slice;
+import io.trino.spi.Page;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a search has read and not yet started, in whole pages. They are numbered as they
+ * came, and each can be taken once, in any order.
+ */
+final class SearchPool {
+  private record Held(Page page, BitSet taken) {}
+
+  private record Candidate(long row, double score) {
+    /** Of equal scores, the earlier row is the better. */
+    static final Comparator<Candidate> WORST_FIRST =
+        comparingDouble(Candidate::score).thenComparingLong(candidate -> -candidate.row);
+  }
+
+  /** By the number of their first row. A page goes once all its rows are taken. */
+  private final TreeMap<Long, Held> pages = new TreeMap<>();
+
+  private long added;
+  private int rows;
+  private long bytes;
+
+  void add(Page page) {
+    pages.put(added, new Held(page, new BitSet()));
+    added += page.getPositionCount();
+    rows += page.getPositionCount();
+    bytes += page.getRetainedSizeInBytes();
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  long rowBytes() {
+    Page page = pages.firstEntry().getValue().page;
+    return page.getSizeInBytes() / page.getPositionCount();
+  }
+
+  long oldestRow() {
+    return pages.firstKey() + pages.firstEntry().getValue().taken.nextClearBit(0);
+  }
+
+  /** Up to so many of the oldest rows. None may have been taken out of turn. */
+  Page peekOldest(int count) {
+    Held held = pages.firstEntry().getValue();
+    int from = held.taken.length();
+    return held.page.getRegion(from, Math.min(count, held.page.getPositionCount() - from));
+  }
+
+  /** Takes the first so many of the rows that {@link #peekOldest} gave. */
+  void dropOldest(int count) {
+    markTaken(pages.firstEntry(), pages.firstEntry().getValue().taken.length(), count);
+  }
+
+  /** The encoded row, or null if it has been taken before. */
+  byte @Nullable [] take(long row, RowCodec codec) {
+    Map.Entry<Long, Held> entry = pages.floorEntry(row);
+    if (entry == null || row - entry.getKey() >= entry.getValue().page.getPositionCount()) {
+      return null;
+    }
+    int position = (int) (row - entry.getKey());
+    if (entry.getValue().taken.get(position)) {
+      return null;
+    }
+    markTaken(entry, position, 1);
+    return codec.encode(entry.getValue().page, position);
+  }
+
+  private void markTaken(Map.Entry<Long, Held> entry, int from, int count) {
+    Held held = entry.getValue();
+    held.taken.set(from, from + count);
+    rows -= count;
+    if (held.taken.nextClearBit(0) == held.page.getPositionCount()) {
+      pages.remove(entry.getKey());
+      bytes -= held.page.getRetainedSizeInBytes();
+    }
+  }
+
+  /** Finds the best of the oldest rows, a page at a time. No row may be taken meanwhile. */
+  final class Ranking {
+    private final Function<Page, List<@Nullable Slice>> textsOf;
+    private final ToDoubleFunction<Slice> scorer;
+    private final int wanted;
+    private final PriorityQueue<Candidate> best = new PriorityQueue<>(Candidate.WORST_FIRST);
+    private int unscored;
+    private long lastPage = -1;
+
+    /**
+     * @param among how many rows to score
+     * @param wanted how many of them to find
+     */
+    Ranking(
+        Function<Page, List<@Nullable Slice>> textsOf,
+        ToDoubleFunction<Slice> scorer,
+        int among,
+        int wanted) {
+      this.textsOf = textsOf;
+      this.scorer = scorer;
+      this.wanted = wanted;
+      unscored = among;
+    }
+
+    /** False if there was none left. */
+    boolean scoreNextPage() {
+      Map.Entry<Long, Held> entry = pages.higherEntry(lastPage);
+      if (entry == null || unscored == 0) {
+        return false;
+      }
+      lastPage = entry.getKey();
+      BitSet taken = entry.getValue().taken;
+      List<@Nullable Slice> texts = textsOf.apply(entry.getValue().page);
+      for (int position = taken.nextClearBit(0);
+          position < texts.size() && unscored > 0;
+          position = taken.nextClearBit(position + 1), unscored--) {
+        if (texts.get(position) instanceof Slice text) {
+          offer(new Candidate(lastPage + position, scorer.applyAsDouble(text)));
+        }
+      }
+      return true;
+    }
+
+    private void offer(Candidate candidate) {
+      if (best.size() < wanted) {
+        best.add(candidate);
+      } else if (candidate.score > best.element().score) {
+        best.remove();
+        best.add(candidate);
+      }
+    }
+
+    /** The rows' numbers, the best first. */
+    Queue<Long> result() {
+      ArrayDeque<Long> ranked = new ArrayDeque<>(best.size());
+      while (!best.isEmpty()) {
+        ranked.addFirst(best.remove().row);
+      }
+      return ranked;
+    }
+  }
+}
