@@ -1,6 +1,7 @@
 package dev.lanternfish.calls;
 
 import dev.lanternfish.calls.flight.Owner;
+import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.route.Router;
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.spending.Ledgers;
@@ -38,12 +39,14 @@ public final class CallPath implements Rpc.Receiver {
       Loop loop,
       Flusher flusher,
       Spool spool,
+      InputReader inputs,
       Owner.@Nullable Resources worker) {
     accounts = new Accounts(rpc, cluster, loop);
     ledgers = new Ledgers(rpc, cluster.membership(), loop::nanos);
     parts = new Parts(loop, spool);
-    router = new Router(rpc, cluster.membership(), accounts, loop, flusher, parts, spool);
-    owner = worker == null ? null : new Owner(loop, flusher, parts, cluster, accounts, worker);
+    router = new Router(rpc, cluster.membership(), accounts, loop, flusher, parts, spool, inputs);
+    owner =
+        worker == null ? null : new Owner(loop, flusher, parts, cluster, accounts, inputs, worker);
   }
 
   public void assignmentsChanged() {

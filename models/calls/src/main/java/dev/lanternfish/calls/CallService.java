@@ -14,6 +14,7 @@ import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.calls.flight.VectorSpaces;
+import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.outcomes.HomeDirectories;
 import dev.lanternfish.calls.outcomes.HomeDirectory;
 import dev.lanternfish.calls.outcomes.Homes;
@@ -30,6 +31,7 @@ import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.statement.StatementContext;
@@ -76,6 +78,9 @@ public final class CallService implements ModelCalls, AutoCloseable {
 
   private static final Duration TRIM_PERIOD = Duration.ofSeconds(2);
 
+  /** Attachments that have been read take at most one part in so many of the heap. */
+  private static final int HEAP_PER_FILE_BYTE = 12;
+
   private final Rpc rpc;
   private final Cluster cluster;
   private final ObjectStore store;
@@ -92,7 +97,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
   private final @Nullable Homes homes;
 
   /** Registers its handlers, so it must be made before the node joins the cluster. */
-  public CallService(Rpc rpc, Cluster cluster, ObjectStore store, Config config) {
+  public CallService(
+      Rpc rpc, Cluster cluster, ObjectStore store, LocationFiles files, Config config) {
     this.rpc = rpc;
     this.cluster = cluster;
     this.store = store;
@@ -136,7 +142,12 @@ public final class CallService implements ModelCalls, AutoCloseable {
       homes = null;
       Detours.forwardOn(rpc);
     }
-    path = new CallPath(rpc, cluster, loop, flusher, spool, worker);
+    var inputs =
+        new InputReader(
+            files,
+            Thread::startVirtualThread,
+            Runtime.getRuntime().maxMemory() / HEAP_PER_FILE_BYTE);
+    path = new CallPath(rpc, cluster, loop, flusher, spool, inputs, worker);
     rpc.receive(Frames.TOPIC, path, thread);
     cluster.membership().onChange(_ -> loop.execute(path::assignmentsChanged));
   }

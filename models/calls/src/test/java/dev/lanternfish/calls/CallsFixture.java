@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
@@ -197,7 +198,9 @@ abstract class CallsFixture {
               16 << 20,
               1 << 30,
               Map.of("MODEL_KEY", "sk-test"));
-      calls = new CallService(rpc, control.seenBy(member), store, config);
+      calls =
+          new CallService(
+              rpc, control.seenBy(member), store, LocationFiles.OF_THIS_NODE.get(), config);
       control.join(member);
     }
 

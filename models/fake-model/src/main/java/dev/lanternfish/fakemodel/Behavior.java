@@ -214,6 +214,11 @@ public final class Behavior {
       description = "A request field to refuse as unsupported, such as max_tokens.")
   String rejectParameter = "";
 
+  @Option(
+      names = "--reject-media",
+      description = "A pattern for the MIME types of attachments to refuse, such as image/.+")
+  String rejectMedia = "";
+
   @Option(names = "--api-key", description = "The bearer token to insist on.")
   String apiKey = "";
 

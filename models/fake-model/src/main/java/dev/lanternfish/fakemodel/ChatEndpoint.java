@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Tier;
 import java.io.IOException;
 
@@ -21,8 +22,7 @@ final class ChatEndpoint {
         "json_schema needs a name and a schema");
     String model = request.path("model").asText();
     var conversation =
-        new Conversation(
-            question, behavior, model, format.path("schema"), "prompt_cache_breakpoint");
+        new Conversation(question, behavior, model, format.path("schema"), Gateway.Api.OPENAI);
     for (JsonNode message : request.path("messages")) {
       conversation.add(message.path("role").asText(), message.path("content"));
     }

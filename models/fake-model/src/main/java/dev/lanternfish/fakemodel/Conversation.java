@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.lanternfish.core.model.Gateway;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,22 +27,27 @@ final class Conversation {
   private final Behavior behavior;
   private final String model;
   private final JsonNode schema;
+  private final Gateway.Api api;
+
+  /** The field by which a part of a message ends a prefix to cache. */
   private final String cacheMark;
+
   private final List<String> texts = new ArrayList<>(2);
   private long bytes;
+  private long mediaTokens;
   private @Nullable String lastOfUser;
 
   /**
    * @param schema a missing node for prose
-   * @param cacheMark the field by which a part of a message ends a prefix to cache
    */
   Conversation(
-      Question question, Behavior behavior, String model, JsonNode schema, String cacheMark) {
+      Question question, Behavior behavior, String model, JsonNode schema, Gateway.Api api) {
     this.question = question;
     this.behavior = behavior;
     this.model = model;
     this.schema = schema;
-    this.cacheMark = cacheMark;
+    this.api = api;
+    cacheMark = api == Gateway.Api.OPENAI ? "prompt_cache_breakpoint" : "cache_control";
   }
 
   /**
@@ -51,7 +57,12 @@ final class Conversation {
     int first = texts.size();
     if (content.isArray()) {
       for (JsonNode part : content) {
-        addText(part.path("text").asText());
+        if (Media.ofPart(api, part) instanceof Media media) {
+          mediaTokens += media.addTo(question, behavior);
+          texts.add(Media.asText(media.content()));
+        } else {
+          addText(part.path("text").asText());
+        }
         if (part.hasNonNull(cacheMark)) {
           markForCache();
         }
@@ -83,7 +94,7 @@ final class Conversation {
 
   Turn answer(long cap) throws IOException {
     checkArgument(lastOfUser != null, "no user message");
-    question.inputTokens = Question.promptTokens(bytes, behavior);
+    question.inputTokens = Question.promptTokens(bytes, behavior) + mediaTokens;
     question.longestInputTokens = question.inputTokens;
     question.outputCap = cap;
     Turn turn = end(ChatContent.of(schema, lastOfUser, question, behavior), cap);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Tier;
 import java.io.IOException;
 import java.util.List;
@@ -45,7 +46,7 @@ final class MessagesEndpoint {
     JsonNode schema = request.path("output_config").path("format").path("schema");
     check(schema);
     String model = request.path("model").asText();
-    var conversation = new Conversation(question, behavior, model, schema, "cache_control");
+    var conversation = new Conversation(question, behavior, model, schema, Gateway.Api.ANTHROPIC);
     conversation.add("system", request.path("system"));
     for (JsonNode message : request.path("messages")) {
       String role = message.path("role").asText();

@@ -1,6 +1,7 @@
 package dev.lanternfish.fakemodel;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Gateway;
@@ -12,6 +13,7 @@ final class ModelRequest {
   static final String CHAT = "/v1/chat/completions";
   static final String EMBEDDINGS = "/v1/embeddings";
   static final String MESSAGES = "/v1/messages";
+  static final String TRANSCRIPTIONS = "/v1/audio/transcriptions";
 
   final Question question = new Question();
   final Gateway.Api api;
@@ -24,10 +26,15 @@ final class ModelRequest {
    * @param tier the body may turn the standard one into flex
    */
   ModelRequest(String path, byte[] body, Tier tier, Behavior rules, PromptCache cache) {
+    this(path, "application/json", body, tier, rules, cache);
+  }
+
+  ModelRequest(
+      String path, String contentType, byte[] body, Tier tier, Behavior rules, PromptCache cache) {
     this.rules = rules;
     api = path.equals(MESSAGES) ? Gateway.Api.ANTHROPIC : Gateway.Api.OPENAI;
     question.tier = tier;
-    refusal = read(path, body, cache);
+    refusal = read(path, contentType, body, cache);
   }
 
   byte[] answer() {
@@ -38,20 +45,24 @@ final class ModelRequest {
     return cause.reply(api, rules, cause == refusal ? detail : "");
   }
 
-  private Refusal read(String path, byte[] body, PromptCache cache) {
+  private Refusal read(String path, String contentType, byte[] body, PromptCache cache) {
     try {
-      JsonNode request = Json.MAPPER.readTree(body);
+      JsonNode request =
+          path.equals(TRANSCRIPTIONS) ? MissingNode.getInstance() : Json.MAPPER.readTree(body);
       ObjectNode reply =
           switch (path) {
             case EMBEDDINGS -> EmbeddingsEndpoint.answer(request, question, rules);
+            case TRANSCRIPTIONS -> TranscriptionEndpoint.answer(contentType, body, question, rules);
             case MESSAGES -> MessagesEndpoint.answer(request, question, rules);
             default -> ChatEndpoint.answer(request, question, rules);
           };
       cache.count(question);
       if (!rules.omitUsage) {
-        switch (api) {
-          case OPENAI -> ChatEndpoint.putUsage(reply.putObject("usage"), question);
-          case ANTHROPIC -> MessagesEndpoint.putUsage(reply.putObject("usage"), question);
+        ObjectNode usage = reply.putObject("usage");
+        switch (path) {
+          case MESSAGES -> MessagesEndpoint.putUsage(usage, question);
+          case TRANSCRIPTIONS -> TranscriptionEndpoint.putUsage(usage, question);
+          default -> ChatEndpoint.putUsage(usage, question);
         }
       }
       answer = Json.write(reply);

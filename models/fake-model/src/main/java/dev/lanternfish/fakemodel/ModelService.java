@@ -36,7 +36,10 @@ final class ModelService implements AutoCloseable {
 
   void handle(Exchange exchange, byte[] body) {
     switch (exchange.path) {
-      case ModelRequest.CHAT, ModelRequest.EMBEDDINGS, ModelRequest.MESSAGES ->
+      case ModelRequest.CHAT,
+          ModelRequest.EMBEDDINGS,
+          ModelRequest.MESSAGES,
+          ModelRequest.TRANSCRIPTIONS ->
           new Call(exchange, body).begin();
       case "/oauth/token" -> {
         ledger.tokenRequested();
@@ -83,7 +86,9 @@ final class ModelService implements AutoCloseable {
 
     Call(Exchange exchange, byte[] body) {
       this.exchange = exchange;
-      request = new ModelRequest(exchange.path, body, Tier.STANDARD, rules, cache);
+      request =
+          new ModelRequest(
+              exchange.path, exchange.header("content-type"), body, Tier.STANDARD, rules, cache);
       question = request.question;
     }
 

@@ -73,12 +73,16 @@ final class Question {
     };
   }
 
-  Answers addRow(String text) {
+  void findMarkers(String text) {
     for (Marker marker : MARKERS) {
       if (text.contains(marker.name())) {
         markers.add(marker);
       }
     }
+  }
+
+  Answers addRow(String text) {
+    findMarkers(text);
     Answers answers = Answers.to(text);
     if (text.contains("[tag:")) {
       TAG.matcher(text)

@@ -55,11 +55,12 @@ record EarlierCalls(Rel source, List<Rel> steps) {
             rows,
             site ->
                 new CallSite(
-                    sites.indexOf(site),
-                    site.function(),
-                    site.model(),
-                    site.agreement(),
-                    site.proxy()));
+                        sites.indexOf(site),
+                        site.function(),
+                        site.model(),
+                        site.agreement(),
+                        site.proxy())
+                    .withAttachments(site.attachments()));
     // What follows may fail for a row that a call rejects.
     return new Rel.Barrier(numbered, false);
   }

@@ -31,6 +31,7 @@ import dev.lanternfish.planner.lists.BreakListTies;
 import dev.lanternfish.planner.lists.CollectedLists;
 import dev.lanternfish.planner.lists.SortQuestionLists;
 import dev.lanternfish.planner.lists.SortWindowTexts;
+import dev.lanternfish.planner.rewrite.DeferFileReads;
 import dev.lanternfish.planner.rewrite.DropConstantKeys;
 import dev.lanternfish.planner.rewrite.ExpandWith;
 import dev.lanternfish.planner.rewrite.FoldConstants;
@@ -114,6 +115,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
     return List.of(
         whole("SortWindowTexts", SortWindowTexts::apply),
         whole("ExpandWith", ExpandWith::apply),
+        each("DeferFileReads", DeferFileReads::apply),
         new Pass("InlineAliases.outputs", InlineAliases::apply),
         each("FoldConstants", new FoldConstants(context)::apply),
         each("StopRecursions", StopRecursions::apply),

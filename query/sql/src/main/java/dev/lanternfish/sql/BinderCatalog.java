@@ -49,6 +49,11 @@ public interface BinderCatalog {
    */
   Model model(@Nullable String name, Model.Kind kind);
 
+  /** Fails if there is no such location, or if the user may not use it. */
+  default String locationUrl(String name) {
+    throw SqlException.unsupported("read_file");
+  }
+
   /**
    * The rows of {@code read_parquet}, {@code read_csv}, {@code read_json} or {@code read_iceberg}.
    * Fails if the user may not read server-side files.

@@ -19,6 +19,7 @@ import dev.lanternfish.gateway.Providers;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -95,8 +96,12 @@ final class ModelOptions {
             entry.origin());
     given.rejectUnknown();
     for (String option : CHAT_ONLY) {
-      if (kind == Model.Kind.EMBEDDING && entry.options().containsKey(option)) {
-        throw invalid("the option \"" + option + "\" does not apply to an embedding model");
+      if (kind != Model.Kind.CHAT && entry.options().containsKey(option)) {
+        throw invalid(
+            "the option \""
+                + option
+                + "\" does not apply to "
+                + (kind == Model.Kind.EMBEDDING ? "an embedding model" : "a transcription model"));
       }
     }
     model.pool().routes().forEach(route -> checkApi(model, route.gateway()));
@@ -104,11 +109,12 @@ final class ModelOptions {
   }
 
   private static void checkApi(Model model, Gateway gateway) {
-    if (model.kind() == Model.Kind.EMBEDDING && gateway.api() == Gateway.Api.ANTHROPIC) {
+    if (model.kind() != Model.Kind.CHAT && gateway.api() == Gateway.Api.ANTHROPIC) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "model \"%s\" needs embeddings, which the API of gateway \"%s\" does not have"
-              .formatted(model.name(), gateway.name()));
+          "model \"%s\" needs %ss, which the API of gateway \"%s\" does not have"
+              .formatted(
+                  model.name(), model.kind().name().toLowerCase(Locale.ROOT), gateway.name()));
     }
     for (var field : Json.read(model.parameters().getBytes(UTF_8), JsonNode.class).properties()) {
       if (Providers.create().reserves(gateway.api(), field.getKey())) {

@@ -176,6 +176,19 @@ public sealed interface RequiredPrivilege {
     }
   }
 
+  /** To read a location's files. It fails with 42704 once no location of that name has the URL. */
+  record OnLocation(String name, String url) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      LocationEntry location =
+          catalog
+              .get(LocationEntry.KEYSPACE, name)
+              .filter(found -> found.url().equals(url))
+              .orElseThrow(() -> LocationEntry.KEYSPACE.missing(name));
+      user.require(Privilege.USAGE, location.access(), "location", name);
+    }
+  }
+
   /** Fails with 42704, since the answers of a dropped model would be paid for and not kept. */
   record ModelExists(String name) implements RequiredPrivilege {
     @Override

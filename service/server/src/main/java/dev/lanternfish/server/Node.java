@@ -10,6 +10,7 @@ import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.node.ControlPlane;
 import dev.lanternfish.cluster.node.OlderCluster;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.net.RpcServer;
@@ -122,6 +123,7 @@ public final class Node implements AutoCloseable {
     var environment =
         new NodeEnvironment(config.secrets().apiKeys()::get, Secrets.OWN, NodeDirectory::isOne);
     Storage storage = own(new Storage(store, s3, dataCache, environment));
+    LocationFiles.OF_THIS_NODE.set(storage.locationFiles());
     StoreIdentity.firstLocation(catalog.cached()).ifPresent(storage::wasFirstAt);
     MemoryPool memory = new MemoryPool(config.memory().operatorBytes());
 
@@ -141,6 +143,7 @@ public final class Node implements AutoCloseable {
                 rpc,
                 cluster,
                 store,
+                storage.locationFiles(),
                 new CallService.Config(
                     directory.answers(catalog.identity().id()),
                     config.memory().callQueueBytes(),

@@ -30,6 +30,7 @@ import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.load.LoadedFiles;
+import dev.lanternfish.tables.outside.ConfinedFiles;
 import dev.lanternfish.tables.outside.NodeEnvironment;
 import dev.lanternfish.tables.outside.OutsideCatalogs;
 import dev.lanternfish.tables.parquet.FileEstimator;
@@ -73,6 +74,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final LoadedFiles loadedFiles;
   private final ExternalColumns externalColumns;
   private final OutsideCatalogs catalogs;
+  private final ConfinedFiles locationFiles;
   private volatile Predicate<List<String>> eraseCopies = _ -> true;
   private volatile @Nullable String firstLocation;
 
@@ -94,6 +96,7 @@ public final class Storage implements Scanner, AutoCloseable {
     parquet = new ParquetFiles(locations, cache);
     FileEstimator estimator = new FileEstimator(parquet);
     deletes = new PositionDeletes(locations, parquet);
+    locationFiles = new ConfinedFiles(store, locations, node);
     catalogs = new OutsideCatalogs(store, locations, s3, node);
     tableScanner = new TableScanner(metadata, this::metadataOf, parquet, deletes, estimator);
     rowFinder = new RowFinder(metadata, parquet, tableScanner);
@@ -101,6 +104,10 @@ public final class Storage implements Scanner, AutoCloseable {
     textScanner = new TextScanner(locations);
     loadedFiles = new LoadedFiles(this.store);
     externalColumns = new ExternalColumns(path -> newestIceberg(path).columns(), EXTERNAL_PATIENCE);
+  }
+
+  public ConfinedFiles locationFiles() {
+    return locationFiles;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.lanternfish.bench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
+import dev.lanternfish.bench.job.AttachmentsBench;
 import dev.lanternfish.bench.job.CallsBench;
 import dev.lanternfish.bench.job.CoordinatorBench;
 import dev.lanternfish.bench.job.EmbeddingsBench;
@@ -45,6 +46,7 @@ import picocli.CommandLine.Command;
       CallsBench.class,
       RefreshBench.class,
       EmbeddingsBench.class,
+      AttachmentsBench.class,
       StorageBench.class,
       FeedBench.class,
       AnswersBench.class,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.expr.library.FileFunctions;
 import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Filter;
@@ -120,6 +121,11 @@ public final class PieceLineage {
   }
 
   private static boolean repeats(@Nullable Expr expr) {
-    return expr == null || !Functions.isVolatile(expr);
+    return expr == null || !(Functions.isVolatile(expr) || attachesFile(expr));
+  }
+
+  private static boolean attachesFile(Expr expr) {
+    return (expr instanceof Expr.Call call && call.function().equals(FileFunctions.FILE_SOURCE))
+        || expr.arguments().stream().anyMatch(PieceLineage::attachesFile);
   }
 }

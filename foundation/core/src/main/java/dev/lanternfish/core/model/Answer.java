@@ -23,6 +23,8 @@ public sealed interface Answer {
     /** Under {@link ModelSettings.Cache#ONLY}. It never fails a statement. */
     NOT_STORED,
     /** A {@link Deferral.Survey} has set the call aside for a batch. No result holds it. */
-    DEFERRED
+    DEFERRED,
+    /** A file is not what it was when the call's key was made from it. */
+    FILE_CHANGED
   }
 }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param original if the plan has several copies of the expression, the id of the first
  * @param keyedByRow whether its random answers outlast the statement. Each call then has one more
  *     argument, a float8 that tells its row from all others.
+ * @param attachments whether its first argument is a {@link
+ *     dev.lanternfish.core.attachment.RowInput}
  */
 public record CallSite(
     int id,
@@ -20,7 +22,8 @@ public record CallSite(
     @Nullable Agreement agreement,
     @Nullable String proxy,
     @Nullable Integer original,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyedByRow) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyedByRow,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attachments) {
   /** In the column for a failure's reason, it marks an answer as the proxy's. */
   public static final String FROM_PROXY = "proxy";
 
@@ -34,11 +37,11 @@ public record CallSite(
       Model model,
       @Nullable Agreement agreement,
       @Nullable String proxy) {
-    this(id, function, model, agreement, proxy, null, false);
+    this(id, function, model, agreement, proxy, null, false, false);
   }
 
   public CallSite asCopyOf(int first) {
-    return new CallSite(id, function, model, agreement, proxy, first, keyedByRow);
+    return new CallSite(id, function, model, agreement, proxy, first, keyedByRow, attachments);
   }
 
   /** The share of its answers that packing may change. */
@@ -47,15 +50,19 @@ public record CallSite(
   }
 
   public CallSite withModel(Model other) {
-    return new CallSite(id, function, other, agreement, proxy, original, keyedByRow);
+    return new CallSite(id, function, other, agreement, proxy, original, keyedByRow, attachments);
   }
 
   public CallSite withProxy(@Nullable String key) {
-    return new CallSite(id, function, model, agreement, key, original, keyedByRow);
+    return new CallSite(id, function, model, agreement, key, original, keyedByRow, attachments);
   }
 
   public CallSite withRowKeys() {
-    return new CallSite(id, function, model, agreement, proxy, original, true);
+    return new CallSite(id, function, model, agreement, proxy, original, true, attachments);
+  }
+
+  public CallSite withAttachments(boolean has) {
+    return new CallSite(id, function, model, agreement, proxy, original, keyedByRow, has);
   }
 
   public <T> List<T> withoutRowKey(List<T> arguments) {

@@ -27,7 +27,8 @@ public final class Chunking {
   public static boolean halvingMayHelp(Answer.Reason reason) {
     return switch (reason) {
       case INPUT_TOO_LONG, INVALID_INPUT, NOT_STORED -> true;
-      case FILTERED, REFUSED, CUT_OFF, OFF_SCHEMA, ATTEMPTS_USED_UP, DEFERRED -> false;
+      case FILTERED, REFUSED, CUT_OFF, OFF_SCHEMA, ATTEMPTS_USED_UP, DEFERRED, FILE_CHANGED ->
+          false;
     };
   }
 

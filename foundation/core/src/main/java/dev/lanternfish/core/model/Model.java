@@ -42,7 +42,8 @@ public record Model(
 
   public enum Kind {
     CHAT,
-    EMBEDDING
+    EMBEDDING,
+    TRANSCRIPTION
   }
 
   /** How a typed answer is asked for. */
@@ -149,7 +150,16 @@ public record Model(
     return with(pool, requireNonNull(common), null);
   }
 
+  /** The same model, with one row in each request. */
+  public Model unpacked() {
+    return with(pool, new Cache(cacheGeneration, cacheTtl), common, 1);
+  }
+
   private Model with(Pool routes, Cache own, @Nullable Cache other) {
+    return with(routes, own, other, packRows);
+  }
+
+  private Model with(Pool routes, Cache own, @Nullable Cache other, int rowsPerRequest) {
     return new Model(
         name,
         routes,
@@ -158,7 +168,7 @@ public record Model(
         parameters,
         maxOutputTokens,
         maxInputBytes,
-        packRows,
+        rowsPerRequest,
         structuredOutput,
         systemMessage,
         reuseAnswers,

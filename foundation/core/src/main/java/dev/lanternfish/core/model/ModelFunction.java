@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Each function's signature and question. The first parameter is always the row's text. An
+ * Each function's signature and question. The first parameter is always the row's input. An
  * instruction is part of its answers' keys, so rewording one abandons what users have paid for.
  */
 @SuppressWarnings("ImmutableEnumChecker") // Signatures and declarations hold no state.
@@ -113,7 +113,10 @@ public enum ModelFunction {
           ask.forText(
               "The user sends texts, or partial results for them. Give one result for all: "
                   + ask.text(),
-              512));
+              512)),
+
+  /** Its API takes no cap, so the size only bounds what is reserved of a budget. */
+  TRANSCRIBE("ai_transcribe", TEXT, List.of(SqlType.BYTEA), ask -> ask.forRewrite("", 1));
 
   private final String sqlName;
   private final SqlType resultType;
@@ -149,7 +152,11 @@ public enum ModelFunction {
   }
 
   public Model.Kind modelKind() {
-    return this == EMBED ? Model.Kind.EMBEDDING : Model.Kind.CHAT;
+    return switch (this) {
+      case EMBED -> Model.Kind.EMBEDDING;
+      case TRANSCRIBE -> Model.Kind.TRANSCRIPTION;
+      default -> Model.Kind.CHAT;
+    };
   }
 
   /**

@@ -314,7 +314,7 @@ final class Flight implements Pursuit {
     }
 
     @Override
-    protected int textBytes() {
+    protected int keptBytes() {
       return requireNonNull(text).length();
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.batch.Shortfalls;
+import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.request.QueueHost;
 import dev.lanternfish.calls.request.RemoteModel;
@@ -48,6 +49,7 @@ final class OwnedStatement implements Account.Spender {
       Homes homes,
       Shortfalls shortfalls,
       Senders senders,
+      InputReader inputs,
       Membership membership,
       Function<Model, RemoteModel> remoteModels) {
     AnswerServices answers() {
@@ -108,6 +110,7 @@ final class OwnedStatement implements Account.Spender {
             site,
             services.membership().routes(site.model().pool()),
             services.senders(),
+            services.inputs(),
             services.remoteModels(),
             new SiteHost(site, stored, precedent));
     return new OwnedSite(

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.batch.Delivery;
 import dev.lanternfish.calls.batch.Shortfalls;
+import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.send.Senders;
@@ -64,6 +65,7 @@ public final class Owner {
       Parts parts,
       Cluster cluster,
       Accounts accounts,
+      InputReader inputs,
       Resources resources) {
     this.loop = loop;
     this.flusher = flusher;
@@ -81,6 +83,7 @@ public final class Owner {
             resources.homes(),
             resources.shortfalls(),
             new Senders(loop, cluster, resources.transmitters(), resources.storage()::isImpaired),
+            inputs,
             cluster.membership(),
             model ->
                 remoteModels.computeIfAbsent(

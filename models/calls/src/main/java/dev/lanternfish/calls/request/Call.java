@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.calls.input.Input;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
@@ -70,6 +71,9 @@ public abstract class Call extends Chain.Element<Call> {
   /** Its packed answer, which waits for comparison. */
   @Nullable SpotCheck spotCheck;
 
+  /** Null unless it has attachments. */
+  Input.@Nullable Size attached;
+
   final OutputCap cap = new OutputCap();
   RemoteModel.@Nullable Split split;
   int ownRequests;
@@ -100,8 +104,15 @@ public abstract class Call extends Chain.Element<Call> {
     return prompt;
   }
 
-  protected abstract int textBytes();
+  /** With its attachments, since gateways limit the size of a request. */
+  final int textBytes() {
+    return attached == null ? keptBytes() : attached.textBytes() + attached.attachedBytes();
+  }
 
+  /** The length of {@link #text}. */
+  protected abstract int keptBytes();
+
+  /** At a call site with attachments, it may be an encoded {@link Input}. */
   protected abstract byte[] text();
 
   /** Whether a row still waits for it. */

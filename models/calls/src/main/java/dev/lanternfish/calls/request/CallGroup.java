@@ -2,15 +2,19 @@ package dev.lanternfish.calls.request;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.calls.input.Input;
 import dev.lanternfish.calls.send.Request;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.Chain;
+import dev.lanternfish.core.attachment.Attachment;
+import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls of one request. A probe has none, and a text that no row can be blamed for. */
@@ -28,9 +32,20 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
     boolean isShutOut(long now);
   }
 
+  /** The text and attachments of a request's only input. */
+  record Content(byte[] text, List<Attachment> attachments) {}
+
+  /**
+   * @param content may read the disk
+   */
+  record Attached(Input.Size size, Supplier<Content> content) {}
+
   final List<Call> calls;
   final long textBytes;
   final int fullCap;
+
+  /** Null unless it carries attachments. */
+  @Nullable Attached attached;
 
   /** Null unless it is a chat request of several rows. */
   @Nullable PackCheck check;
@@ -76,6 +91,10 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   /** Whether its calls are those of a statement that has ended. */
   boolean isInherited() {
     return inherited;
+  }
+
+  int leastCap() {
+    return prompt.leastCap(attached == null ? textBytes : attached.size().asTextBytes());
   }
 
   boolean hasLowerCap() {
@@ -149,7 +168,17 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   }
 
   @Override
-  public List<byte[]> texts() {
+  public Prompt.Encoded encode() {
+    Tier tier = flex ? Tier.FLEX : Tier.STANDARD;
+    if (attached == null) {
+      return prompt.encode(texts(), load.cap(), tier);
+    }
+    Content content = attached.content().get();
+    return prompt.encode(
+        content.text(), content.attachments(), load.likelyInput(), load.cap(), tier);
+  }
+
+  private List<byte[]> texts() {
     List<byte[]> texts = new ArrayList<>(calls.size());
     calls.forEach(call -> texts.add(call.text()));
     return isProbe() ? List.of(ProbeText.of(nonce, textBytes)) : texts;

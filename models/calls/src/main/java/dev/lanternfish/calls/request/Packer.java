@@ -1,9 +1,12 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.calls.input.Input;
+import dev.lanternfish.calls.input.ProbeMedia;
 import dev.lanternfish.calls.send.Sender;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
@@ -23,6 +26,7 @@ final class Packer {
   private final CheckedPacks packs;
   private final Account account;
   private final Sender sender;
+  private final SiteAttachments attachments;
   private final CallGroup.Listener listener;
 
   Packer(
@@ -32,6 +36,7 @@ final class Packer {
       CheckedPacks packs,
       Account account,
       Sender sender,
+      SiteAttachments attachments,
       CallGroup.Listener listener) {
     this.model = model;
     this.remote = remote;
@@ -39,6 +44,7 @@ final class Packer {
     this.packs = packs;
     this.account = account;
     this.sender = sender;
+    this.attachments = attachments;
     this.listener = listener;
   }
 
@@ -51,6 +57,9 @@ final class Packer {
    * @param bytes how long its text must be at least
    */
   CallGroup probe(Prompt prompt, int bytes, boolean atFullCap) {
+    if (attachments.probeType() instanceof MediaType type) {
+      return probe(prompt, bytes, atFullCap, type);
+    }
     int length = Math.max(bytes, ProbeText.USUAL_BYTES);
     int fullCap = prompt.fullCap(1, length);
     TokenLoad load =
@@ -61,6 +70,44 @@ final class Packer {
         List.of(), length, prompt, load, fullCap, SiteTally.Purpose.RETRY, listener);
   }
 
+  /** The same, with an attachment like those of that type. It makes up the length. */
+  private CallGroup probe(Prompt prompt, int bytes, boolean atFullCap, MediaType type) {
+    int padding = Math.max(0, bytes - ProbeText.USUAL_BYTES);
+    var size =
+        new Input.Size(ProbeText.USUAL_BYTES, padding, ProbeMedia.tokens(type, padding), type);
+    TokenLoad full = tokens.load(prompt, size);
+    TokenLoad load = atFullCap ? full : full.cappedAt(prompt.leastCap(size.asTextBytes()));
+    var probe =
+        new CallGroup(
+            List.of(),
+            ProbeText.USUAL_BYTES + (long) padding,
+            prompt,
+            load,
+            full.cap(),
+            SiteTally.Purpose.RETRY,
+            listener);
+    probe.attached =
+        new CallGroup.Attached(
+            size,
+            () ->
+                new CallGroup.Content(
+                    ProbeText.of(probe.nonce, ProbeText.USUAL_BYTES),
+                    List.of(ProbeMedia.like(type, padding))));
+    return probe;
+  }
+
+  /** A call with attachments goes alone. */
+  private CallGroup alone(
+      Call call, CallGroup.Attached attached, Prompt prompt, SiteTally.Purpose purpose) {
+    TokenLoad full = tokens.load(prompt, attached.size());
+    TokenLoad load =
+        full.cappedAt(call.cap.within(prompt.leastCap(attached.size().asTextBytes()), full.cap()));
+    var group =
+        new CallGroup(List.of(call), call.textBytes(), prompt, load, full.cap(), purpose, listener);
+    group.attached = attached;
+    return group;
+  }
+
   /**
    * The first of the calls, and as many of the next as fit with it. {@code prompt} is the first's,
    * on this route.
@@ -68,6 +115,13 @@ final class Packer {
   CallGroup pack(
       Iterable<Call> waiting, int count, Prompt prompt, SiteTally.Purpose purpose, long heaviest) {
     Call first = waiting.iterator().next();
+    if (first.attached != null) {
+      return alone(
+          first,
+          new CallGroup.Attached(first.attached, () -> attachments.contentOf(first)),
+          prompt,
+          purpose);
+    }
     int limit = Math.min(Math.min(groupLimit(), first.groupLimit), packs.limit(first, count));
     if (limit == 1) {
       return group(List.of(first), prompt, first.textBytes(), purpose);

@@ -1,13 +1,13 @@
 package dev.lanternfish.calls.request;
 
 import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -20,7 +20,7 @@ public final class RemoteModel {
   final RefusalRun refusals = new RefusalRun();
   final Silence silence = new Silence();
   private final Provider provider = Providers.create();
-  private final Map<ModelFunction, Habits> habits = new EnumMap<>(ModelFunction.class);
+  private final Map<List<Object>, Habits> habits = new HashMap<>();
   private final Map<List<Object>, PackCheck> packChecks =
       CacheBuilder.newBuilder()
           .maximumSize(REMEMBERED_QUESTIONS)
@@ -54,8 +54,8 @@ public final class RemoteModel {
     return provider.prompt(model, question);
   }
 
-  Habits habits(ModelFunction function) {
-    return habits.computeIfAbsent(function, _ -> new Habits());
+  Habits habits(CallSite site) {
+    return habits.computeIfAbsent(List.of(site.function(), site.attachments()), _ -> new Habits());
   }
 
   /** The check of the largest size that has not been rejected. */

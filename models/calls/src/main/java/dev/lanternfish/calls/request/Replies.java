@@ -212,11 +212,7 @@ final class Replies {
   /** Says whether the request goes again under a lower cap, since ours may be what was refused. */
   private static boolean lowersCap(CallGroup group) {
     return group.calls.size() == 1
-        && group
-            .calls
-            .getFirst()
-            .cap
-            .tryLower(group.prompt().leastCap(group.textBytes), group.fullCap);
+        && group.calls.getFirst().cap.tryLower(group.leastCap(), group.fullCap);
   }
 
   private void replied(CallGroup group, Outcome outcome, long now) {
@@ -247,7 +243,7 @@ final class Replies {
 
   /** The length of a probe that the model would have taken too, though it counts tokens. */
   private static long lengthTaken(CallGroup group, Outcome outcome) {
-    if (group.isProbe()) {
+    if (group.isProbe() || group.attached != null) {
       return group.textBytes;
     }
     double density =

@@ -89,14 +89,15 @@ final class RouteQueue
     this.model = model;
     this.sender = sender;
     this.remote = remote;
-    habits = remote.habits(site.callSite().function());
+    habits = remote.habits(site.callSite());
     tokens = new TokenUse(model, habits);
     monitor = new Monitor(model.gateway(), sender, evidence, this::modelReplied, this::rowsWait);
     attribution =
         new FailureAttribution(
             site.loop(), calls, evidence, monitor, site.failedRows(), site.host()::fail, onChange);
     packs = new CheckedPacks(site.callSite(), remote, site.account(), site.loop().random());
-    packer = new Packer(model, remote, tokens, packs, site.account(), sender, this);
+    packer =
+        new Packer(model, remote, tokens, packs, site.account(), sender, site.attachments(), this);
     probes = new Probes(model, remote, packer, site.loop().random());
     billedFailures = new BilledFailures(site.failedRows());
     probeTiming =
@@ -439,6 +440,7 @@ final class RouteQueue
     }
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
+      site.attachments().release(call);
       if (call.state == Call.State.SENT) {
         call.hedges++;
         site.stragglers().due.remove(call);
@@ -469,6 +471,7 @@ final class RouteQueue
       probes.ended(group, outcome);
       if (outcome instanceof Outcome.Answered results) {
         billedFailures.observe(group, results);
+        site.attachments().answered(group);
       }
       replies.ended(group, outcome, now);
     }

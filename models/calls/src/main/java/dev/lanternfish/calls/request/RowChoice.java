@@ -10,6 +10,7 @@ import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
+import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +102,8 @@ final class RowChoice<R extends RowChoice.Route> {
     SequencedSet<Call> due = site.stragglers().due;
     if (!due.isEmpty()
         && site.stragglers().hasHedgeLeft()
-        && siblings.mayHedge(route, due.getFirst(), now)) {
+        && siblings.mayHedge(route, due.getFirst(), now)
+        && site.attachments().firstReady(due) == due.getFirst()) {
       CallGroup hedge =
           packer.pack(
               due, due.size(), route.promptOf(due.getFirst()), SiteTally.Purpose.HEDGE, heaviest);
@@ -114,7 +116,11 @@ final class RowChoice<R extends RowChoice.Route> {
       monitor.fits();
       return null;
     }
-    Call first = queue.getFirst();
+    boolean alone = site.callSite().attachments();
+    Call first = alone ? site.attachments().firstReady(queue) : queue.getFirst();
+    if (first == null) {
+      return null;
+    }
     if (route.backlog() < packer.groupLimit()
         && first.askedIn == null
         && now - first.queuedAt < GROUP_LINGER) {
@@ -126,7 +132,7 @@ final class RowChoice<R extends RowChoice.Route> {
     }
     CallGroup group =
         packer.pack(
-            Iterables.concat(calls.queued, site.calls().queued),
+            alone ? List.of(first) : Iterables.concat(calls.queued, site.calls().queued),
             route.backlog(),
             route.promptOf(first),
             purposeOf(first),

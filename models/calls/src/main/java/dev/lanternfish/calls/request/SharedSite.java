@@ -19,7 +19,8 @@ record SharedSite(
     Calls calls,
     Standing standing,
     FailedRows failedRows,
-    Stragglers stragglers) {
+    Stragglers stragglers,
+    SiteAttachments attachments) {
   void noteAsked(Call call, long now) {
     if (call.askedIn == null) {
       call.askedIn = standing.run.periodOf(now);

@@ -3,12 +3,14 @@ package dev.lanternfish.calls.request;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
@@ -45,6 +47,7 @@ public final class SiteQueue {
   private final FailedRows failedRows;
   private final Stragglers stragglers;
   private final RouteChoice routes;
+  private final SiteAttachments attachments;
   private final LongConsumer tick = this::tick;
   private @Nullable Question question;
   private boolean closed;
@@ -55,6 +58,7 @@ public final class SiteQueue {
       CallSite callSite,
       List<Route> pool,
       Senders senders,
+      InputReader inputs,
       Function<Model, RemoteModel> remotes,
       QueueHost host) {
     this.loop = loop;
@@ -67,9 +71,19 @@ public final class SiteQueue {
     failedRows = new FailedRows(calls, standing.run, this::attributionChanged);
     stragglers = new Stragglers(tally);
     routes = new RouteChoice(tally);
+    attachments = new SiteAttachments(callSite, inputs, loop, new Reads());
     site =
         new SharedSite(
-            callSite, loop, account, tally, host, calls, standing, failedRows, stragglers);
+            callSite,
+            loop,
+            account,
+            tally,
+            host,
+            calls,
+            standing,
+            failedRows,
+            stragglers,
+            attachments);
     use(pool);
     tally.watch(this::health);
     senders.startTicking(tick);
@@ -142,10 +156,13 @@ public final class SiteQueue {
       routes.all().forEach(RouteQueue::wake);
       return;
     }
+    if (attachments.admit(call) instanceof Result.Failure unusable) {
+      failUnsent(call, unusable, now);
+      return;
+    }
     int mostBytes = site.callSite().model().maxInputBytes();
     if (mostBytes > 0 && call.textBytes() > mostBytes) {
-      site.noteAsked(call, now);
-      failedRows.fail(call, OVER_MAX_INPUT_BYTES);
+      failUnsent(call, OVER_MAX_INPUT_BYTES, now);
       return;
     }
     call.queuedAt = now;
@@ -156,6 +173,28 @@ public final class SiteQueue {
       if (backlog == 1 || backlog == route.groupLimit()) {
         route.wake();
       }
+    }
+  }
+
+  private void failUnsent(Call call, Result.Failure failure, long now) {
+    site.noteAsked(call, now);
+    failedRows.fail(call, failure);
+  }
+
+  private final class Reads implements SiteAttachments.Listener {
+    @Override
+    public void ready() {
+      offer(loop.nanos());
+    }
+
+    @Override
+    public void changed(Call call, Result.Failure failure) {
+      failUnsent(call, failure, loop.nanos());
+    }
+
+    @Override
+    public void failed(SqlException error) {
+      host.fail(error);
     }
   }
 
@@ -203,6 +242,7 @@ public final class SiteQueue {
       call.route.forget(call);
     }
     stragglers.forget(call);
+    attachments.release(call);
   }
 
   /** The ledger has spoken, or the lease has become valid. */
@@ -290,6 +330,7 @@ public final class SiteQueue {
     routes.all().forEach(route -> route.tick(now));
     passOnFailures();
     hedge(now);
+    attachments.tick(now);
     offer(now);
   }
 

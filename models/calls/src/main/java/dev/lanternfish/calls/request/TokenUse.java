@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.calls.input.Input;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
@@ -58,8 +59,21 @@ final class TokenUse {
   }
 
   TokenLoad load(Prompt prompt, int rows, long textBytes, boolean mayCut) {
+    return load(prompt, rows, textBytes, prompt.mostInputTokens(rows, textBytes), mayCut);
+  }
+
+  /** For one input with attachments. Those cost too much to risk asking twice under a small cap. */
+  TokenLoad load(Prompt prompt, Input.Size size) {
+    return load(
+        prompt,
+        1,
+        size.asTextBytes(),
+        prompt.mostInputTokens(1, size.textBytes()) + size.tokens().most(),
+        false);
+  }
+
+  private TokenLoad load(Prompt prompt, int rows, long textBytes, long most, boolean mayCut) {
     long nominal = prompt.inputTokens(rows, textBytes);
-    long most = prompt.mostInputTokens(rows, textBytes);
     long likely = Math.min(most, (long) Math.ceil(nominal * density));
     int cap = prompt.fullCap(rows, textBytes);
     long output =

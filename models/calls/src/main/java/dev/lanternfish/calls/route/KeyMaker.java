@@ -12,6 +12,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -63,7 +64,17 @@ final class KeyMaker {
 
   /** A random answer belongs to one row of one statement or view, where a replay finds it again. */
   CallKey key(Slice text, long draw) {
+    return key(SHA_256.get(), text, draw);
+  }
+
+  /** For an input that is no text. Each kind has keys of its own, which no text can have. */
+  CallKey key(String kind, byte[] identity, long draw) {
     MessageDigest hash = SHA_256.get();
+    hash.update(kind.getBytes(UTF_8));
+    return key(hash, Slices.wrappedBuffer(identity), draw);
+  }
+
+  private CallKey key(MessageDigest hash, Slice text, long draw) {
     hash.update(digest);
     if (sampled) {
       hash.update(Longs.toByteArray(draw));

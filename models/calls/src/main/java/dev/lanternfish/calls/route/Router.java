@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
@@ -25,11 +26,13 @@ public final class Router {
       Loop loop,
       Flusher flusher,
       Parts parts,
-      Spool spool) {
+      Spool spool,
+      InputReader inputs) {
     this.spool = spool;
     OwnerLinks owners = new OwnerLinks(rpc, membership, loop, flusher, parts);
     services =
-        new SiteCaller.Services(loop, flusher, new Inbox(loop), owners, accounts, new HotAnswers());
+        new SiteCaller.Services(
+            loop, flusher, new Inbox(loop), owners, accounts, new HotAnswers(), inputs);
   }
 
   /** Any thread. */

@@ -2,6 +2,7 @@ package dev.lanternfish.calls.route;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.spending.Holdup;
@@ -45,7 +46,8 @@ final class SiteCaller implements Lane.Client {
       Inbox inbox,
       OwnerLinks owners,
       Accounts accounts,
-      HotAnswers hotAnswers) {}
+      HotAnswers hotAnswers,
+      InputReader inputs) {}
 
   /** The task that it belongs to. */
   interface Task {

@@ -36,12 +36,14 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   @Override
   public <R> CallPages<R> open(CallSite site, CallPages.Listener<R> listener) {
     SiteCaller caller = callerAt(site);
-    var pages =
-        new GroupPages<>(
-            caller,
-            listener,
-            new TextPages<>(caller, services, texts, listener),
-            part -> new TextPages<>(caller, services, texts, part));
+    CallPages<R> pages =
+        site.attachments()
+            ? new AttachmentPages<>(site.model(), caller, this, services, texts, listener)
+            : new GroupPages<>(
+                caller,
+                listener,
+                new TextPages<>(caller, services, texts, listener),
+                part -> new TextPages<>(caller, services, texts, part));
     return site.keyedByRow() ? new KeyedByRow<>(site, pages) : pages;
   }
 

@@ -57,7 +57,13 @@ final class TextPages<R> implements CallPages<R> {
     if (text.length() == 0 && keys.question.function() == ModelFunction.EMBED) {
       return answerHere(row, NO_EMBEDDING);
     }
-    CallKey key = keys.key(text, draw);
+    return add(row, keys, keys.key(text, draw), text);
+  }
+
+  /**
+   * @throws SqlException if the disk fails
+   */
+  OpenCall add(R row, KeyMaker keys, CallKey key, Slice text) {
     if (site.hotAnswer(key) instanceof Answer hot) {
       return answerHere(row, hot);
     }

@@ -4,7 +4,6 @@ import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
-import java.util.List;
 
 /** What a source would send now. It is only a proposal until {@link #sent}. */
 public interface Request {
@@ -33,7 +32,7 @@ public interface Request {
   boolean isShutOut(long now);
 
   /** May read the disk, so it is asked only once the request has its permit. */
-  List<byte[]> texts();
+  Prompt.Encoded encode();
 
   void sent(Handle handle, long now);
 

@@ -13,7 +13,6 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.core.statement.FairQueue;
 import dev.lanternfish.core.statement.HeadStart;
 import dev.lanternfish.gateway.provider.Outcome;
@@ -332,10 +331,7 @@ public final class Sender {
 
   private static Prompt.@Nullable Encoded encode(Source source, Request request) {
     try {
-      return request
-          .prompt()
-          .encode(
-              request.texts(), request.load().cap(), request.isFlex() ? Tier.FLEX : Tier.STANDARD);
+      return request.encode();
     } catch (SqlException diskFailed) {
       source.fail(diskFailed);
       return null;

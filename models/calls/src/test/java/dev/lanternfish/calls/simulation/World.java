@@ -8,6 +8,7 @@ import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpaces;
+import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.outcomes.HomeDirectories;
 import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.outcomes.OutcomeStorage;
@@ -20,6 +21,7 @@ import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
@@ -184,7 +186,15 @@ final class World implements AutoCloseable {
       } else {
         Detours.forwardOn(rpc);
       }
-      path = new CallPath(rpc, cluster, loop, flusher, spool, resources);
+      path =
+          new CallPath(
+              rpc,
+              cluster,
+              loop,
+              flusher,
+              spool,
+              new InputReader(LocationFiles.OF_THIS_NODE.get(), loop, Integer.MAX_VALUE),
+              resources);
       rpc.receive(Frames.TOPIC, path);
       control
           .seenBy(member)

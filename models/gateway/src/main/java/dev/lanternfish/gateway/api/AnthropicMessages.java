@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Schemas;
 import dev.lanternfish.core.model.Tier;
@@ -113,6 +114,12 @@ final class AnthropicMessages implements ChatApi {
     }
     Messages.row(json, text);
     json.writeEndArray();
+  }
+
+  @Override
+  public String part(MediaType type) {
+    return "{\"type\":\"%s\",\"source\":{\"type\":\"base64\",\"media_type\":\"%s\",\"data\":\"%%s\"}}"
+        .formatted(type == MediaType.PDF ? "document" : "image", type.mimeType());
   }
 
   @Override

@@ -13,6 +13,9 @@ public final class ApiProvider implements Provider {
 
   @Override
   public Prompt prompt(Model model, Question question) {
+    if (model.kind() == Model.Kind.TRANSCRIPTION) {
+      return new TranscriptionPrompt(model, question);
+    }
     if (!(question.shape() instanceof AnswerShape.Written shape)) {
       return new EmbeddingPrompt(model, question, dialect);
     }

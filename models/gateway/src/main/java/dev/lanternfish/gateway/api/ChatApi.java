@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lanternfish.core.attachment.MediaType;
 import org.jspecify.annotations.Nullable;
 
 /** How one API spells a model's chat requests and replies. All else is {@link ChatPrompt}'s. */
@@ -35,6 +36,9 @@ interface ChatApi {
    * @param text the user's message, in UTF-8
    */
   byte[] write(Request request, byte[] text);
+
+  /** An attachment as a part of a message, in JSON, with {@code %s} for its bytes in base64. */
+  String part(MediaType type);
 
   /** Null if the body holds no message. */
   @Nullable Completion read(byte[] body, long estimatedInput);

@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.Model;
@@ -162,26 +163,38 @@ final class ChatPrompt implements Prompt {
     for (byte[] text : texts) {
       textBytes += text.length;
     }
-    Wording wording =
-        texts.size() == 1 && terse != null && dialect.schemaTrust.omitsShape()
-            ? terse
-            : wording(texts.size());
-    var request =
-        new ChatApi.Request(
-            wording,
-            cap,
-            dialect.wantsMaxCompletionTokens,
-            caching(wording),
-            tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex);
-    int replyBytes = Math.clamp((long) cap * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
+    ChatApi.Request request = request(texts.size(), cap, tier);
     return new Encoded(
-        new Post(
-            api.operation(),
-            template(request).fill(texts.size() > 1 ? List.of(pack(texts)) : texts),
-            replyBytes,
-            request.flex() ? FLEX_TIMEOUT : Duration.ZERO),
+        post(request, template(request).fill(texts.size() > 1 ? List.of(pack(texts)) : texts)),
         new Sent(
             request, tier, texts.size(), inputTokens(texts.size(), textBytes), thoughts(texts)));
+  }
+
+  @Override
+  public Encoded encode(
+      byte[] text, List<Attachment> attachments, long inputTokens, int cap, Tier tier) {
+    ChatApi.Request request = request(1, cap, tier);
+    return new Encoded(
+        post(request, template(request).replaceString(Messages.parts(api, text, attachments))),
+        new Sent(request, tier, 1, inputTokens, thoughts(List.of(text))));
+  }
+
+  private ChatApi.Request request(int rows, int cap, Tier tier) {
+    Wording wording =
+        rows == 1 && terse != null && dialect.schemaTrust.omitsShape() ? terse : wording(rows);
+    return new ChatApi.Request(
+        wording,
+        cap,
+        dialect.wantsMaxCompletionTokens,
+        caching(wording),
+        tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex);
+  }
+
+  private Post post(ChatApi.Request request, byte[] body) {
+    int replyBytes =
+        Math.clamp((long) request.cap() * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
+    return new Post(
+        api.operation(), body, replyBytes, request.flex() ? FLEX_TIMEOUT : Duration.ZERO);
   }
 
   private Template template(ChatApi.Request request) {

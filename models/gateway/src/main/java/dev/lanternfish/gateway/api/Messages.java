@@ -1,7 +1,14 @@
 package dev.lanternfish.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.attachment.Attachment;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
 
 /** Writes the messages of a request, which both APIs spell alike but for the cache's mark. */
 final class Messages {
@@ -48,6 +55,30 @@ final class Messages {
     start(json, "user");
     json.writeUTF8String(text, 0, text.length);
     json.writeEndObject();
+  }
+
+  /**
+   * A row's content as a list of parts, in pieces of JSON. A blank text is left out, since APIs
+   * refuse one.
+   */
+  static List<byte[]> parts(ChatApi api, byte[] text, List<Attachment> attachments) {
+    List<byte[]> pieces = new ArrayList<>();
+    String before = "[";
+    String words = new String(text, UTF_8);
+    if (!words.isBlank()) {
+      pieces.add("[{\"type\":\"text\",\"text\":".getBytes(UTF_8));
+      pieces.add(Json.write(words));
+      before = "},";
+    }
+    for (Attachment attachment : attachments) {
+      String[] around = api.part(attachment.type()).split("%s", 2);
+      pieces.add((before + around[0]).getBytes(UTF_8));
+      pieces.add(Base64.getEncoder().encode(attachment.content()));
+      pieces.add(around[1].getBytes(UTF_8));
+      before = ",";
+    }
+    pieces.add(new byte[] {']'});
+    return pieces;
   }
 
   private static void start(JsonGenerator json, String role) throws IOException {

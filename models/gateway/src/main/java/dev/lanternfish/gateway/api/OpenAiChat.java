@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.api.JsonFields.Field;
@@ -110,6 +111,23 @@ final class OpenAiChat implements ChatApi {
     Messages.instruction(json, request, CACHE_MARK, model.systemMessage() ? "system" : "user");
     Messages.row(json, text);
     json.writeEndArray();
+  }
+
+  @Override
+  public String part(MediaType type) {
+    return switch (type) {
+      case PNG, JPEG, GIF, WEBP ->
+          "{\"type\":\"image_url\",\"image_url\":{\"url\":\"data:"
+              + type.mimeType()
+              + ";base64,%s\"}}";
+      case PDF ->
+          "{\"type\":\"file\",\"file\":{\"filename\":\"attachment.pdf\","
+              + "\"file_data\":\"data:application/pdf;base64,%s\"}}";
+      case WAV, MP3 ->
+          "{\"type\":\"input_audio\",\"input_audio\":{\"format\":\""
+              + type.extension()
+              + "\",\"data\":\"%s\"}}";
+    };
   }
 
   @Override

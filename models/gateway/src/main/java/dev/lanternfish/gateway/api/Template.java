@@ -41,6 +41,15 @@ final class Template {
     return parts.length - 1;
   }
 
+  /** Puts any JSON value, given in pieces, in place of its only string. */
+  byte[] replaceString(List<byte[]> value) {
+    ByteBuffer out =
+        ByteBuffer.allocate(fixedBytes - 2 + value.stream().mapToInt(piece -> piece.length).sum());
+    out.put(parts[0], 0, parts[0].length - 1);
+    value.forEach(out::put);
+    return out.put(parts[1], 1, parts[1].length - 1).array();
+  }
+
   /** The bytes that its writer would give for these texts. */
   byte[] fill(List<byte[]> texts) {
     int length = fixedBytes;

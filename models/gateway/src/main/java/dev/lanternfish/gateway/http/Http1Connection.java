@@ -95,7 +95,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     request
         .headers()
         .add(HttpHeaderNames.HOST, target.authority)
-        .add(HttpHeaderNames.CONTENT_TYPE, target.contentType)
+        .add(HttpHeaderNames.CONTENT_TYPE, target.contentType(post))
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     expectsContinue = tunnelled && pool.habits().saysContinue();
     continued = false;

@@ -59,18 +59,22 @@ public final class Target {
   /** They are changed by the next call. */
   Http2Headers http2Headers(Post post) {
     return http2Headers
-        .computeIfAbsent(post.operation(), this::commonHeaders)
+        .computeIfAbsent(post.operation(), _ -> commonHeaders(post))
         .setInt(HttpHeaderNames.CONTENT_LENGTH, post.body().length);
   }
 
-  private Http2Headers commonHeaders(String operation) {
+  AsciiString contentType(Post post) {
+    return post.contentType() == null ? contentType : AsciiString.of(post.contentType());
+  }
+
+  private Http2Headers commonHeaders(Post post) {
     Http2Headers all =
         new DefaultHttp2Headers(false)
             .method(HttpMethod.POST.asciiName())
             .scheme(scheme)
             .authority(authority)
-            .path(join(operation))
-            .add(HttpHeaderNames.CONTENT_TYPE, contentType);
+            .path(path(post))
+            .add(HttpHeaderNames.CONTENT_TYPE, contentType(post));
     headers.forEach(all::add);
     return all;
   }

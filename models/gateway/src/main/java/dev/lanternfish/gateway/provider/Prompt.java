@@ -1,5 +1,7 @@
 package dev.lanternfish.gateway.provider;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Tier;
@@ -49,6 +51,16 @@ public interface Prompt {
    *     takes the line's status and body. Where there is no flex tier, the request is standard.
    */
   Encoded encode(List<byte[]> texts, int cap, Tier tier);
+
+  /**
+   * One row with its attachments.
+   *
+   * @param inputTokens what to count if the reply reports no usage
+   */
+  default Encoded encode(
+      byte[] text, List<Attachment> attachments, long inputTokens, int cap, Tier tier) {
+    throw SqlException.unsupported("an attachment for " + question().function().sqlName());
+  }
 
   default Encoded encode(List<byte[]> texts, int cap) {
     return encode(texts, cap, Tier.STANDARD);

@@ -2,6 +2,7 @@ package dev.lanternfish.exec.call;
 
 import com.google.common.primitives.ImmutableIntArray;
 import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.attachment.RowInput;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.ModelCaller;
@@ -208,7 +209,9 @@ final class Asker {
       }
       Object text = values.getFirst();
       if (row.openings != null) {
-        row.openings[index] = FailedRow.opening(text);
+        row.openings[index] =
+            FailedRow.opening(
+                question.site().attachments() ? RowInput.decode((Slice) text).describe() : text);
       }
       if (row.hashes != null) {
         row.hashes[index] = text instanceof Slice bytes ? XxHash64.hash(bytes) : text.hashCode();

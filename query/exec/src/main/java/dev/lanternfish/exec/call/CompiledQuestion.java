@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.call;
 
+import dev.lanternfish.core.attachment.RowInput;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
@@ -113,6 +114,7 @@ final class CompiledQuestion {
         ? Chunking.areAllBlank(group)
         : text instanceof Slice bytes
             && (bytes.length() == 0 || bytes.getByte(0) <= ' ')
+            && !RowInput.hasAttachments(bytes)
             && SliceUtf8.leftTrim(bytes).length() == 0;
   }
 

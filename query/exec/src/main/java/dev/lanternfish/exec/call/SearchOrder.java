@@ -55,6 +55,7 @@ public final class SearchOrder {
     }
     Ask ask = first.asks().getFirst();
     return ask.site().function() == ModelFunction.FILTER
+            && !ask.site().attachments()
             && ask.arguments().size() == 2
             && !Functions.isVolatile(ask.arguments().getFirst())
             && ask.arguments().getLast() instanceof Expr.Constant(var _, String question)

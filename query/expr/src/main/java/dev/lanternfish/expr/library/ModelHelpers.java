@@ -25,6 +25,7 @@ final class ModelHelpers {
   static void declare(Library library) {
     library.add("ai_count_tokens(text) int4", row -> countTokens(row.text(0)));
     Distance.declare(library);
+    FileFunctions.declare(library);
   }
 
   /** In pieces that end with a word where they can, since no token spans such a place. */

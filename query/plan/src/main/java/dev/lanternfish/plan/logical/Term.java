@@ -89,6 +89,11 @@ public sealed interface Term
       this(function, model, arguments, occurrence, agreement, 0);
     }
 
+    /** Whether its first argument joins attachments to its text. */
+    public boolean hasAttachments() {
+      return arguments.getFirst().type().equals(SqlType.BYTEA);
+    }
+
     public ModelAnswer withOccurrence(int number) {
       return new ModelAnswer(function, model, arguments, number, agreement, written);
     }

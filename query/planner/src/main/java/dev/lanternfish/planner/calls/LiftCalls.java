@@ -80,7 +80,8 @@ public final class LiftCalls {
                     siteKey(call),
                     _ ->
                         new CallSite(
-                            sites.size(), call.function(), call.model(), call.agreement(), null)));
+                                sites.size(), call.function(), call.model(), call.agreement(), null)
+                            .withAttachments(call.hasAttachments())));
     if (steady instanceof Rel.Filter filter) {
       CostlyConditions conditions = CostlyConditions.of(filter.condition());
       List<Term> cheap = new ArrayList<>(conditions.cheap());

@@ -100,7 +100,8 @@ public final class CallEstimator {
               tally.bytesPerRow(),
               constantBytes);
       // Where only some rows reach the call, those need not be like the sample.
-      boolean known = shared && share == 1 && !tally.examples().isEmpty();
+      boolean known =
+          shared && share == 1 && !call.site().attachments() && !tally.examples().isEmpty();
       return known
           ? all.withStored(
               storedShare.apply(

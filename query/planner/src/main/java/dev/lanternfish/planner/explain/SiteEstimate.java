@@ -31,6 +31,10 @@ public record SiteEstimate(
   private static final double INSTRUCTION_TOKENS = 15;
   private static final double EMBEDDINGS_PER_REQUEST = 256;
   private static final double AGGREGATED_TOKENS_PER_CALL = 3000;
+
+  /** Planning reads no file, so it takes a row's attachments for one screenshot. */
+  private static final double ATTACHMENT_TOKENS = 1000;
+
   private static final double AT_ONCE_SECONDS = 0.1;
 
   private static final double SHORTEST_CACHED_TOKENS = 1024;
@@ -40,7 +44,8 @@ public record SiteEstimate(
    */
   static SiteEstimate of(CallSite site, double rows, double bytesPerRow, double constantBytes) {
     ModelFunction function = site.function();
-    double textTokens = Math.ceil(bytesPerRow / BYTES_PER_TOKEN);
+    double textTokens =
+        Math.ceil(bytesPerRow / BYTES_PER_TOKEN) + (site.attachments() ? ATTACHMENT_TOKENS : 0);
     double parts =
         function == ModelFunction.AGGREGATE
             ? Math.ceil(textTokens / AGGREGATED_TOKENS_PER_CALL)

@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.SharedQuery;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
@@ -50,7 +51,7 @@ public final class ExpandWith {
       boolean draws =
           Rels.allNodes(own).stream()
               .flatMap(node -> Rels.terms(node).stream())
-              .anyMatch(Terms::callsVolatileFunction);
+              .anyMatch(term -> Terms.anyPart(term, ExpandWith::isDraw));
       rows.put(
           query,
           readings.count(query) > 1 || draws
@@ -58,6 +59,12 @@ public final class ExpandWith {
               : own);
     }
     return queries.isEmpty() ? rel : SharedQueries.mapReaders(rel, expand);
+  }
+
+  private static boolean isDraw(Term term) {
+    return term instanceof Term.Call call
+        && Terms.isVolatileFunction(call)
+        && !DeferFileReads.isRead(call);
   }
 
   /** Otherwise the variables would double with each query that joins the one before to itself. */

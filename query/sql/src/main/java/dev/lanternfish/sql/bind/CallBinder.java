@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.FunctionKind;
+import dev.lanternfish.expr.library.FileFunctions;
 import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.plan.logical.Rel;
@@ -160,6 +161,9 @@ final class CallBinder {
   }
 
   private Term builtin(String name, List<Term> arguments) {
+    if (FileFunctions.isInternal(name)) {
+      return new AttachmentBinder(scope).readFile(name, arguments);
+    }
     if (arguments.size() == 1 && name.equals("pg_typeof")) {
       return Terms.text(arguments.getFirst().type().unbounded().toString());
     }

@@ -74,14 +74,14 @@ final class ModelCallBinder {
       return aggregate(call);
     }
     CallBinder.checkPlain(call);
+    if (function == ModelFunction.TRANSCRIBE) {
+      Term input = AttachmentBinder.input(Terms.text(""), positional(call, function).getFirst());
+      return answer(function, model(call, function.modelKind()), List.of(input));
+    }
     if (function != null) {
       List<Term> arguments =
           PromptBinder.complete(call, function, positional(call, function), scope);
-      return answer(
-          function,
-          model(call, function.modelKind()),
-          arguments,
-          AgreementBinder.bind(call, function, scope));
+      return answer(call, function, arguments);
     }
     if (Set.of(ERROR, SOURCE).contains(call.name())
         && call.arguments().size() == 1
@@ -112,8 +112,8 @@ final class ModelCallBinder {
             Terms.text(PromptArgument.SCHEMA.sqlName()),
             Terms.text(ColumnSchema.of(columns, choices == null ? "{}" : choices)));
     return answer(
+        call,
         function,
-        model(call, Model.Kind.CHAT),
         PromptBinder.complete(
             call, function, Terms.concat(positional(call, function), schema), scope));
   }
@@ -123,6 +123,8 @@ final class ModelCallBinder {
       boolean known =
           switch (name) {
             case MODEL_ARGUMENT -> !Set.of(ERROR, SOURCE).contains(call.name());
+            case AttachmentBinder.ARGUMENT ->
+                function != null && function.modelKind() == Model.Kind.CHAT;
             case CHOICES_ARGUMENT -> function == ModelFunction.GENERATE;
             default -> AgreementBinder.takes(function, name) || PromptBinder.takes(function, name);
           };
@@ -141,6 +143,13 @@ final class ModelCallBinder {
     }
     Term noFields = new Term.Literal(SqlType.arrayOf(SqlType.TEXT), List.of());
     return Terms.concat(arguments(call, given, List.of(SqlType.TEXT)), List.of(noFields));
+  }
+
+  private Term answer(Call call, ModelFunction function, List<Term> arguments) {
+    Model model = model(call, function.modelKind());
+    return call.named().containsKey(AttachmentBinder.ARGUMENT)
+        ? answer(function, model.unpacked(), new AttachmentBinder(scope).attach(call, arguments))
+        : answer(function, model, arguments, AgreementBinder.bind(call, function, scope));
   }
 
   private Term answer(ModelFunction function, Model model, List<Term> arguments) {
@@ -223,6 +232,9 @@ final class ModelCallBinder {
 
   /** {@code ai_agg} asks about the array of a group's texts. */
   private Term aggregate(Call call) {
+    if (call.named().containsKey(AttachmentBinder.ARGUMENT)) {
+      throw SqlException.unsupported("ai_agg with attachments");
+    }
     if (call.arguments().size() != 2) {
       throw new SqlException(SqlState.UNDEFINED_FUNCTION, "ai_agg takes a text and an instruction");
     }

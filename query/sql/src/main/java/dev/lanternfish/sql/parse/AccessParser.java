@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Statements about users, roles, privileges and resource groups. */
+/** Statements about users, roles, privileges, locations and resource groups. */
 final class AccessParser {
   private static final Set<String> PRIVILEGE_WORDS =
       Keywords.words("all select insert update delete truncate usage create execute");
@@ -53,6 +53,16 @@ final class AccessParser {
     }
     if (tokens.accept("alter", "system", "reset")) {
       return Optional.of(new AccessStatement.AlterSystem(OptionParser.settingName(tokens), null));
+    }
+    if (tokens.accept("create", "location")) {
+      boolean ifNotExists = tokens.accept("if", "not", "exists");
+      return Optional.of(
+          new AccessStatement.CreateLocation(
+              tokens.name(), ifNotExists, OptionParser.optionalWith(tokens)));
+    }
+    if (tokens.accept("drop", "location")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return Optional.of(new AccessStatement.DropLocation(tokens.name(), ifExists));
     }
     if (tokens.accept("create", "resource", "group")) {
       boolean ifNotExists = tokens.accept("if", "not", "exists");
@@ -186,7 +196,7 @@ final class AccessParser {
               EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE);
           case Securable.Functions _, Securable.AllFunctionsInSchemas _ ->
               EnumSet.of(Privilege.EXECUTE);
-          case Securable.Models _ -> EnumSet.of(Privilege.USAGE);
+          case Securable.Models _, Securable.Locations _ -> EnumSet.of(Privilege.USAGE);
           case Securable.Schemas _ -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
         };
     for (Privilege privilege : named) {
@@ -224,6 +234,9 @@ final class AccessParser {
     }
     if (keyword && tokens.accept("model")) {
       return new Securable.Models(tokens.list(tokens::name));
+    }
+    if (keyword && tokens.accept("location")) {
+      return new Securable.Locations(tokens.list(tokens::name));
     }
     if (keyword && tokens.accept("schema")) {
       return new Securable.Schemas(tokens.list(tokens::ownSchema));

@@ -35,6 +35,8 @@ public sealed interface AccessStatement extends Statement {
 
     record Models(List<String> names) implements Securable {}
 
+    record Locations(List<String> names) implements Securable {}
+
     record Schemas(List<String> names) implements Securable {}
   }
 
@@ -76,6 +78,11 @@ public sealed interface AccessStatement extends Statement {
   record ReassignOwned(List<String> roles, String heir) implements AccessStatement {}
 
   record DropOwned(List<String> roles, boolean cascade) implements AccessStatement {}
+
+  record CreateLocation(String name, boolean ifNotExists, Map<String, String> options)
+      implements AccessStatement {}
+
+  record DropLocation(String name, boolean ifExists) implements AccessStatement {}
 
   record CreateResourceGroup(String name, boolean ifNotExists, Map<String, String> options)
       implements AccessStatement {}

@@ -127,6 +127,8 @@ public final class Authorizer {
   private Stream<RequiredPrivilege> accessNeeds(AccessStatement statement) {
     return switch (statement) {
       case AccessStatement.CreateRole _ -> administrator("create roles");
+      case AccessStatement.CreateLocation _, AccessStatement.DropLocation _ ->
+          administrator("define locations");
       case AccessStatement.DropRoles _ -> administrator("drop roles");
       case AccessStatement.AlterRole alter ->
           isSelf(alter.name())
@@ -171,6 +173,7 @@ public final class Authorizer {
       case Securable.AllFunctionsInSchemas all ->
           scope.names().functionsIn(all.schemas()).stream()
               .map(function -> new RequiredPrivilege.OnRelation(function, null));
+      case Securable.Locations _ -> administrator("grant and revoke the use of locations");
       case Securable.Models models ->
           models.names().stream().map(name -> new RequiredPrivilege.OnModel(name, null));
       case Securable.Schemas schemas ->

@@ -76,7 +76,8 @@ final class StatementRecords {
   private static boolean readsRows(RequiredPrivilege need) {
     return need instanceof RequiredPrivilege.InView inView
         ? readsRows(inView.need())
-        : need instanceof RequiredPrivilege.OnRelation on && on.readsRows();
+        : need instanceof RequiredPrivilege.OnLocation
+            || (need instanceof RequiredPrivilege.OnRelation on && on.readsRows());
   }
 
   static List<String> relations(Set<RequiredPrivilege> needs) {
@@ -86,6 +87,9 @@ final class StatementRecords {
   private static Stream<String> relations(RequiredPrivilege need) {
     if (need instanceof RequiredPrivilege.InView inView) {
       return relations(inView.need());
+    }
+    if (need instanceof RequiredPrivilege.OnLocation location) {
+      return Stream.of("location " + location.name());
     }
     return need instanceof RequiredPrivilege.OnRelation on
         ? Stream.of(on.relation().qualifiedName().toString())

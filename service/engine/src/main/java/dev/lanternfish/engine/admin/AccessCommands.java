@@ -9,6 +9,7 @@ import dev.lanternfish.catalog.ClusterSetting;
 import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
@@ -101,6 +102,14 @@ public final class AccessCommands {
       case AccessStatement.AlterResourceGroup alter ->
           new ResourceGroupCommands(scope).alter(alter);
       case AccessStatement.DropResourceGroup drop -> new ResourceGroupCommands(scope).drop(drop);
+      case AccessStatement.CreateLocation create -> {
+        new LocationCommands(scope).create(create);
+        yield "CREATE LOCATION";
+      }
+      case AccessStatement.DropLocation drop -> {
+        new LocationCommands(scope).drop(drop);
+        yield "DROP LOCATION";
+      }
       case AccessStatement.AlterSystem alter -> {
         scope.change(catalog -> ClusterSetting.named(alter.setting()).set(catalog, alter.value()));
         yield "ALTER SYSTEM";
@@ -189,6 +198,8 @@ public final class AccessCommands {
     requireUnused(catalog, name, Keyspace.SCHEMAS, SchemaEntry::access, SchemaEntry::name);
     requireUnused(catalog, name, Keyspace.RELATIONS, RelationEntry::access, RelationEntry::name);
     requireUnused(catalog, name, Keyspace.MODELS, ModelEntry::access, ModelEntry::name);
+    requireUnused(
+        catalog, name, LocationEntry.KEYSPACE, LocationEntry::access, LocationEntry::name);
     String nobody = name + " (dropped)";
     JobOwners.cancelAll(catalog, name);
     JobOwners.reassign(catalog, name, nobody);

@@ -3,6 +3,7 @@ package dev.lanternfish.engine.admin;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.SqlException;
@@ -98,6 +99,8 @@ final class Grants {
                 .names()
                 .functionsIn(all.schemas())
                 .forEach(function -> changeRelation(function, update));
+        case Securable.Locations locations ->
+            locations.names().forEach(name -> changeLocation(name, update));
         case Securable.Models models -> models.names().forEach(name -> changeModel(name, update));
         case Securable.Schemas schemas ->
             schemas.names().forEach(name -> changeSchema(name, update));
@@ -123,6 +126,13 @@ final class Grants {
         catalog ->
             catalog.update(
                 Keyspace.MODELS, name, old -> old.withAccess(update.apply(old.access()))));
+  }
+
+  private void changeLocation(String name, UnaryOperator<Access> update) {
+    scope.change(
+        catalog ->
+            catalog.update(
+                LocationEntry.KEYSPACE, name, old -> old.withAccess(update.apply(old.access()))));
   }
 
   private void changeSchema(String name, UnaryOperator<Access> update) {

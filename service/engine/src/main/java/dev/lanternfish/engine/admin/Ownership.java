@@ -5,6 +5,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SchemaEntry;
@@ -86,6 +87,12 @@ final class Ownership {
           each.access(),
           change,
           access -> catalog.put(Keyspace.MODELS, each.name(), each.withAccess(access)));
+    }
+    for (LocationEntry each : catalog.list(LocationEntry.KEYSPACE)) {
+      ifChanged(
+          each.access(),
+          change,
+          access -> catalog.put(LocationEntry.KEYSPACE, each.name(), each.withAccess(access)));
     }
     DroppedRelation.changeAll(catalog, change);
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Route;
@@ -106,6 +107,8 @@ public final class Rounds {
     } else if (plan.callSites().stream()
         .anyMatch(site -> site.function() == ModelFunction.AGGREGATE)) {
       return Optional.of("ai_agg asks about its own answers");
+    } else if (plan.callSites().stream().anyMatch(CallSite::attachments)) {
+      return Optional.of("batches take no attachments");
     } else if (nodes(plan)
         .anyMatch(
             node ->

@@ -4,6 +4,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.PastPrivileges;
 import dev.lanternfish.catalog.Principal;
@@ -415,6 +416,13 @@ public final class StatementCatalog implements BinderCatalog {
                 new SqlException(
                     SqlState.UNDEFINED_OBJECT,
                     problem.formatted(kind.name().toLowerCase(Locale.ROOT))));
+  }
+
+  @Override
+  public String locationUrl(String name) {
+    String url = scope.caller().definitions().require(LocationEntry.KEYSPACE, name).url();
+    require(new RequiredPrivilege.OnLocation(name, url));
+    return url;
   }
 
   @Override

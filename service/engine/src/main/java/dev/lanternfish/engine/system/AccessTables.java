@@ -9,7 +9,9 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ClusterSetting;
 import dev.lanternfish.catalog.ColumnRule;
 import dev.lanternfish.catalog.DefaultPrivileges;
+import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.ColumnRules;
 import dev.lanternfish.engine.query.StatementScope;
@@ -26,7 +28,13 @@ final class AccessTables {
   private AccessTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(sessions(), defaultPrivileges(), clusterSettings(), columnModels(), catalogs());
+    return List.of(
+        sessions(),
+        defaultPrivileges(),
+        clusterSettings(),
+        columnModels(),
+        catalogs(),
+        locations());
   }
 
   private static BuiltInTable<CatalogEntry> catalogs() {
@@ -52,6 +60,23 @@ final class AccessTables {
       table = table.text(option, catalog -> catalog.options().get(option));
     }
     return table;
+  }
+
+  /** Those that the user may use. */
+  private static BuiltInTable<LocationEntry> locations() {
+    return BuiltInTable.inSystem(
+            "locations",
+            scope ->
+                scope.catalog().list(LocationEntry.KEYSPACE).stream()
+                    .filter(
+                        each ->
+                            new RequiredPrivilege.OnLocation(each.name(), each.url())
+                                .isMet(scope.catalog(), scope.principal()))
+                    .toList())
+        .text("name", LocationEntry::name)
+        .text("url", LocationEntry::url)
+        .text("owner", location -> location.access().owner())
+        .text("granted_to", location -> String.join(", ", location.access().grants().keySet()));
   }
 
   private static BuiltInTable<SessionInfo> sessions() {

@@ -14,6 +14,7 @@ import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.query.SystemCatalog;
 import dev.lanternfish.expr.function.Declaration;
 import dev.lanternfish.expr.function.FunctionKind;
+import dev.lanternfish.expr.library.FileFunctions;
 import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.library.Quoting;
 import dev.lanternfish.expr.type.TypeNames;
@@ -120,7 +121,8 @@ final class PgFunctions {
                             Declaration.ANY,
                             false))));
     Streams.concat(
-            Functions.declarations().stream(),
+            Functions.declarations().stream()
+                .filter(function -> !FileFunctions.isInternal(function.name())),
             CatalogFunctions.declarations(),
             modelFunctions(),
             estimates())
@@ -148,6 +150,7 @@ final class PgFunctions {
                             function.sqlName(), function.parameterTypes(), function.resultType())),
         Stream.of(
             scalar("ai_similarity", twoTexts, SqlType.DOUBLE),
+            scalar(FileFunctions.READ, twoTexts, SqlType.BYTEA),
             aboutACall("ai_error"),
             aboutACall("ai_source")));
   }

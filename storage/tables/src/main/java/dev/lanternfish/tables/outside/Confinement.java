@@ -21,23 +21,30 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
   /** Fails with 42501 if the file is the cluster's. Returns it with any links followed. */
   Location check(Location file) {
     if (file.isRemote()) {
-      // Some S3 services resolve dots and doubled slashes as a file system does.
-      if (Location.isRemote(store)
-          && normalized(file.uri()).startsWith(normalized(store.uri("")))) {
+      if (isOwnObject(file.uri())) {
         throw refusal(file);
       }
       return file;
     }
     Path path = realPath(file.uri());
-    if ((!Location.isRemote(store) && path.startsWith(realPath(store.uri(""))))
-        || Stream.iterate(path.getParent(), Objects::nonNull, Path::getParent)
-            .anyMatch(node.isNodeDirectory())) {
+    if (isOwn(path)) {
       throw refusal(file);
     }
     if (!Files.isRegularFile(path)) {
       throw StoreException.missing(file.uri());
     }
     return Locations.local(path);
+  }
+
+  /** Some S3 services resolve dots and doubled slashes as a file system does. */
+  boolean isOwnObject(String s3Uri) {
+    return Location.isRemote(store) && normalized(s3Uri).startsWith(normalized(store.uri("")));
+  }
+
+  boolean isOwn(Path realPath) {
+    return (!Location.isRemote(store) && realPath.startsWith(realPath(store.uri(""))))
+        || Stream.iterate(realPath.getParent(), Objects::nonNull, Path::getParent)
+            .anyMatch(node.isNodeDirectory());
   }
 
   private static Path normalized(String s3Uri) {

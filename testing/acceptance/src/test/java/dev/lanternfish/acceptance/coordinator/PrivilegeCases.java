@@ -81,6 +81,7 @@ final class PrivilegeCases {
       ALTER VIEW s.calling OWNER TO owns;
       CREATE ROLE other;
       CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = 'URL');
+      CREATE LOCATION uploads WITH (url = 's3://bucket/uploads');
       CREATE GATEWAY spare WITH (url = 'URL', requests_per_second = 1);
       CREATE GATEWAY second WITH (url = 'URL', requests_per_second = 1);
       CREATE MODEL pooled WITH (gateway = 'main');
@@ -168,6 +169,9 @@ final class PrivilegeCases {
           of("CREATE CATALOG c WITH (type = 'iceberg_rest', uri = 'URL')", ADMINISTERS),
           of("ALTER CATALOG lake SET (warehouse = 'w')", ADMINISTERS),
           of("DROP CATALOG lake", ADMINISTERS),
+          of("CREATE LOCATION l WITH (url = 's3://bucket/a')", ADMINISTERS),
+          of("DROP LOCATION uploads", ADMINISTERS),
+          of("GRANT USAGE ON LOCATION uploads TO PUBLIC", ADMINISTERS),
           of("CREATE MODEL m WITH (gateway = 'main')", ADMINISTERS),
           of("ALTER MODEL small SET (input_price = 0)", ADMINISTERS),
           of("ALTER MODEL small SET DEFAULT", ADMINISTERS),

@@ -42,7 +42,7 @@ class LayersTest {
 
   @Test
   void theCallPathHasLayers() {
-    checkTopDown(CALLS, "route flight batch request send spending outcomes answers wire");
+    checkTopDown(CALLS, "route flight batch request send spending outcomes answers input wire");
   }
 
   @Test

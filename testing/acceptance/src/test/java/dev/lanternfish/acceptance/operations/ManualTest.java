@@ -8,6 +8,8 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.core.attachment.MediaType;
+import dev.lanternfish.fakemodel.Media;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +63,9 @@ class ManualTest {
       String files =
           OvernightJob.writeFiles(
               Tickets.of(600, 1, 3, Tickets.Placement.NATURAL), data.resolve("tickets"));
+      Path uploads = Files.createDirectories(data.resolve("uploads"));
+      Files.write(uploads.resolve("parcel.png"), Media.sample(MediaType.PNG, "parcel"));
+      Files.write(uploads.resolve("call.mp3"), Media.sample(MediaType.MP3, "call"));
       if (!script.contains("CREATE TABLE tickets ")) {
         OvernightJob.load(sql, files);
       }
@@ -69,7 +74,7 @@ class ManualTest {
       }
       String local =
           script
-              .replaceAll("url = '[^']*'", "url = '" + cluster.gateway().url() + "'")
+              .replaceAll("url = '(?!/data/)[^']*'", "url = '" + cluster.gateway().url() + "'")
               .replace("'/data/", "'" + data + "/");
       Path file = Files.writeString(cluster.dir().resolve("examples.sql"), local);
 

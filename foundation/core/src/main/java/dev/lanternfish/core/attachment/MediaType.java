@@ -1,0 +1,60 @@
+package dev.lanternfish.core.attachment;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+
+/** The types of attachment that models take. */
+public enum MediaType {
+  PNG("image/png"),
+  JPEG("image/jpeg"),
+  GIF("image/gif"),
+  WEBP("image/webp"),
+  PDF("application/pdf"),
+  WAV("audio/wav"),
+  MP3("audio/mpeg");
+
+  private static final int SIGNATURE_BYTES = 12;
+
+  private final String mimeType;
+
+  MediaType(String mimeType) {
+    this.mimeType = mimeType;
+  }
+
+  /** By the first bytes of the content. */
+  public static Optional<MediaType> of(byte[] content) {
+    String start = new String(content, 0, Math.min(content.length, SIGNATURE_BYTES), ISO_8859_1);
+    return Arrays.stream(values()).filter(type -> type.beginsAs(start)).findFirst();
+  }
+
+  private boolean beginsAs(String start) {
+    return switch (this) {
+      case PNG -> start.startsWith("\211PNG\r\n\032\n");
+      case JPEG -> start.startsWith("\377\330\377");
+      case GIF -> start.startsWith("GIF87a") || start.startsWith("GIF89a");
+      case WEBP -> start.startsWith("RIFF") && start.startsWith("WEBP", 8);
+      case PDF -> start.contains("%PDF-");
+      case WAV -> start.startsWith("RIFF") && start.startsWith("WAVE", 8);
+      case MP3 -> start.startsWith("ID3") || isLayerThreeFrame(start);
+    };
+  }
+
+  private static boolean isLayerThreeFrame(String start) {
+    return start.length() > 1 && start.charAt(0) == 0xFF && (start.charAt(1) & 0xE6) == 0xE2;
+  }
+
+  public String mimeType() {
+    return mimeType;
+  }
+
+  public String extension() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public boolean isAudio() {
+    return this == WAV || this == MP3;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.lanternfish.calls.input;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the bytes of files in a node's memory. One location's reads get half at most, so a hung
+ * one stops no other.
+ */
+final class ReadRoom {
+  private final int half;
+  private final Semaphore free;
+  private final Map<String, Semaphore> freeByLocation = new ConcurrentHashMap<>();
+
+  ReadRoom(long bytes) {
+    half = Math.clamp(bytes / 2, 1, Integer.MAX_VALUE / 2);
+    free = new Semaphore(2 * half, true);
+  }
+
+  /** Waits for room, and reads. Unless that fails, the room stays taken until {@link #release}. */
+  <T> T read(String location, int bytes, Supplier<T> read) {
+    Semaphore ofLocation = freeByLocation.computeIfAbsent(location, _ -> new Semaphore(half, true));
+    ofLocation.acquireUninterruptibly(weight(bytes));
+    free.acquireUninterruptibly(weight(bytes));
+    try {
+      return read.get();
+    } catch (RuntimeException | Error e) {
+      release(bytes);
+      throw e;
+    } finally {
+      ofLocation.release(weight(bytes));
+    }
+  }
+
+  void release(int bytes) {
+    free.release(weight(bytes));
+  }
+
+  boolean isWanted() {
+    return free.hasQueuedThreads();
+  }
+
+  /** A small node still reads the largest files, two at a time. */
+  private int weight(int bytes) {
+    return Math.min(bytes, half);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.lanternfish.tables.outside;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.attachment.Attachment;
+import dev.lanternfish.core.attachment.AttachmentSource;
+import dev.lanternfish.core.attachment.LocationFiles;
+import dev.lanternfish.core.attachment.UnusableFile;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.io.Locations;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Reads files in locations. No path or link leads out of its location, or to the cluster's own
+ * files.
+ */
+public final class ConfinedFiles implements LocationFiles {
+  // Past these, S3 or MinIO refuses the request as it would for a fault of the whole bucket.
+  private static final int MAX_PATH_BYTES = 1024;
+  private static final int MAX_NAME_BYTES = 255;
+
+  /** Java has no exceptions for these two errors. */
+  private static final Pattern NAMES_NO_FILE = Pattern.compile("Not a directory|Too many levels");
+
+  private final Locations locations;
+  private final Confinement confinement;
+
+  public ConfinedFiles(ObjectStore store, Locations locations, NodeEnvironment node) {
+    this.locations = locations;
+    confinement = new Confinement(store, node);
+  }
+
+  /** Fails unless a location may have this URL. It contacts no bucket. */
+  public void checkUrl(String url) {
+    if (isBucket(url)
+        ? confinement.isOwnObject(url + "/x")
+        : confinement.isOwn(folder(url, url).resolve("x"))) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a location may not lie in the store or in a node's directory");
+    }
+  }
+
+  private static boolean isBucket(String url) {
+    return url.matches("s3://[^/].*");
+  }
+
+  @Override
+  public Found find(AttachmentSource.File file) {
+    // Some S3 services resolve dots, and backslashes, as a file system does.
+    if (file.path().startsWith("/")
+        || Splitter.onPattern("[/\\\\]").splitToStream(file.path()).anyMatch(".."::equals)) {
+      throw outside(file);
+    }
+    if (Utf8.encodedLength(file.url() + file.path()) > MAX_PATH_BYTES
+        || Splitter.on('/')
+            .splitToStream(file.path())
+            .anyMatch(name -> Utf8.encodedLength(name) > MAX_NAME_BYTES)) {
+      throw new UnusableFile(SqlState.UNDEFINED_FILE, file, "has too long a name");
+    }
+    Location place = isBucket(file.url()) ? inBucket(file) : inFolder(file);
+    long size = place.store().stat(place.key()).orElseThrow(() -> missing(file)).size();
+    if (size > Attachment.MAX_BYTES) {
+      throw new UnusableFile(SqlState.PROGRAM_LIMIT_EXCEEDED, file, "is larger than 25 MB");
+    }
+    return new Found((int) size, () -> read(file, place, (int) size));
+  }
+
+  /** Services differ over an empty or dotted segment, and some refuse the request. */
+  private Location inBucket(AttachmentSource.File file) {
+    if (Splitter.on('/')
+            .trimResults()
+            .splitToStream(file.path())
+            .anyMatch(Set.of("", ".", "..")::contains)
+        || file.path().indexOf(0) >= 0) {
+      throw missing(file);
+    }
+    String uri = file.url().replaceFirst("/*$", "/") + file.path();
+    if (confinement.isOwnObject(uri)) {
+      throw outside(file);
+    }
+    return locations.resolve(uri);
+  }
+
+  private Location inFolder(AttachmentSource.File file) {
+    Path root = folder(file.location(), file.url());
+    Path real;
+    try {
+      real = root.resolve(file.path()).toRealPath();
+    } catch (InvalidPathException | NoSuchFileException _) {
+      throw missing(file);
+    } catch (IOException e) {
+      throw e instanceof FileSystemException refusal
+              && NAMES_NO_FILE.matcher(String.valueOf(refusal.getReason())).lookingAt()
+          ? missing(file)
+          : unreadable(file.location(), e);
+    }
+    if (!real.startsWith(root) || confinement.isOwn(real)) {
+      throw outside(file);
+    }
+    return Locations.local(real);
+  }
+
+  /** A folder that a node lacks fails the statement, or every row would seem to lack its file. */
+  private static Path folder(String location, String url) {
+    try {
+      return Locations.localPath(url).resolve(".").toRealPath();
+    } catch (IOException e) {
+      throw unreadable(location, e);
+    }
+  }
+
+  private static byte[] read(AttachmentSource.File file, Location place, int size) {
+    byte[] content = new byte[size];
+    try (ObjectStore.Reader reader = place.store().open(place.key())) {
+      if (size > 0) {
+        reader.readFully(0, content, 0, size);
+      }
+      return content;
+    } catch (StoreException e) {
+      throw switch (e.state()) {
+        case UNDEFINED_FILE -> missing(file);
+        case DATA_CORRUPTED ->
+            new UnusableFile(SqlState.SERIALIZATION_FAILURE, file, "changed while it was read");
+        default -> e;
+      };
+    }
+  }
+
+  private static UnusableFile missing(AttachmentSource.File file) {
+    return new UnusableFile(SqlState.UNDEFINED_FILE, file, "does not exist");
+  }
+
+  private static UnusableFile outside(AttachmentSource.File file) {
+    return new UnusableFile(
+        SqlState.INSUFFICIENT_PRIVILEGE, file, "has a path that leads out of it");
+  }
+
+  private static SqlException unreadable(String location, IOException cause) {
+    return new SqlException(
+        SqlState.IO_ERROR,
+        "could not read location \"%s\": every node must be able to read its folder"
+            .formatted(location),
+        cause);
+  }
+}

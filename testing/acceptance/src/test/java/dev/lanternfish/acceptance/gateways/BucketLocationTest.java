@@ -1,0 +1,64 @@
+package dev.lanternfish.acceptance.gateways;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.attachment.AttachmentSource;
+import dev.lanternfish.core.attachment.UnusableFile;
+import dev.lanternfish.store.Minio;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.outside.ConfinedFiles;
+import dev.lanternfish.tables.outside.NodeEnvironment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BucketLocationTest {
+  private static final String BUCKET = "s3://" + Minio.BUCKET;
+
+  @Test
+  void onlyObjectsUnderThePrefixAndOutsideTheStoreAreRead(@TempDir Path directory)
+      throws IOException {
+    try (Minio minio = new Minio(directory);
+        ObjectStore store = ObjectStores.open(BUCKET + "/store", minio.settings());
+        Locations locations = new Locations(store, minio.settings())) {
+      for (String key : List.of("uploads/é +%20?.png", "uploads-private/a", "store/head")) {
+        locations.bucket(Minio.BUCKET).put(key, key.getBytes(UTF_8));
+      }
+      var files = new ConfinedFiles(store, locations, NodeEnvironment.NONE);
+
+      assertThat(
+              files
+                  .find(new AttachmentSource.File("l", BUCKET + "/uploads/", "é +%20?.png"))
+                  .content()
+                  .get())
+          .asString(UTF_8)
+          .isEqualTo("uploads/é +%20?.png");
+      for (String path :
+          List.of(
+              "gone",
+              "-private/a",
+              "../uploads-private/a",
+              "%2e%2e/uploads-private/a",
+              "/a",
+              "a//b",
+              "a/",
+              "",
+              "x".repeat(300))) {
+        assertThatThrownBy(
+                () -> files.find(new AttachmentSource.File("l", BUCKET + "/uploads", path)))
+            .as(path)
+            .isInstanceOf(UnusableFile.class);
+      }
+      assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", BUCKET, "store/head")))
+          .hasMessageContaining("leads out");
+      assertThatThrownBy(() -> files.checkUrl(BUCKET + "/store"))
+          .hasMessageContaining("may not lie in the store");
+    }
+  }
+}
