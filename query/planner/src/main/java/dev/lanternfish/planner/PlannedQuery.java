@@ -105,7 +105,8 @@ public final class PlannedQuery {
       List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite) {
     return Stream.concat(
             text.lines(rowsByNode).stream(),
-            new CallReport(sites, Map.of()).measured(callsBySite, text.showsRows()).stream())
+            new CallReport(sites, Map.of(), List.of())
+                .measured(callsBySite, text.showsRows()).stream())
         .toList();
   }
 }

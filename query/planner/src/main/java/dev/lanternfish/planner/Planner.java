@@ -1,5 +1,6 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -17,8 +18,10 @@ import dev.lanternfish.planner.calls.Demand;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.SampledStatistics;
 import dev.lanternfish.planner.cost.StatisticsSource;
+import dev.lanternfish.planner.estimate.EstimateAdvice;
 import dev.lanternfish.planner.explain.CallEstimator;
 import dev.lanternfish.planner.explain.CallReport;
+import dev.lanternfish.planner.explain.InputSample;
 import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
 import dev.lanternfish.planner.explain.UnstoppedSites;
@@ -30,8 +33,11 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -178,11 +184,7 @@ public final class Planner {
             SharedQueries.nodes(rel).stream()
                 .noneMatch(node -> node instanceof Rel.Barrier barrier && barrier.secret())),
         sites,
-        storedShare ->
-            new CallReport(
-                CallEstimator.estimate(
-                    rel, new Estimator(new SampledStatistics(environment, context)), storedShare),
-                UnstoppedSites.notes(rel, estimator)),
+        storedShare -> report(logical, pipeline, storedShare),
         lookUp ->
             new ProxySites(estimator, part -> planPart(part, pipeline), lookUp)
                 .find(rel, stoppableSites(plan, readInPart)),
@@ -196,6 +198,22 @@ public final class Planner {
         .flatMap(node -> node instanceof ModelCall call ? call.asks().stream() : Stream.empty())
         .map(ask -> ask.site().id())
         .collect(Collectors.toSet());
+  }
+
+  /** What EXPLAIN says of the calls. It reads samples of the tables. */
+  private CallReport report(
+      List<Query> logical, Pipeline pipeline, Function<InputSample, OptionalDouble> storedShare) {
+    Rel rel = logical.getLast().rel();
+    var sampling = new Estimator(new SampledStatistics(environment, pipeline.context()));
+    List<SiteEstimate> sites = CallEstimator.estimate(rel, sampling, storedShare);
+    Map<ModelFunction, Double> calls =
+        sites.stream()
+            .collect(
+                Collectors.toMap(each -> each.site().function(), SiteEstimate::calls, Math::max));
+    return new CallReport(
+        sites,
+        UnstoppedSites.notes(rel, pipeline.estimator()),
+        EstimateAdvice.lines(logical.getFirst().rel(), sampling, calls));
   }
 
   private static Set<Integer> limitedSites(Rel rel, boolean readInPart) {

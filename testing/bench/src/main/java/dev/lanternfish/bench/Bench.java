@@ -7,6 +7,7 @@ import dev.lanternfish.bench.job.AttachmentsBench;
 import dev.lanternfish.bench.job.CallsBench;
 import dev.lanternfish.bench.job.CoordinatorBench;
 import dev.lanternfish.bench.job.EmbeddingsBench;
+import dev.lanternfish.bench.job.EstimatesBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.PipelineBench;
@@ -45,6 +46,7 @@ import picocli.CommandLine.Command;
       PipelineBench.class,
       CallsBench.class,
       RefreshBench.class,
+      EstimatesBench.class,
       EmbeddingsBench.class,
       AttachmentsBench.class,
       StorageBench.class,

@@ -13,8 +13,9 @@ import java.util.stream.Collectors;
  * The lines of EXPLAIN that say what the model calls cost.
  *
  * @param notes by the site's id
+ * @param hints lines on how to make fewer calls
  */
-public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
+public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes, List<String> hints) {
   public List<String> estimated() {
     if (sites.isEmpty()) {
       return List.of("Model calls: none");
@@ -41,6 +42,7 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
       }
       lines.add("  left: " + total(sites.stream().map(SiteEstimate::unstored).toList()));
     }
+    lines.addAll(hints);
     return lines;
   }
 

@@ -1,0 +1,70 @@
+package dev.lanternfish.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.planner.estimate.EstimateSite;
+import dev.lanternfish.planner.estimate.SampleRates;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EstimatePlansTest {
+  @Test
+  void theRateOfASampleReachesItsScan() {
+    PlannedQuery plan =
+        Quillfield.plan(
+            "SELECT status, estimate_share(ai_filter(body, 'angry?')) FROM tickets WHERE team IN (SELECT team_id FROM teams) GROUP BY 1",
+            false,
+            Long.MAX_VALUE);
+    var rates = new SampleRates(new TreeMap<>(Map.of(1L, 0.002, 2L, 0.001)), 0.001);
+
+    PlannedQuery sampled =
+        plan.resume(
+            Phase.NORMALIZE,
+            rel -> EstimateSite.next(rel).orElseThrow().lower(rates, rows -> 3 * rows));
+
+    assertThat(sampled.plan().fragments().stream().flatMap(fragment -> fragment.scan().stream()))
+        .filteredOn(scan -> scan.source().name().equals("tickets"))
+        .singleElement()
+        .satisfies(
+            scan ->
+                assertThat(String.valueOf(scan.filter()))
+                    .contains("sample_draw", "value=0.002", "sample_rate"));
+    assertThat(sampled.estimatedCalls()).isEqualTo(3 * 9_704);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          avg(ai_filter(body, 'angry?')::int), count(*) FROM tickets | estimate_share would ask about 9,704 rows
+          team, avg(ai_score(body, 'urgent?')) FROM tickets GROUP BY 1 | estimate_avg would ask about 3,689,000 rows
+          mood, count(*) FROM (SELECT ai_sentiment(body) AS mood FROM tickets) t GROUP BY 1 | estimate_count would ask about 9,704 rows
+          count(*) FROM tickets WHERE ai_filter(body, 'angry?') | estimate_count would
+          count(*) FILTER (WHERE ai_filter(body, 'angry?')) FROM tickets | estimate_count would
+          """)
+  void explainSuggestsAnEstimateThatSavesTenTimesTheCalls(String query, String hint) {
+    assertThat(Quillfield.explain("SELECT " + query)).contains("Hint: " + hint);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "customer, avg(ai_score(body, 'urgent?')) FROM tickets GROUP BY 1",
+        "avg(ai_score(topic, 'urgent?')) FROM teams",
+        "max(ai_score(body, 'urgent?')), avg(ai_score(body, 'urgent?')) FROM tickets",
+        "count(DISTINCT ai_sentiment(body)) FROM tickets",
+        "count(*) FROM tickets WHERE ai_filter(body, 'angry?') GROUP BY ROLLUP (team)",
+        "count(*) FROM (SELECT DISTINCT ai_sentiment(body) FROM tickets) t",
+        "DISTINCT ai_sentiment(body) FROM tickets",
+        "team, estimate_count(error => 0.001) FROM tickets WHERE ai_filter(body, 'angry?') GROUP BY 1"
+      })
+  void explainSuggestsNoEstimateThatWouldBeRefusedOrSaveLittle(String query) {
+    assertThat(Quillfield.explain("SELECT " + query)).doesNotContain("Hint: estimate");
+  }
+}
