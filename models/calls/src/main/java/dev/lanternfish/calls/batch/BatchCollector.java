@@ -72,7 +72,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
 
   /** Once it has all the result lines. Blocks. */
   BatchTask.Receipt deliver(ObjectStore store) {
-    BatchLine.read(store, task.file(), this::match);
+    BatchLines.read(store, task.file(), this::match);
     flush();
     sink.finish();
     return new BatchTask.Receipt(bill, answers);
@@ -85,7 +85,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
     if (prompt == null || !prompt.question().equals(line.question())) {
       prompt = provider.prompt(model, line.question());
     }
-    Prompt.Encoded again = prompt.encode(line.textBytes(), line.cap(), Tier.BATCH);
+    Prompt.Encoded again = prompt.encode(line.texts(), line.cap(), Tier.BATCH);
     Outcome outcome =
         again
             .decoder()
@@ -148,7 +148,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
       return new BitSet();
     }
     return new Overlap(
-            results.stream().map(each -> ((Result.Value) each).bytes()).toList(), line.textBytes())
+            results.stream().map(each -> ((Result.Value) each).bytes()).toList(), line.texts())
         .suspects();
   }
 

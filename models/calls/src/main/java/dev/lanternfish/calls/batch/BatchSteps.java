@@ -50,7 +50,7 @@ public record BatchSteps(
                   task.tag(),
                   file.operation(),
                   action ->
-                      BatchLine.read(
+                      BatchLines.read(
                           store,
                           file,
                           (line, _) -> action.accept(line.bodyFor(task.purchase().model()))),

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import com.google.common.base.Utf8;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.core.model.Deferral;
@@ -49,7 +48,7 @@ final class BatchWriter {
 
   void add(BatchLine line, TokenLoad load) {
     String operation = line.operation();
-    int bodyBytes = Utf8.encodedLength(line.body());
+    int bodyBytes = line.body().length();
     var alone =
         new BatchFile(
             "",
@@ -109,7 +108,7 @@ final class BatchWriter {
   }
 
   private void endBlock(Uploads to) {
-    BatchLine.write(block, to.lines);
+    BatchLines.write(block, to.lines);
     BatchKeys.write(block.stream().flatMap(line -> line.keys().stream()).toList(), to.keys);
     block.clear();
     blockBytes = 0;

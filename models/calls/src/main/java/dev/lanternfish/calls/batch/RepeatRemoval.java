@@ -65,7 +65,7 @@ public record RepeatRemoval(
     Map<Question, Prompt> prompts = new HashMap<>();
     var writer = new BatchWriter(store, survey, file.site(), model);
     try {
-      BatchLine.read(
+      BatchLines.read(
           store,
           file,
           (line, _) -> {

@@ -2,6 +2,7 @@ package dev.lanternfish.calls.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.request.RequestForm;
@@ -75,13 +76,13 @@ class BatchFilesTest {
 
     List<String> sent = new ArrayList<>();
     for (BatchFile file : files) {
-      BatchLine.read(
+      BatchLines.read(
           store,
           file,
           (line, _) -> {
             List<String> inBody =
                 Pattern.compile("ticket \\d+")
-                    .matcher(line.body())
+                    .matcher(line.body().toStringUtf8())
                     .results()
                     .map(MatchResult::group)
                     .toList();
@@ -94,13 +95,26 @@ class BatchFilesTest {
   }
 
   @Test
+  void damageToAnyByteOfAFileGivesAnErrorThatNamesIt() {
+    BatchFile file = list(0, 5, 1).files().getFirst();
+    byte[] whole = store.get(file.key()).orElseThrow();
+    for (int i = 0; i < whole.length; i++) {
+      byte[] damaged = whole.clone();
+      damaged[i] ^= 1;
+      store.put(file.key(), damaged);
+      assertThatThrownBy(() -> BatchLines.read(store, file, (_, _) -> {}))
+          .hasMessageContaining(file.key());
+    }
+  }
+
+  @Test
   void aLineNamesTheModelAsItsGatewayDoes() {
     List<byte[]> texts = List.of("a \"quill\"".getBytes(UTF_8));
     Model west = model.via(new Route(GATEWAY, "quill-west", model.prices(), false));
     BatchLine line = BatchLine.of(prompt, List.of(keyOf("")), texts);
     assertThat(line.bodyFor(west))
         .asString(UTF_8)
-        .isEqualTo(line.body().replace(":\"quill\"", ":\"quill-west\""))
+        .isEqualTo(line.body().toStringUtf8().replace(":\"quill\"", ":\"quill-west\""))
         .contains("quill-west");
   }
 

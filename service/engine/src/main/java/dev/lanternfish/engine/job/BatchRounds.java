@@ -153,6 +153,11 @@ final class BatchRounds {
             due,
             wait.isSafe(
                 plan.liveSeconds(round), Deadline.seconds(Duration.between(began, roundEnd))));
+    if (order.rescuable()
+        && !files.isEmpty()
+        && !wait.isSafe(plan.liveSeconds(round), BatchWait.secondsUntil(due))) {
+      remark("may have bought its calls live, since listing them left no time to wait for batches");
+    }
     commit(catalog -> order.place(catalog, files));
   }
 
