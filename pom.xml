@@ -44,6 +44,7 @@
     <!-- Where tests keep their stores and other files. -->
     <scratch>${java.io.tmpdir}</scratch>
     <errorprone>-Xplugin:ErrorProne -XepDisableAllWarnings -Xep:UnusedVariable:ERROR -Xep:UnusedMethod:ERROR -Xep:UnusedNestedClass:ERROR -Xep:MissingOverride:ERROR -Xep:DefaultCharset:ERROR -Xep:StringCaseLocaleUsage:ERROR -Xep:WildcardImport:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.lanternfish -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone>
+    <jetty.version>12.1.15</jetty.version>
   </properties>
 
   <dependencyManagement>

@@ -40,7 +40,7 @@ all statements, so a catalog's scanner reports it as the statement's failure.
 One guess was wrong: the first listing skipped a namespace whose tables could not be listed, and so missed the namespaces below it.
 
 **For what comes next.** A new type is a record of `CatalogConfig`, an `OutsideCatalog` and a kind of `ScanSource`; names, grants, snapshots and listings need no change.
-Every refused write ends in `RelationEntry.readOnly`. Granting more than `SELECT` is refused too, so that no grant comes alive unnoticed later.
+Every refused write ends in `RelationEntry.readOnly`. Granting more than `SELECT` is refused too, so that no grant comes alive unnoticed later. [Writing](commits-outside-the-store.md) has since been added.
 
 **Not tried:** any catalog but Iceberg's own test server, TLS, and keys that really expire.
 

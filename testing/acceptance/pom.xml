@@ -13,7 +13,6 @@
   <properties>
     <!-- Each test class runs a cluster, so seven classes run at a time on 32 cores. -->
     <forkCount>0.22C</forkCount>
-    <jetty.version>12.1.15</jetty.version>
   </properties>
 
   <dependencies>
@@ -63,19 +62,6 @@
       <groupId>org.eclipse.jetty.http2</groupId>
       <artifactId>jetty-http2-server</artifactId>
       <version>${jetty.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.eclipse.jetty.ee10</groupId>
-      <artifactId>jetty-ee10-servlet</artifactId>
-      <version>${jetty.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.iceberg</groupId>
-      <artifactId>iceberg-core</artifactId>
-      <version>1.12.0</version>
-      <classifier>tests</classifier>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -26,6 +26,18 @@
       <version>2.0.0.1</version>
       <scope>runtime</scope>
     </dependency>
+    <!-- These two make Iceberg's own REST server. -->
+    <dependency>
+      <groupId>org.eclipse.jetty.ee10</groupId>
+      <artifactId>jetty-ee10-servlet</artifactId>
+      <version>${jetty.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-core</artifactId>
+      <version>1.12.0</version>
+      <classifier>tests</classifier>
+    </dependency>
   </dependencies>
 
   <build>

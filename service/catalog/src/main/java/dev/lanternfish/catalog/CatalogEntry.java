@@ -40,6 +40,13 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
     return dot < 0 ? Optional.empty() : catalog.get(KEYSPACE, schema.substring(0, dot));
   }
 
+  /** Whether a schema lies in a catalog that takes INSERT and CREATE TABLE AS. */
+  public static boolean takesWrites(CatalogView catalog, String schema) {
+    return of(catalog, schema)
+        .filter(found -> found.config() instanceof CatalogConfig.IcebergRest)
+        .isPresent();
+  }
+
   public boolean holds(String schema) {
     return schema.startsWith(name + ".");
   }

@@ -2,6 +2,8 @@ package dev.lanternfish.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -58,6 +60,15 @@ public final class CatalogView {
                 CatalogEntry.of(this, requireNonNull(name.schema()))
                     .filter(_ -> !FunctionName.isSignature(name.name()))
                     .map(catalog -> catalog.table(name)));
+  }
+
+  /** A schema that exists, and is not in another system's catalog. */
+  @CanIgnoreReturnValue
+  public SchemaEntry ownSchema(String name) {
+    if (CatalogEntry.of(this, name).isPresent()) {
+      throw SqlException.unsupported("this statement on a catalog's schema");
+    }
+    return require(Keyspace.SCHEMAS, name);
   }
 
   /** The functions of a schema that are called by this name. */

@@ -2,6 +2,7 @@ package dev.lanternfish.catalog;
 
 import com.google.common.collect.Sets;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -35,6 +36,11 @@ public record ColumnRule(String columnId, int relation, String origin, Set<Strin
     return columnId.startsWith(BY_NAME);
   }
 
+  /** Of a rule that {@link #isByName}. */
+  public String columnName() {
+    return columnId.substring(columnId.indexOf('/', BY_NAME.length()) + 1);
+  }
+
   public static void removeIf(CatalogView catalog, Predicate<ColumnRule> unwanted) {
     catalog.removeAll(
         KEYSPACE,
@@ -58,6 +64,15 @@ public record ColumnRule(String columnId, int relation, String origin, Set<Strin
             relation,
             other.origin,
             new TreeSet<>(Sets.intersection(models, other.models)));
+  }
+
+  /** Adds this rule to any that its column has. */
+  public void tighten(CatalogView catalog) {
+    Optional<ColumnRule> old = catalog.get(KEYSPACE, columnId);
+    ColumnRule both = old.map(other -> other.and(this)).orElse(this);
+    if (!old.equals(Optional.of(both))) {
+      catalog.put(KEYSPACE, columnId, both);
+    }
   }
 
   public ColumnRule on(String otherColumnId, int otherRelation) {

@@ -14,6 +14,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.sql.UserCall;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
@@ -311,6 +312,13 @@ public record RelationEntry(
             catalog -> body instanceof Outside outside && outside.catalogId().equals(catalog.id()));
   }
 
+  /** A catalog's table can only be read and, in an Iceberg catalog, added to. */
+  public boolean supports(Privilege privilege, CatalogView view) {
+    return !isOutside()
+        || privilege == Privilege.SELECT
+        || (privilege == Privilege.INSERT && CatalogEntry.takesWrites(view, schema));
+  }
+
   public void refuseIfOutside() {
     if (isOutside()) {
       throw readOnly(qualifiedName());
@@ -361,6 +369,12 @@ public record RelationEntry(
 
   public RelationEntry withAccess(Access changed) {
     return new RelationEntry(oid, schema, name, changed, body, comments);
+  }
+
+  /** A catalog's table, with the columns that it was just seen to have. */
+  public RelationEntry withOutsideColumns(List<Column> seen) {
+    var outside = (Outside) body;
+    return withBody(new Outside(outside.catalogId(), outside.name(), seen));
   }
 
   public RelationEntry withBody(Body changed) {

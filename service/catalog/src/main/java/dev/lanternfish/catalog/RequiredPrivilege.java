@@ -167,6 +167,19 @@ public sealed interface RequiredPrivilege {
     }
   }
 
+  /** To create a table in a catalog's namespace, which has no entry until it has a grant. */
+  record CreateOutside(String schema) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      Access access =
+          catalog
+              .get(Keyspace.SCHEMAS, schema)
+              .orElseGet(() -> SchemaEntry.outside(schema))
+              .access();
+      user.require(Privilege.CREATE, access, "schema", schema);
+    }
+  }
+
   record OnModel(String name, @Nullable Privilege privilege) implements RequiredPrivilege {
     @Override
     public void check(CatalogView catalog, Principal user) {

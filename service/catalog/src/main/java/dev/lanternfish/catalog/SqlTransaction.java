@@ -36,14 +36,23 @@ public final class SqlTransaction implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SqlTransaction.class);
 
   /** A point to roll back to. */
-  public record Mark(Transaction.Savepoint savepoint, boolean changed, int followUps, int needs) {}
+  public record Mark(
+      Transaction.Savepoint savepoint,
+      boolean changed,
+      int followUps,
+      int needs,
+      boolean writesOutside) {}
 
   /** Runs the upload of held rows, and may stop waiting for it. */
   public interface Uploader {
     List<WrittenFile> run(Supplier<List<WrittenFile>> upload);
   }
 
-  private record UserNeed(String user, RequiredPrivilege need) {}
+  private record UserNeed(String user, RequiredPrivilege need) {
+    void check(CatalogView catalog) {
+      need.check(catalog, Principal.of(catalog, user));
+    }
+  }
 
   private final Transaction staged;
   private final List<LongConsumer> followUps = new ArrayList<>();
@@ -58,6 +67,7 @@ public final class SqlTransaction implements AutoCloseable {
   private final Map<TableName, Integer> namedColumns = new HashMap<>();
   private @Nullable SqlTransaction earlier;
   private @Nullable HeldRows held;
+  private @Nullable StagedOutsideWrite outside;
   private boolean changed;
   private boolean readBuiltInTables;
 
@@ -259,12 +269,51 @@ public final class SqlTransaction implements AutoCloseable {
   /** Unlike {@link #hasChanges}, it is false after statements that found nothing to do. */
   public boolean differsFromSnapshot() {
     return held != null
+        || outside != null
         || staged.hasDeferredRows()
         || !staged.catalog().equals(staged.catalog().committed());
   }
 
   public boolean hasChanges() {
-    return changed;
+    return changed || outside != null;
+  }
+
+  /** Stages what must be the transaction's only change, since two systems cannot commit as one. */
+  public void writeOutside(StagedOutsideWrite write) {
+    List<UserNeed> needs = List.copyOf(statementNeeds);
+    outside =
+        new StagedOutsideWrite(
+            write.target(),
+            write.write(),
+            catalog -> {
+              needs.forEach(each -> each.check(catalog));
+              write.beforeSending().apply(catalog);
+            });
+  }
+
+  /** Comes before any work for {@link #writeOutside}. */
+  public void requireAlone(String target) {
+    if (differsFromSnapshot()) {
+      throw StagedOutsideWrite.notAlone(target);
+    }
+  }
+
+  /** A read of the table would miss the staged rows. */
+  public void requireNotWritten(String table) {
+    if (outside != null && outside.target().equals(table)) {
+      throw StagedOutsideWrite.notAlone(table);
+    }
+  }
+
+  /** Hands the write to whoever commits it, which {@link #commit} does not. */
+  public Optional<StagedOutsideWrite> takeOutsideWrite() {
+    Optional<StagedOutsideWrite> taken = Optional.ofNullable(outside);
+    outside = null;
+    return taken;
+  }
+
+  private void discardOutsideWrite() {
+    takeOutsideWrite().ifPresent(taken -> taken.write().discard());
   }
 
   /** The action gets the version of the catalog that holds the commit. */
@@ -274,11 +323,15 @@ public final class SqlTransaction implements AutoCloseable {
 
   public Mark mark() {
     writeHeldRows();
-    return new Mark(staged.savepoint(), changed, followUps.size(), commitNeeds.size());
+    return new Mark(
+        staged.savepoint(), changed, followUps.size(), commitNeeds.size(), outside != null);
   }
 
   public void rollbackTo(Mark mark) {
     held = null;
+    if (!mark.writesOutside()) {
+      discardOutsideWrite();
+    }
     staged.rollbackTo(mark.savepoint());
     changed = mark.changed();
     while (commitNeeds.size() > mark.needs()) {
@@ -316,6 +369,7 @@ public final class SqlTransaction implements AutoCloseable {
 
   @Override
   public void close() {
+    discardOutsideWrite();
     staged.close();
     if (earlier != null) {
       earlier.close();
@@ -323,10 +377,13 @@ public final class SqlTransaction implements AutoCloseable {
   }
 
   private void beginChange() {
+    if (outside != null) {
+      throw StagedOutsideWrite.notAlone(outside.target());
+    }
     changed = true;
     for (UserNeed each : statementNeeds) {
       if (commitNeeds.add(each)) {
-        require(catalog -> each.need().check(catalog, Principal.of(catalog, each.user())));
+        require(each::check);
       }
     }
   }

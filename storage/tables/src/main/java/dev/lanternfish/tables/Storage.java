@@ -7,11 +7,13 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.WriteTarget;
-import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.WatchedStore;
+import dev.lanternfish.tables.commit.CommitAttempt;
+import dev.lanternfish.tables.commit.FileExport;
+import dev.lanternfish.tables.commit.OutsideWrite;
 import dev.lanternfish.tables.files.ParquetScanner;
 import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
@@ -44,11 +46,13 @@ import dev.lanternfish.tables.spi.SplitGroup;
 import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
@@ -154,9 +158,7 @@ public final class Storage implements Scanner, AutoCloseable {
   /** For each column of a table, an id that no other column has and that a rename keeps. */
   public List<String> columnIds(ScanSource table) {
     TableMetadata found = metadataOf((ScanSource.Table) table);
-    return found.schema().columns().stream()
-        .map(field -> found.uuid() + "/" + field.fieldId())
-        .toList();
+    return TableSchema.of(found).columnIds(found.uuid());
   }
 
   private TableMetadata metadataOf(ScanSource.Table table) {
@@ -170,12 +172,18 @@ public final class Storage implements Scanner, AutoCloseable {
   }
 
   public Partitioner partitioner(WriteTarget target) {
-    TableMetadata table = metadata.table(TableSink.Descriptor.of(target).metadataLocation());
+    TableSink.Descriptor descriptor = TableSink.Descriptor.of(target);
+    TableMetadata table =
+        descriptor.outside() instanceof ScanSource.Table outside
+            ? metadataOf(outside)
+            : metadata.table(descriptor.metadataLocation());
     return new Partitioner(table.spec(), TableSchema.of(table));
   }
 
   public PageSink sink(WriteTarget target) {
-    return new TableSink(locations, metadata, target);
+    return TableSink.Descriptor.of(target).outside() instanceof ScanSource.Table outside
+        ? catalogs.targets().of(outside).sink()
+        : TableSink.of(locations, metadata, target);
   }
 
   /** Finds the files and columns of read_parquet, read_csv, read_json or read_iceberg. */
@@ -241,10 +249,25 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** Starts a file on this node or on S3, for COPY TO. */
   public ObjectStore.Upload writeFile(String path) {
+    return locations.resolve(path).export();
+  }
+
+  /** The same for a job. */
+  public OutsideWrite export(String path, Consumer<OutputStream> content) {
+    return new FileExport(locations.resolve(path), content);
+  }
+
+  /** Removes a file's unfinished uploads, so that their writers cannot finish them. */
+  public void discardUploads(String path) {
     Location file = locations.resolve(path);
-    return file.store() instanceof DirectoryStore local
-        ? local.export(file.key())
-        : file.store().create(file.key());
+    file.store().discardUploads(file.key(), file.key()::equals);
+  }
+
+  public OutsideWrite.Outcome outcomeOf(CommitAttempt attempt) {
+    return switch (attempt) {
+      case CommitAttempt.Snapshot snapshot -> catalogs.targets().outcomeOf(snapshot);
+      case CommitAttempt.File file -> FileExport.outcomeOf(locations.resolve(file.path()), file);
+    };
   }
 
   @Override

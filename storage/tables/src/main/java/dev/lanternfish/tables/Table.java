@@ -88,7 +88,7 @@ public final class Table {
     byte[] descriptor =
         Json.write(
             new TableSink.Descriptor(
-                entry.metadataLocation(), names, metadata.spec().isPartitioned()));
+                entry.metadataLocation(), names, metadata.spec().isPartitioned(), null));
     return new WriteTarget(name().name(), schema().plainColumns(), new String(descriptor, UTF_8));
   }
 

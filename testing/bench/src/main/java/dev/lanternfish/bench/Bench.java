@@ -9,6 +9,7 @@ import dev.lanternfish.bench.job.CoordinatorBench;
 import dev.lanternfish.bench.job.EmbeddingsBench;
 import dev.lanternfish.bench.job.EstimatesBench;
 import dev.lanternfish.bench.job.JobBench;
+import dev.lanternfish.bench.job.LakeBench;
 import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.PipelineBench;
 import dev.lanternfish.bench.job.ProxyBench;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Command;
       WholeTableBench.class,
       TokensBench.class,
       NightBench.class,
+      LakeBench.class,
       PipelineBench.class,
       CallsBench.class,
       RefreshBench.class,

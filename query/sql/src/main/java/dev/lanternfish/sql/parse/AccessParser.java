@@ -239,7 +239,7 @@ final class AccessParser {
       return new Securable.Locations(tokens.list(tokens::name));
     }
     if (keyword && tokens.accept("schema")) {
-      return new Securable.Schemas(tokens.list(tokens::ownSchema));
+      return new Securable.Schemas(tokens.list(() -> String.join(".", tokens.dottedName())));
     }
     if (keyword && !tokens.accept("table")) {
       throw SqlException.unsupported(

@@ -231,19 +231,32 @@ public final class StatementParser {
         after + " takes no CREATE statement but CREATE TABLE AS and CREATE MATERIALIZED VIEW");
   }
 
+  private DataStatement jobBody() {
+    if (new CopyParser(tokens, this::query).statement().orElse(null) instanceof Statement copy) {
+      if (copy instanceof UtilityStatement.CopyTo export && export.path() != null) {
+        return export.query();
+      }
+      throw SqlException.unsupported("a job of COPY FROM or COPY TO STDOUT");
+    }
+    DataStatement statement = dataOrCreateTableAs("SUBMIT JOB");
+    if (statement.returnsRows()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "a job must write its result: use INSERT, CREATE TABLE AS, UPDATE, DELETE, MERGE, REFRESH or COPY TO, without RETURNING");
+    }
+    return statement;
+  }
+
   private Optional<Statement> job() {
     if (tokens.accept("submit", "job")) {
       String name = tokens.name();
       String schedule = tokens.accept("schedule") ? tokens.string() : null;
       String deadline = tokens.accept("deadline") ? tokens.string() : null;
       tokens.expect("as");
-      DataStatement statement = dataOrCreateTableAs("SUBMIT JOB");
-      if (statement.returnsRows()) {
-        throw new SqlException(
-            SqlState.SYNTAX_ERROR,
-            "a job must write its result: use INSERT, CREATE TABLE AS, UPDATE, DELETE, MERGE or REFRESH, without RETURNING");
-      }
-      return Optional.of(new JobStatement.SubmitJob(name, schedule, deadline, statement));
+      Token first = tokens.peek();
+      DataStatement statement = jobBody();
+      return Optional.of(
+          new JobStatement.SubmitJob(name, schedule, deadline, tokens.textFrom(first), statement));
     }
     if (tokens.accept("wait", "for", "job")) {
       return Optional.of(new JobStatement.WaitForJob(tokens.name()));

@@ -9,10 +9,15 @@ public sealed interface JobStatement extends Statement {
   /**
    * @param schedule a cron expression, or null to run once
    * @param deadline an interval
-   * @param statement a write, never a plain query
+   * @param sql the text after AS
+   * @param statement a write, or the query of a COPY TO
    */
   record SubmitJob(
-      String name, @Nullable String schedule, @Nullable String deadline, DataStatement statement)
+      String name,
+      @Nullable String schedule,
+      @Nullable String deadline,
+      String sql,
+      DataStatement statement)
       implements JobStatement {}
 
   record WaitForJob(String name) implements JobStatement {}

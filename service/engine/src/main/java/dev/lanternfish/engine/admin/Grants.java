@@ -1,10 +1,12 @@
 package dev.lanternfish.engine.admin;
 
 import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -13,6 +15,7 @@ import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Grant;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.AccessStatement.Revoke;
 import dev.lanternfish.sql.statement.AccessStatement.Securable;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -34,14 +37,39 @@ final class Grants {
       for (QualifiedName name : tables.names()) {
         RelationEntry table = scope.names().require(name);
         if (table.isOutside()) {
-          if (!grant.privileges().equals(Set.of(AccessStatement.Privilege.SELECT))) {
-            throw SqlException.unsupported("granting more than SELECT on a catalog's table");
-          }
+          grant.privileges().forEach(privilege -> requireUsable(table, privilege));
           new OutsideTables(scope).register(table);
         }
       }
     }
+    if (grant.on() instanceof Securable.Schemas schemas) {
+      schemas.names().forEach(name -> registerIfOutside(name, grant.privileges()));
+    }
     change(grant.on(), grant.grantees(), (on, role) -> on.grant(role, grant.privileges()));
+  }
+
+  /** A grant that has no use now must not come alive unnoticed in a later release. */
+  private void requireUsable(RelationEntry table, Privilege privilege) {
+    if (!table.supports(privilege, scope.catalog())) {
+      throw SqlException.unsupported("granting " + privilege + " on this catalog's tables");
+    }
+  }
+
+  private void registerIfOutside(String schema, Set<Privilege> privileges) {
+    if (CatalogEntry.of(scope.catalog(), schema).orElse(null) instanceof CatalogEntry outside) {
+      scope.require(new RequiredPrivilege.Administrator("grant privileges in a catalog"));
+      if (privileges.contains(Privilege.CREATE)
+          && !CatalogEntry.takesWrites(scope.catalog(), schema)) {
+        throw SqlException.unsupported("granting CREATE in a read-only catalog");
+      }
+      scope.change(
+          catalog -> {
+            catalog.require(CatalogEntry.KEYSPACE, outside.name());
+            if (!catalog.contains(Keyspace.SCHEMAS, schema)) {
+              catalog.put(Keyspace.SCHEMAS, schema, SchemaEntry.outside(schema));
+            }
+          });
+    }
   }
 
   void revoke(Revoke revoke) {
@@ -61,7 +89,7 @@ final class Grants {
                   : access.revoke(grantee, alter.privileges());
       scope.change(
           catalog -> {
-            alter.schemas().forEach(schema -> catalog.require(Keyspace.SCHEMAS, schema));
+            alter.schemas().forEach(catalog::ownSchema);
             for (String creator : creators) {
               catalog.require(Keyspace.ROLES, creator);
               schemas.forEach(schema -> DefaultPrivileges.change(catalog, creator, schema, update));
@@ -109,13 +137,9 @@ final class Grants {
   }
 
   private void changeRelation(RelationEntry relation, UnaryOperator<Access> update) {
-    // REVOKE must work while a catalog is down, so it cannot tell a mistyped name.
+
     if (relation.isOutside() && !scope.catalog().contains(Keyspace.RELATIONS, relation.key())) {
-      scope
-          .caller()
-          .notice(
-              Notice.warning(
-                  SqlState.WARNING, "nothing is granted on \"" + relation.qualifiedName() + "\""));
+      warnOfNoGrant(relation.qualifiedName().toString());
       return;
     }
     scope.changeRelation(relation, old -> old.withAccess(update.apply(old.access())));
@@ -135,7 +159,19 @@ final class Grants {
                 LocationEntry.KEYSPACE, name, old -> old.withAccess(update.apply(old.access()))));
   }
 
+  /** REVOKE must work while a catalog is down, so it cannot tell a mistyped name. */
+  private void warnOfNoGrant(String name) {
+    scope
+        .caller()
+        .notice(Notice.warning(SqlState.WARNING, "nothing is granted on \"" + name + "\""));
+  }
+
   private void changeSchema(String name, UnaryOperator<Access> update) {
+    if (CatalogEntry.of(scope.catalog(), name).isPresent()
+        && !scope.catalog().contains(Keyspace.SCHEMAS, name)) {
+      warnOfNoGrant(name);
+      return;
+    }
     scope.change(
         catalog ->
             catalog.update(

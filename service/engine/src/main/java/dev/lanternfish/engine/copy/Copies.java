@@ -30,20 +30,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** COPY, from and to the client or a file on the server. */
 public final class Copies {
   private static final String INPUT = "COPY input";
-
-  /** Writes a query's rows, and returns their count. */
-  private interface Encoding {
-    long write(List<Column> columns, Iterator<Page> pages, OutputStream out) throws IOException;
-  }
 
   private final StatementScope scope;
   private final Client client;
@@ -55,16 +48,11 @@ public final class Copies {
 
   /** Returns the command's tag. */
   public String from(UtilityStatement.CopyFrom copy) {
-    if (isParquet(copy.options(), copy.path())) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "COPY does not load Parquet; use INSERT INTO ... SELECT * FROM read_parquet(...)");
-    }
+    Optional<CopyFormat> text = CopyOptions.of(copy, scope).textFormat();
     scope.names().require(copy.table()).refuseIfMaterialized();
     Table table = scope.transaction().table(scope.names().require(copy.table()));
     List<TableColumn> targets = columns(table, copy.columns());
     List<Column> columns = targets.stream().map(TableColumn::column).toList();
-    Optional<CopyFormat> text = textFormat(copy.options());
     BoundStatement.Append load =
         new Queries(scope)
             .binder()
@@ -88,19 +76,13 @@ public final class Copies {
 
   /** Returns the command's tag. */
   public String to(UtilityStatement.CopyTo copy) {
-    boolean parquet = isParquet(copy.options(), copy.path());
-    Optional<CopyFormat> text = parquet ? Optional.empty() : textFormat(copy.options());
-    Encoding encoding =
-        parquet
-            ? DecimalExport::write
-            : text.isPresent() ? new CopyLines(text.get())::write : BinaryCopy::write;
-
+    var options = CopyOptions.of(copy, scope);
+    CopyOptions.Encoding encoding = options.encoding();
     Result.Rows rows = new Queries(scope).export(copy.query());
     try {
       if (copy.path() == null) {
         // Left open on a failure, so that the client does not take part of the rows for all.
-        OutputStream out =
-            client.copyOut(rows.columns().size(), text.isPresent() ? Format.TEXT : Format.BINARY);
+        OutputStream out = client.copyOut(rows.columns().size(), options.wireFormat());
         long count = encoding.write(rows.columns(), rows.stream().iterator(), out);
         out.close();
         return tag(count);
@@ -139,35 +121,12 @@ public final class Copies {
     return names.stream().map(name -> TableAlterations.column(table, name)).toList();
   }
 
-  /** With no format given, the file's name decides. */
-  private static boolean isParquet(Map<String, String> options, @Nullable String path) {
-    boolean named = path != null && path.toLowerCase(Locale.ROOT).endsWith(".parquet");
-    if (!options.getOrDefault("format", named ? "parquet" : "").equalsIgnoreCase("parquet")) {
-      return false;
-    }
-    if (!Set.of("format").containsAll(options.keySet())) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "COPY's parquet format takes no other option");
-    }
-    return true;
-  }
-
-  /** Empty for the binary format, which has no options. */
-  private Optional<CopyFormat> textFormat(Map<String, String> options) {
-    if (!"binary".equalsIgnoreCase(options.get("format"))) {
-      return Optional.of(CopyFormat.of(options, scope.caller().settings().timeZone()));
-    }
-    if (options.size() > 1) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "COPY's binary format takes no other option");
-    }
-    return Optional.empty();
-  }
-
   private String tag(long rows) {
     scope.tracked().countRows(rows);
     return "COPY " + rows;
   }
 
-  private static SqlException failure(IOException e) {
+  static SqlException failure(IOException e) {
     return new SqlException(SqlState.IO_ERROR, "COPY failed: " + e.getMessage(), e);
   }
 }

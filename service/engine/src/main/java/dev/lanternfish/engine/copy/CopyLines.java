@@ -1,8 +1,7 @@
 package dev.lanternfish.engine.copy;
 
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.tables.copy.CopyFormat;
-import dev.lanternfish.tables.copy.CopyWriter;
+import dev.lanternfish.tables.copy.LineFormat;
 import io.trino.spi.Page;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Writes the lines of COPY TO. Pages are formatted side by side, and written in their order. */
@@ -22,15 +22,15 @@ final class CopyLines {
   /** A statement's memory covers one page. All of a node's COPYs share these for the others. */
   private static final Semaphore SPARE_PAGES = new Semaphore(4 * (PAGES_AHEAD - 1));
 
-  private final CopyFormat format;
+  private final Function<List<Column>, LineFormat> format;
 
-  CopyLines(CopyFormat format) {
+  CopyLines(Function<List<Column>, LineFormat> format) {
     this.format = format;
   }
 
   /** Writes each line with one call, and returns the count of rows. */
   long write(List<Column> columns, Iterator<Page> pages, OutputStream out) throws IOException {
-    Optional<byte[]> header = format.writer(columns).header();
+    Optional<byte[]> header = format.apply(columns).header();
     if (header.isPresent()) {
       out.write(header.get());
     }
@@ -62,7 +62,7 @@ final class CopyLines {
   }
 
   private List<byte[]> lines(List<Column> columns, Page page) {
-    CopyWriter writer = format.writer(columns);
+    LineFormat writer = format.apply(columns);
     return IntStream.range(0, page.getPositionCount())
         .mapToObj(row -> writer.line(page, row))
         .toList();

@@ -107,6 +107,12 @@ final class CatalogCommands {
     scope.change(
         catalog -> {
           ColumnRule.removeIf(catalog, rule -> oids.contains(rule.relation()));
+          catalog.removeAll(
+              Keyspace.SCHEMAS,
+              catalog.list(Keyspace.SCHEMAS).stream()
+                  .map(SchemaEntry::name)
+                  .filter(catalog.require(CatalogEntry.KEYSPACE, drop.name())::holds)
+                  .toList());
           catalog.remove(CatalogEntry.KEYSPACE, drop.name());
         });
   }

@@ -149,7 +149,7 @@ public final class SchemaCommands {
   }
 
   public void dropSchema(String name, boolean cascade) {
-    scope.catalog().require(Keyspace.SCHEMAS, name);
+    scope.catalog().ownSchema(name);
     if (cascade) {
       new RelationCommands(scope).drop(scope.catalog().list(Keyspace.RELATIONS, name), true);
     }

@@ -261,11 +261,15 @@ public final class JobCommands {
     Services services = scope.services();
     // A scheduled run that could not start has no snapshot to go back to.
     boolean started = stored.hasSnapshot();
+    // It may have committed, and must be let find out even if it could not run again.
+    boolean inDoubt = new CatalogView(store.cached()).contains(OpenCommit.KEYSPACE, name);
     try (var trial = started ? JobSnapshots.begin(services, wanted) : services.begin()) {
       JobDefinition definition =
-          started
-              ? wanted.with(wanted.check(scope, name, job.user(), trial))
-              : start(name, wanted, job.user(), trial);
+          inDoubt
+              ? wanted
+              : started
+                  ? wanted.with(wanted.check(scope, name, job.user(), trial))
+                  : start(name, wanted, job.user(), trial);
       commit(
           name,
           catalog -> {

@@ -11,6 +11,7 @@ import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.copy.JobExport;
 import dev.lanternfish.engine.query.AdvancePurchase;
 import dev.lanternfish.engine.query.Names;
 import dev.lanternfish.engine.query.ResolvedNameLog;
@@ -24,6 +25,8 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.load.Load;
@@ -78,7 +81,7 @@ public record JobDefinition(
   /** What a session asks for, which has no snapshot yet. */
   static JobDefinition of(StatementScope session, JobStatement.SubmitJob submit) {
     return new JobDefinition(
-        submit.statement().sql(),
+        submit.sql(),
         session.parameters(),
         session.caller().settings(),
         session.caller().processId(),
@@ -90,8 +93,9 @@ public record JobDefinition(
         Deadline.parse(submit.deadline()));
   }
 
-  DataStatement statement() {
-    return (DataStatement) SqlParser.parse(sql).getFirst();
+  /** A write, or a COPY TO. */
+  Statement statement() {
+    return SqlParser.parse(sql).getFirst();
   }
 
   public boolean hasSnapshot() {
@@ -241,7 +245,11 @@ public record JobDefinition(
             definitions, user, viewer, this, trial, names, () -> true, null, AdvancePurchase.NONE);
     Future<?> timeout = tracked.cancelAfter(settings.duration(Setting.STATEMENT_TIMEOUT));
     try {
-      new Writes(new StatementScope(services, caller, tracked, parameters)).check(statement());
+      var scope = new StatementScope(services, caller, tracked, parameters);
+      switch (statement()) {
+        case UtilityStatement.CopyTo copy -> new JobExport(scope, copy).check();
+        case Statement write -> new Writes(scope).check((DataStatement) write);
+      }
       return names.all();
     } finally {
       timeout.cancel(false);

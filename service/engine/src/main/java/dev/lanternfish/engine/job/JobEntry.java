@@ -3,6 +3,7 @@ package dev.lanternfish.engine.job;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -121,6 +122,14 @@ public record JobEntry(
     return held(catalog).orElseThrow(JobEntry::superseded);
   }
 
+  /** An edit that fails once the run which started from this entry has lost the job. */
+  Edit whileHeld(Edit edit) {
+    return catalog -> {
+      requireHeld(catalog);
+      edit.apply(catalog);
+    };
+  }
+
   static SqlException superseded() {
     return new SqlException(SqlState.QUERY_CANCELED, "the job was cancelled or taken over");
   }
@@ -204,7 +213,7 @@ public record JobEntry(
 
   /** Fails or cancels the job, and lets other writers at its target. */
   void stop(CatalogView catalog, SqlException error) {
-    catalog.put(KEYSPACE, name, stoppedBy(error));
+    catalog.put(KEYSPACE, name, stoppedBy(OpenCommit.qualify(catalog, name, error)));
     releaseClaim(catalog);
   }
 

@@ -162,6 +162,7 @@ final class JobFiles {
     if (catalog.contains(JobBudget.Ceilings.KEYSPACE, job)) {
       catalog.remove(JobBudget.Ceilings.KEYSPACE, job);
     }
+    OpenCommit.forget(catalog, job);
     JobSnapshots.unpin(catalog, job);
     catalog.apply(latest -> WriteClaim.release(job, latest));
   }

@@ -1,11 +1,13 @@
 package dev.lanternfish.engine.job;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.StagedOutsideWrite;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -17,6 +19,7 @@ import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import dev.lanternfish.engine.audit.PendingRecord;
+import dev.lanternfish.engine.copy.JobExport;
 import dev.lanternfish.engine.query.AdvancePurchase;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.Services;
@@ -25,10 +28,16 @@ import dev.lanternfish.engine.write.Recheck;
 import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.tables.ConflictException;
+import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.commit.OutsideCommit;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -56,6 +65,7 @@ final class JobRun {
   private final JobDefinition definition;
   private final JobFiles files;
   private final TargetRaces races;
+  private final OutsideJobCommit outside;
   private final TrackedStatement tracked;
   private final PendingRecord record;
   private final JobClock clock;
@@ -79,6 +89,9 @@ final class JobRun {
         new TrackedStatement(
             job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
     tracked.recordBatches(this::batchedInThisRun);
+    outside =
+        new OutsideJobCommit(
+            services.catalog(), job, tracked::checkNotCancelled, this::awaitCommit);
     record =
         services
             .tracker()
@@ -187,15 +200,14 @@ final class JobRun {
 
   /** A run whose commit's reply was lost may learn of its success only by losing the job. */
   private void end(SqlException error) {
+    var catalog = new CatalogView(services.catalog().cached());
     Optional<JobEntry> receipt =
-        new CatalogView(services.catalog().cached())
-            .get(JobEntry.KEYSPACE, job.name())
-            .filter(now -> now.wasCommittedBy(job));
+        catalog.get(JobEntry.KEYSPACE, job.name()).filter(now -> now.wasCommittedBy(job));
     if (receipt.isPresent()) {
       tracked.countRows(receipt.get().progress().rowsDone() - tracked.rows());
       services.tracker().end(tracked, null);
     } else {
-      services.tracker().end(tracked, error);
+      services.tracker().end(tracked, OpenCommit.qualify(catalog, job.name(), error));
       record(error);
     }
   }
@@ -211,14 +223,18 @@ final class JobRun {
           files.forgetFailures();
           forgetFailures = false;
         }
-        writeAndCommit(fresh);
+        if (!wasCommittedOutside()) {
+          writeAndCommit(fresh);
+        }
         return;
       } catch (RuntimeException e) {
         SqlException error = SqlException.from(e);
         tracked.detach();
         tracked.countRows(-tracked.rows());
         tracked.checkNotCancelled();
-        if (error instanceof ConflictException conflict && conflict.race().isPresent()) {
+        if (error instanceof OutsideCommit.Failure) {
+          throw e;
+        } else if (error instanceof ConflictException conflict && conflict.race().isPresent()) {
           LOG.info(
               "Job {} goes on with its target as it now is: {}", job.name(), error.getMessage());
           tracked.waitFor("other writers: " + error.getMessage());
@@ -242,6 +258,34 @@ final class JobRun {
       }
       tracked.pause(RETRY_PAUSE);
     }
+  }
+
+  /** Stores the receipt of a commit that another system already has. */
+  private boolean wasCommittedOutside() {
+    Storage storage = services.storage();
+    if (job.epoch() > 1 && definition.statement() instanceof UtilityStatement.CopyTo copy) {
+      // An earlier run may only be frozen.
+      storage.discardUploads(requireNonNull(copy.path()));
+    }
+    OptionalLong rows = outside.settle(storage::outcomeOf);
+    if (rows.isPresent()) {
+      tracked.countRows(rows.getAsLong());
+      services.catalog().commit(receipt()::changeOf);
+    }
+    return rows.isPresent();
+  }
+
+  private void awaitCommit(Duration time, SqlException reason) {
+    tracked.waitFor("its commit: " + reason.getMessage());
+    tracked.pause(time);
+  }
+
+  private Edit receipt() {
+    Edit keepRecord = services.tracker().recording(tracked);
+    return catalog -> {
+      markCommitted(catalog);
+      keepRecord.apply(catalog);
+    };
   }
 
   private void writeAndCommit(BooleanSupplier fresh) {
@@ -269,14 +313,21 @@ final class JobRun {
           JobSnapshots.concurrent(services, current)
               .map(by -> new Recheck(scope.apply(caller), scope.apply(caller.at(by.time())), by))
               .orElse(null);
-      new Writes(scope.apply(caller)).run(current.statement(), recheck);
+      switch (current.statement()) {
+        case UtilityStatement.CopyTo copy -> new JobExport(scope.apply(caller), copy).stage();
+        case Statement write -> new Writes(scope.apply(caller)).run((DataStatement) write, recheck);
+      }
+      if (work.takeOutsideWrite().orElse(null) instanceof StagedOutsideWrite staged) {
+        outside.commit(staged, tracked::rows);
+        services.catalog().commit(receipt()::changeOf);
+        return;
+      }
       // A job that wrote no row still commits its receipt.
       work.change(_ -> {});
-      Edit keepRecord = services.tracker().recording(tracked);
+      Edit receipt = receipt();
       work.commit(
           catalog -> {
-            markCommitted(catalog);
-            keepRecord.apply(catalog);
+            receipt.apply(catalog);
             if (recheck != null && recheck.leftOut() > 0) {
               catalog.put(
                   JobDefinition.KEYSPACE, job.name(), current.leavingOut(recheck.leftOut()));

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
@@ -132,12 +131,6 @@ final class TargetRaces {
   }
 
   private void commit(Edit edit) {
-    services
-        .catalog()
-        .commit(
-            newest -> {
-              job.requireHeld(new CatalogView(newest));
-              return edit.changeOf(newest);
-            });
+    services.catalog().commit(job.whileHeld(edit)::changeOf);
   }
 }

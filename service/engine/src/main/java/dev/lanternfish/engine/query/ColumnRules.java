@@ -69,26 +69,21 @@ public final class ColumnRules {
       return;
     }
     RelationEntry target = scope.names().require(table);
-    List<String> ids = columnIds(scope, target);
-    Streams.forEachPair(
-        ids.stream(),
-        written.stream(),
-        (id, value) ->
-            rules(value).stream()
-                .filter(rule -> !rule.columnId().equals(id))
-                .reduce(ColumnRule::and)
-                .ifPresent(rule -> tighten(rule.on(id, target.oid()))));
+    inherited(target, columnIds(scope, target)).forEach(rule -> scope.change(rule::tighten));
   }
 
-  private void tighten(ColumnRule rule) {
-    scope.change(
-        latest -> {
-          Optional<ColumnRule> old = latest.get(ColumnRule.KEYSPACE, rule.columnId());
-          ColumnRule both = old.map(other -> other.and(rule)).orElse(rule);
-          if (!old.equals(Optional.of(both))) {
-            latest.put(ColumnRule.KEYSPACE, rule.columnId(), both);
-          }
-        });
+  /** The rules that a table's columns, which have these ids, take over from the written values. */
+  public List<ColumnRule> inherited(RelationEntry target, List<String> ids) {
+    return Streams.zip(
+            ids.stream(),
+            written.stream(),
+            (id, value) ->
+                rules(value).stream()
+                    .filter(rule -> !rule.columnId().equals(id))
+                    .reduce(ColumnRule::and)
+                    .map(rule -> rule.on(id, target.oid())))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private List<ColumnRule> rules(Term value) {

@@ -74,7 +74,19 @@ public final class FileSources {
         .get(Keyspace.RELATIONS, RelationEntry.key(target.name()))
         .filter(entry -> entry.body() instanceof RelationEntry.Stored)
         .map(entry -> scope.transaction().loadRecord(entry.tableName()))
-        .orElseThrow(() -> SqlException.unsupported("only_new for a table outside the store"));
+        .orElseThrow(FileSources::noRecordOutside);
+  }
+
+  /** For a write to another system, with whose rows no record of files could commit. */
+  public void refuseOnlyNew() {
+    if (scope.caller().pinnedFiles().values().stream()
+        .anyMatch(source -> Load.of(source).isPresent())) {
+      throw noRecordOutside();
+    }
+  }
+
+  private static SqlException noRecordOutside() {
+    return SqlException.unsupported("only_new for a table outside the store");
   }
 
   /** The calls with {@code only_new} that found files, which the write must record. */

@@ -76,6 +76,7 @@ public final class Names {
                 SystemCatalog.isSchema(name)
                     || isTemporary.test(name)
                     || (catalog.contains(Keyspace.SCHEMAS, name)
+                        && CatalogEntry.of(catalog, name).isEmpty()
                         && new RequiredPrivilege.OnSchema(name, Privilege.USAGE)
                             .isMet(definitions, principal)))
         .distinct()
@@ -182,10 +183,7 @@ public final class Names {
     CatalogView catalog = scope.catalog();
     return schemas.stream()
         .flatMap(
-            schema ->
-                catalog
-                    .list(Keyspace.RELATIONS, catalog.require(Keyspace.SCHEMAS, schema).name())
-                    .stream());
+            schema -> catalog.list(Keyspace.RELATIONS, catalog.ownSchema(schema).name()).stream());
   }
 
   /** The full name of a relation that is to be made, if the user may make it there. */

@@ -6,6 +6,8 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
@@ -31,7 +33,21 @@ public final class OutsideTables {
    */
   @CanIgnoreReturnValue
   public ScanSource require(RelationEntry table) {
+    scope.transaction().requireNotWritten(table.schema() + "." + table.name());
     return scope.caller().pinnedFiles().computeIfAbsent("outside/" + table.key(), _ -> load(table));
+  }
+
+  /** Asks the catalog, unless the statement or job has seen the table. */
+  public boolean exists(RelationEntry table) {
+    try {
+      require(table);
+      return true;
+    } catch (SqlException e) {
+      if (e.state() != SqlState.UNDEFINED_TABLE) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private ScanSource load(RelationEntry table) {
@@ -102,9 +118,7 @@ public final class OutsideTables {
 
   /** Gives a table that exists a stored entry, which keeps its grants and rules. */
   public void register(RelationEntry table) {
-    var outside = (RelationEntry.Outside) table.body();
-    var seen =
-        new RelationEntry.Outside(outside.catalogId(), outside.name(), require(table).columns());
-    scope.changeRelation(table, entry -> entry.withBody(seen));
+    List<Column> seen = require(table).columns();
+    scope.changeRelation(table, entry -> entry.withOutsideColumns(seen));
   }
 }

@@ -153,6 +153,16 @@ public final class Queries {
     return write(planToRun(query, target, Long.MAX_VALUE), inputs);
   }
 
+  /** The same for a table outside the store. */
+  public List<WrittenFile> write(Query query, WriteTarget target) {
+    return write(planToRun(query, target, Long.MAX_VALUE), Map.of());
+  }
+
+  /** As {@link #stream}, for {@link Purpose.Kind#BOOKKEEPING}. A job does not run it in pieces. */
+  public RowStream streamAside(Query query) {
+    return executions.start(planToRun(query, null, Long.MAX_VALUE), Map.of(), Purpose.BOOKKEEPING);
+  }
+
   List<WrittenFile> write(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
     return files(collect(plan, inputs));
   }

@@ -5,6 +5,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Transaction;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tables that a write needs on its way, among its target's files. Closing rolls them back, but
@@ -30,9 +32,12 @@ public final class ScratchTables implements AutoCloseable {
   private final SqlTransaction work;
   private final SqlTransaction.Mark before;
   private final Transaction staged;
-  private final Table target;
+  private final @Nullable Table target;
 
-  public ScratchTables(StatementScope scope, Table target) {
+  /**
+   * @param target null if it lies outside the store. Each table then gets a folder of its own.
+   */
+  public ScratchTables(StatementScope scope, @Nullable Table target) {
     work = scope.transaction();
     before = work.mark();
     staged = work.changeTables();
@@ -40,7 +45,19 @@ public final class ScratchTables implements AutoCloseable {
   }
 
   public Table create(String name, List<Column> columns) {
-    return staged.createScratch(target, new TableName(SCHEMA, name), TableColumn.of(columns));
+    var table = new TableName(SCHEMA, name);
+    return target == null
+        ? staged.create(table, TableColumn.of(columns), Map.of())
+        : staged.createScratch(target, table, TableColumn.of(columns));
+  }
+
+  /** A table with a column for each value. */
+  public Table createFor(String name, List<Term> values) {
+    return create(
+        name,
+        IntStream.range(0, values.size())
+            .mapToObj(i -> new Column("column" + i, values.get(i).type()))
+            .toList());
   }
 
   /** Returns the number of rows. */
@@ -57,12 +74,7 @@ public final class ScratchTables implements AutoCloseable {
    * @param version stands for all that decides the rows
    */
   Optional<ScanSource> store(StatementScope scope, String name, String version, Query query) {
-    Table table =
-        create(
-            name,
-            IntStream.range(0, query.outputs().size())
-                .mapToObj(i -> new Column("column" + i, query.outputs().get(i).type()))
-                .toList());
+    Table table = createFor(name, query.outputs());
     byte[] kept =
         scope
             .caller()

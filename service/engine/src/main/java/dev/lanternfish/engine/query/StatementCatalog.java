@@ -197,8 +197,17 @@ public final class StatementCatalog implements BinderCatalog {
           readOnly(name, pinnedFiles("iceberg", external.location(), external.options()));
       case RelationEntry.Outside _ -> {
         // First, so that nobody learns without a grant whether the table exists.
-        require(new RequiredPrivilege.OnRelation(entry, Privilege.SELECT));
-        yield readOnly(name, new OutsideTables(scope).require(entry));
+        if (!new RequiredPrivilege.OnRelation(entry, Privilege.INSERT)
+            .isMet(scope.caller().definitions(), scope.caller().principal())) {
+          require(new RequiredPrivilege.OnRelation(entry, Privilege.SELECT));
+        }
+        ScanSource source = new OutsideTables(scope).require(entry);
+        yield source instanceof ScanSource.Table iceberg
+            ? new Relation.Table(
+                name,
+                declared(scope.services().storage().catalogs().scanner().columns(iceberg)),
+                source)
+            : readOnly(name, source);
       }
       case RelationEntry.View definition ->
           new Relation.View(name, definition.columnNames(), definition.sql());
@@ -249,8 +258,8 @@ public final class StatementCatalog implements BinderCatalog {
   public void checkPrivilege(Relation relation, Privilege privilege) {
     if (scope.system().table(relation.name()).isEmpty()) {
       RelationEntry entry = entry(relation.name());
-      if (privilege != Privilege.SELECT) {
-        entry.refuseIfOutside();
+      if (!entry.supports(privilege, scope.catalog())) {
+        throw RelationEntry.readOnly(relation.name());
       }
       require(new RequiredPrivilege.OnRelation(handedOn(entry), privilege));
       if (privilege != Privilege.SELECT) {

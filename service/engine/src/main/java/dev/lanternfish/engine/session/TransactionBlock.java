@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.StagedOutsideWrite;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
@@ -353,10 +354,13 @@ final class TransactionBlock {
 
   private List<Notice> commit(SqlTransaction staged, Edit keepRecords) {
     try {
+      if (staged.takeOutsideWrite().orElse(null) instanceof StagedOutsideWrite outside) {
+        return new OutsideSessionCommit(services.catalog(), host, outside, this::checkMayCommit)
+            .commit(keepRecords);
+      }
       return staged.commit(
           catalog -> {
-            host.checkNotStopped();
-            host.checkSession(new CatalogView(services.catalog().cached()));
+            checkMayCommit();
             keepRecords.apply(catalog);
           });
     } catch (SqlException e) {
@@ -366,6 +370,11 @@ final class TransactionBlock {
       }
       throw e;
     }
+  }
+
+  private void checkMayCommit() {
+    host.checkNotStopped();
+    host.checkSession(new CatalogView(services.catalog().cached()));
   }
 
   private void end() {

@@ -158,16 +158,8 @@ final class AccessTables {
       if (requireNonNull(table.entry()).isOutside()) {
         // By the names that they were set on, so that the catalog need not be asked.
         catalog.list(ColumnRule.KEYSPACE).stream()
-            .filter(rule -> rule.relation() == table.oid())
-            .map(rule -> rule.on("", table.oid()))
-            .distinct()
-            .forEach(
-                rule ->
-                    all.add(
-                        new RuledColumn(
-                            table,
-                            rule.origin().substring(table.simpleName().length() + 1),
-                            rule)));
+            .filter(rule -> rule.relation() == table.oid() && rule.isByName())
+            .forEach(rule -> all.add(new RuledColumn(table, rule.columnName(), rule)));
         continue;
       }
       Streams.forEachPair(

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.Bootstrap;
-import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of pg_catalog that describe schemas, relations and columns. */
@@ -70,7 +70,10 @@ final class PgRelations {
     Principal user = scope.principal();
     List<SchemaEntry> schemas = new ArrayList<>(scope.catalog().list(Keyspace.SCHEMAS));
     schemas.removeIf(
-        schema -> Access.ON_SCHEMAS.stream().noneMatch(each -> user.may(each, schema.access())));
+        schema ->
+            !user.may(Privilege.CREATE, schema.access())
+                && (schema.inOutsideCatalog() || !user.may(Privilege.USAGE, schema.access())));
+    Set<String> listed = schemas.stream().map(SchemaEntry::name).collect(Collectors.toSet());
     SystemCatalog.SCHEMAS.forEach(
         name ->
             schemas.add(
@@ -82,13 +85,9 @@ final class PgRelations {
         .visible().stream()
             .map(RelationEntry::schema)
             .distinct()
-            .forEach(
-                name ->
-                    schemas.add(
-                        new SchemaEntry(
-                            name,
-                            Access.ownedBy(CatalogEntry.OWNER)
-                                .grant(Access.PUBLIC, Set.of(Privilege.USAGE)))));
+            .filter(name -> !listed.contains(name))
+            .map(SchemaEntry::outside)
+            .forEach(schemas::add);
     String temporary = scope.names().temporarySchema();
     if (!scope.catalog().list(Keyspace.RELATIONS, temporary).isEmpty()) {
       schemas.add(new SchemaEntry(temporary, Access.ownedBy(scope.caller().viewer().user())));

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.write;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.engine.query.ColumnRules;
@@ -9,6 +10,7 @@ import dev.lanternfish.engine.query.Compaction;
 import dev.lanternfish.engine.query.Executions;
 import dev.lanternfish.engine.query.FileSources;
 import dev.lanternfish.engine.query.LiteralRows;
+import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.Provenances;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Result;
@@ -48,10 +50,12 @@ public final class Writes {
 
   private final StatementScope scope;
   private final Queries queries;
+  private final CatalogWrites catalogs;
 
   public Writes(StatementScope scope) {
     this.scope = scope;
     this.queries = new Queries(scope);
+    this.catalogs = new CatalogWrites(scope);
   }
 
   /** How many rows a statement wrote, and those that it returns. */
@@ -76,6 +80,11 @@ public final class Writes {
       return new Result.Command("CREATE TABLE AS");
     }
     BoundStatement write = queries.bind(statement);
+    if (catalogs.tableOf(statement, write).orElse(null) instanceof RelationEntry outside) {
+      long rows = catalogs.write(outside, statement, write);
+      scope.tracked().countRows(rows);
+      return new Result.Command(tag(statement).formatted(rows));
+    }
     Written written =
         switch (recheck == null
             ? write
@@ -152,10 +161,18 @@ public final class Writes {
       return;
     }
     BoundStatement bound = queries.bind(statement);
-    if (statement instanceof DataStatement.CreateTableAs create && !skips(create)) {
-      create(create, (BoundStatement.Rows) bound);
+    if (!(statement instanceof DataStatement.CreateTableAs create && skips(create))) {
+      checkTarget(statement, bound);
     }
     new Executions(scope).lookUpDescribed(plan(bound));
+  }
+
+  private void checkTarget(DataStatement statement, BoundStatement bound) {
+    if (catalogs.tableOf(statement, bound).orElse(null) instanceof RelationEntry outside) {
+      catalogs.check(outside, statement, bound);
+    } else if (statement instanceof DataStatement.CreateTableAs create) {
+      create(create, (BoundStatement.Rows) bound);
+    }
   }
 
   /** The plan with its estimates, for which it reads samples of the tables. */
@@ -170,6 +187,12 @@ public final class Writes {
   private PlannedQuery plan(BoundStatement statement) {
     return switch (statement) {
       case BoundStatement.Rows bound -> plan(bound.query(), null);
+      case BoundStatement.Append bound
+          when bound.table().source() instanceof ScanSource.Table table
+              && table.outside() != null ->
+          plan(
+              bound.query(),
+              scope.services().storage().catalogs().targets().of(table).writeTarget());
       case BoundStatement.Append bound -> plan(bound.query(), table(bound.table()).writeTarget());
       case BoundStatement.Rewrite bound ->
           plan(bound.changes(), new WriteTarget(changesOf(bound), bound.columns(), ""));
@@ -276,6 +299,11 @@ public final class Writes {
   }
 
   private boolean skips(DataStatement.CreateTableAs create) {
+    if (catalogs.newTable(create).orElse(null) instanceof RelationEntry outside) {
+      return scope.skips(
+          create.ifNotExists() && new OutsideTables(scope).exists(outside),
+          () -> Keyspace.RELATIONS.duplicate(outside.name()));
+    }
     return new RelationCommands(scope).skipsExisting(create.ifNotExists(), name(create));
   }
 

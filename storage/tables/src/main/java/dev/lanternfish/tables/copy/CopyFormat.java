@@ -75,7 +75,8 @@ public final class CopyFormat {
                       "spaces"),
                   true);
           case "binary" -> throw SqlException.unsupported("COPY's binary format");
-          default -> throw TextOptions.invalid("format", "must be text, csv, binary or parquet");
+          default ->
+              throw TextOptions.invalid("format", "must be text, csv, json, binary or parquet");
         };
     format.check();
     return format;

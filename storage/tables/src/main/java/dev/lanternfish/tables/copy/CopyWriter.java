@@ -16,8 +16,8 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Formats the lines of COPY TO as PostgreSQL does, each with its line break. */
-public final class CopyWriter {
+/** The text and csv lines of COPY TO, as PostgreSQL writes them. */
+public final class CopyWriter implements LineFormat {
   private static final Slice END_OF_DATA = Slices.utf8Slice(CopyCsv.END_OF_DATA);
 
   private final CopyFormat format;
@@ -46,12 +46,14 @@ public final class CopyWriter {
         .forEach(c -> special[c] = true);
   }
 
+  @Override
   public Optional<byte[]> header() {
     return format.hasHeader()
         ? Optional.of(line(column -> Slices.utf8Slice(columns.get(column).name()), Set.of()))
         : Optional.empty();
   }
 
+  @Override
   public byte[] line(Page page, int position) {
     return line(
         column -> {

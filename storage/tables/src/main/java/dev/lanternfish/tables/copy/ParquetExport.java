@@ -19,8 +19,7 @@ import java.util.Set;
 public final class ParquetExport {
   private ParquetExport() {}
 
-  /** Leaves the stream open, and returns the count of rows. */
-  public static long write(List<Column> columns, Iterator<Page> pages, OutputStream out) {
+  static void requireDistinctNames(List<Column> columns) {
     Set<String> names = new HashSet<>();
     for (Column column : columns) {
       if (!names.add(column.name())) {
@@ -28,6 +27,11 @@ public final class ParquetExport {
             SqlState.DUPLICATE_COLUMN, "column \"" + column.name() + "\" specified more than once");
       }
     }
+  }
+
+  /** Leaves the stream open, and returns the count of rows. */
+  public static long write(List<Column> columns, Iterator<Page> pages, OutputStream out) {
+    requireDistinctNames(columns);
     long rows = 0;
     try (var file = new ParquetFileWriter(new Passing(out), TableSchema.ofColumns(columns))) {
       while (pages.hasNext()) {

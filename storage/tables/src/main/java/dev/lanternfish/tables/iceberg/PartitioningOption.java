@@ -31,7 +31,7 @@ public final class PartitioningOption {
 
   private PartitioningOption() {}
 
-  static PartitionSpec parse(String text, TableSchema schema) {
+  public static PartitionSpec parse(String text, TableSchema schema) {
     PartitionSpec.Builder spec = PartitionSpec.builderFor(schema.iceberg());
     Matcher field = FIELD.matcher(text);
     for (int end = 0; end < text.length(); end = field.end()) {

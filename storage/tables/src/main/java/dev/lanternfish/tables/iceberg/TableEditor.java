@@ -8,7 +8,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -36,7 +35,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.RowDelta;
@@ -45,11 +43,8 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -279,12 +274,13 @@ public final class TableEditor {
 
   /** Only the new snapshot is kept: older ones live on in the catalog's older versions. */
   private String snapshot(TableMetadata table, Function<BaseTable, SnapshotUpdate<?>> change) {
-    Staging staging = new Staging(withoutHistory(table, manifestSizes(table)));
-    SnapshotUpdate<?> update = change.apply(new BaseTable(staging, table.uuid(), _ -> {}));
-    update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
-    update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
-    update.commit();
-    return store(withoutHistory(staging.current()), staging.pending);
+    var pending = new PendingFiles(files);
+    var staging =
+        new MemoryOperations(
+            withoutHistory(table, manifestSizes(table)),
+            pending,
+            name -> names.manifest(table, name));
+    return store(withoutHistory(staging.apply(change)), pending);
   }
 
   /**
@@ -328,46 +324,5 @@ public final class TableEditor {
     pending.add(uri, content);
     pending.store();
     return uri;
-  }
-
-  /** Lets Iceberg commit to memory. */
-  private final class Staging implements TableOperations {
-    private final PendingFiles pending = new PendingFiles(files);
-    private TableMetadata current;
-
-    Staging(TableMetadata current) {
-      this.current = current;
-    }
-
-    @Override
-    public TableMetadata current() {
-      return current;
-    }
-
-    @Override
-    public TableMetadata refresh() {
-      return current;
-    }
-
-    @Override
-    public void commit(TableMetadata base, TableMetadata next) {
-      current = next;
-    }
-
-    @Override
-    public FileIO io() {
-      return pending;
-    }
-
-    @Override
-    public String metadataFileLocation(String name) {
-      return names.manifest(current, name);
-    }
-
-    /** Iceberg asks it to name a file for deletion vectors, even though there are none. */
-    @Override
-    public LocationProvider locationProvider() {
-      return LocationProviders.locationsFor(current.location(), Map.of());
-    }
   }
 }

@@ -1,12 +1,15 @@
 package dev.lanternfish.tables.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
-import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.parquet.FileColumn;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -51,8 +55,17 @@ public final class TableSink implements PageSink {
   /** A wide table's writer is too large to keep, so its files are written whole and in turn. */
   private static final Lock WIDE_WRITER = new ReentrantLock(true);
 
-  /** What {@link WriteTarget#descriptor} holds. */
-  public record Descriptor(String metadataLocation, FileNames names, boolean partitioned) {
+  /**
+   * What {@link WriteTarget#descriptor} holds.
+   *
+   * @param names for a table in the store
+   * @param outside for a catalog's table
+   */
+  public record Descriptor(
+      String metadataLocation,
+      @Nullable FileNames names,
+      boolean partitioned,
+      @JsonInclude(JsonInclude.Include.NON_NULL) ScanSource.@Nullable Table outside) {
     public static Descriptor of(WriteTarget target) {
       return Json.read(target.descriptor().getBytes(UTF_8), Descriptor.class);
     }
@@ -64,34 +77,59 @@ public final class TableSink implements PageSink {
   private final TableSchema fileSchema;
   private final boolean keepsIdentity;
   private final boolean merges;
-  private final FileNames names;
+  private final Supplier<String> names;
   private final Partitioner partitioner;
   private final Map<List<@Nullable Object>, OpenFile> open = new HashMap<>();
   private final List<WrittenFile> written = new ArrayList<>();
   private final List<Location> unclaimed = new ArrayList<>();
   private long pages;
 
-  public TableSink(Locations locations, MetadataFiles metadata, WriteTarget target) {
-    this(locations, metadata, target, false);
+  /**
+   * @param columns the table's, and then any hidden ones
+   * @param names gives each new file's URI
+   */
+  public TableSink(
+      Locations locations, TableMetadata table, List<Column> columns, Supplier<String> names) {
+    this(locations, table, columns, names, false);
+  }
+
+  /** For a table in the store. */
+  public static TableSink of(Locations locations, MetadataFiles metadata, WriteTarget target) {
+    return inStore(locations, metadata, target, false);
   }
 
   /** Writes the rows of one partition to one file, whose name says that it is merged. */
   static TableSink ofMerge(Locations locations, MetadataFiles metadata, WriteTarget target) {
-    return new TableSink(locations, metadata, target, true);
+    return inStore(locations, metadata, target, true);
+  }
+
+  private static TableSink inStore(
+      Locations locations, MetadataFiles metadata, WriteTarget target, boolean merges) {
+    Descriptor descriptor = Descriptor.of(target);
+    TableMetadata table = metadata.table(descriptor.metadataLocation());
+    FileNames names = requireNonNull(descriptor.names());
+    return new TableSink(
+        locations,
+        table,
+        target.columns(),
+        () -> merges ? names.merged(table) : names.data(table),
+        merges);
   }
 
   private TableSink(
-      Locations locations, MetadataFiles metadata, WriteTarget target, boolean merges) {
+      Locations locations,
+      TableMetadata table,
+      List<Column> columns,
+      Supplier<String> names,
+      boolean merges) {
     this.merges = merges;
-    Descriptor descriptor = Descriptor.of(target);
     this.locations = locations;
-    table = metadata.table(descriptor.metadataLocation());
+    this.table = table;
     schema = TableSchema.of(table);
-    List<Column> hidden =
-        target.columns().subList(schema.columns().size(), target.columns().size());
+    List<Column> hidden = columns.subList(schema.columns().size(), columns.size());
     fileSchema = hidden.isEmpty() ? schema : RowIdentity.addTo(schema, hidden);
     keepsIdentity = hidden.containsAll(RowIdentity.COLUMNS);
-    names = descriptor.names();
+    this.names = names;
     partitioner = new Partitioner(table.spec(), schema);
   }
 
@@ -134,7 +172,7 @@ public final class TableSink implements PageSink {
     open.clear();
     try {
       unclaimed.forEach(file -> file.store().delete(file.key()));
-    } catch (StoreException e) {
+    } catch (SqlException e) {
       LOG.warn("Left the files of a failed write to the collector: {}", e.getMessage());
     }
     unclaimed.clear();
@@ -146,7 +184,7 @@ public final class TableSink implements PageSink {
 
   private final class OpenFile {
     private final List<@Nullable Object> key;
-    private final String uri = merges ? names.merged(table) : names.data(table);
+    private final String uri = names.get();
     private final List<Page> waiting = new ArrayList<>();
     private @Nullable ParquetFileWriter writer;
     private long retainedBytes;

@@ -3,6 +3,7 @@ package dev.lanternfish.tables.io;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.io.BufferedInputStream;
@@ -131,6 +132,11 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
 
   public String uri() {
     return store.uri(key);
+  }
+
+  /** Starts to write the file, as COPY TO does. */
+  public ObjectStore.Upload export() {
+    return store instanceof DirectoryStore local ? local.export(key) : store.create(key);
   }
 
   public long size() {

@@ -18,6 +18,7 @@ import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.LazyPage;
 import dev.lanternfish.tables.parquet.ParquetFiles;
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
@@ -67,6 +68,11 @@ public final class CatalogScanner implements Scanner {
 
   public TableMetadata metadata(ScanSource.Table source) {
     return parse(source).metadata();
+  }
+
+  /** With what an INSERT must know of them. */
+  public List<TableColumn> columns(ScanSource.Table source) {
+    return WritableColumns.of(metadata(source));
   }
 
   @Override

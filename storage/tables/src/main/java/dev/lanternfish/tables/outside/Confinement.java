@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.outside;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -20,19 +22,26 @@ import java.util.stream.Stream;
 record Confinement(ObjectStore store, NodeEnvironment node) {
   /** Fails with 42501 if the file is the cluster's. Returns it with any links followed. */
   Location check(Location file) {
+    Location real = checkNew(file);
+    if (!real.isRemote() && !Files.isRegularFile(Locations.localPath(real.uri()))) {
+      throw StoreException.missing(file.uri());
+    }
+    return real;
+  }
+
+  /** The same for a file that need not exist. */
+  Location checkNew(Location file) {
     if (file.isRemote()) {
       if (isOwnObject(file.uri())) {
         throw refusal(file);
       }
       return file;
     }
-    Path path = realPath(file.uri());
+    Path path = realPath(Locations.localPath(file.uri()));
     if (isOwn(path)) {
       throw refusal(file);
     }
-    if (!Files.isRegularFile(path)) {
-      throw StoreException.missing(file.uri());
-    }
+
     return Locations.local(path);
   }
 
@@ -42,7 +51,8 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
   }
 
   boolean isOwn(Path realPath) {
-    return (!Location.isRemote(store) && realPath.startsWith(realPath(store.uri(""))))
+    return (!Location.isRemote(store)
+            && realPath.startsWith(realPath(Locations.localPath(store.uri("")))))
         || Stream.iterate(realPath.getParent(), Objects::nonNull, Path::getParent)
             .anyMatch(node.isNodeDirectory());
   }
@@ -51,13 +61,14 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
     return Path.of(s3Uri.substring("s3:/".length())).normalize();
   }
 
-  private static Path realPath(String uri) {
+  /** Follows the links in as much of the path as exists. */
+  private static Path realPath(Path path) {
     try {
-      return Locations.localPath(uri).toRealPath();
+      return path.toRealPath();
     } catch (NoSuchFileException _) {
-      throw StoreException.missing(uri);
+      return realPath(requireNonNull(path.getParent())).resolve(path.getFileName());
     } catch (IOException e) {
-      throw new SqlException(SqlState.IO_ERROR, "could not read \"" + uri + "\"", e);
+      throw new SqlException(SqlState.IO_ERROR, "could not read \"" + path + "\"", e);
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Queues;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.commit.OutsideCommit;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,13 +25,20 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -62,7 +70,14 @@ final class IcebergRestCatalog implements OutsideCatalog {
   /** Each of the statements that are refused at one time logs in for itself. */
   private static final int KEPT_TOKENS = 1_000;
 
-  private record Loaded(TableMetadata metadata, Optional<TableConfig.Vended> vended) {}
+  /**
+   * @param staged whether the table exists only once its first commit is made
+   */
+  record Loaded(
+      TableMetadata metadata,
+      Optional<TableConfig.Vended> vended,
+      TableOperations operations,
+      boolean staged) {}
 
   private final CatalogConfig.IcebergRest config;
   private final @Nullable String secret;
@@ -87,26 +102,96 @@ final class IcebergRestCatalog implements OutsideCatalog {
 
   @Override
   public Optional<ScanSource> table(OutsideName name) {
-    return load(name)
-        .map(
-            table ->
-                IcebergSnapshot.source(config, name, table.vended().isPresent(), table.metadata()));
+    return load(name).map(table -> IcebergSnapshot.source(config, name, table));
   }
 
   /** Fresh keys to a table's files. */
-  Optional<TableConfig.Vended> vend(OutsideName name) {
-    return load(name).flatMap(Loaded::vended);
+  Optional<TableConfig.Vended> vend(VendedBuckets.Table table) {
+    return load(table.name())
+        .or(() -> Optional.ofNullable(table.staged()).map(this::stageAgain))
+        .flatMap(Loaded::vended);
   }
 
-  private Optional<Loaded> load(OutsideName name) {
-    var identifier = TableIdentifier.of(Namespace.of(name.schema().split("\\.", -1)), name.table());
+  private static TableIdentifier identifier(OutsideName name) {
+    return TableIdentifier.of(Namespace.of(name.schema().split("\\.", -1)), name.table());
+  }
+
+  /**
+   * @param location null to let the catalog choose
+   */
+  Loaded stage(OutsideName name, Schema schema, PartitionSpec spec, @Nullable String location) {
+    return ask(
+        catalog -> {
+          try {
+            var creation =
+                (BaseTransaction)
+                    catalog
+                        .buildTable(SessionContext.createEmpty(), identifier(name), schema)
+                        .withPartitionSpec(spec)
+                        .withLocation(location)
+                        .createTransaction();
+            return readable(creation.underlyingOps(), creation.currentMetadata());
+          } catch (AlreadyExistsException _) {
+            throw new SqlException(
+                SqlState.DUPLICATE_TABLE,
+                "relation \"%s.%s\" already exists".formatted(config.name(), name));
+          } catch (NoSuchNamespaceException | NoSuchTableException _) {
+            throw missingSchema(name);
+          }
+        });
+  }
+
+  /** Some catalogs would tell only at the commit. */
+  void requireSchemaOf(OutsideName name) {
+    if (!ask(
+        catalog ->
+            catalog.namespaceExists(SessionContext.createEmpty(), identifier(name).namespace()))) {
+      throw missingSchema(name);
+    }
+  }
+
+  private SqlException missingSchema(OutsideName name) {
+    return new SqlException(
+        SqlState.INVALID_SCHEMA_NAME,
+        "schema \"%s.%s\" does not exist".formatted(config.name(), name.schema()));
+  }
+
+  /**
+   * A catalog need not remember a staged table, so it is staged again for its keys and its commit.
+   */
+  Loaded stageAgain(IcebergSnapshot staged) {
+    TableMetadata first = TableMetadataParser.fromJson(staged.metadata());
+    return stage(staged.name(), first.schema(), first.spec(), first.location());
+  }
+
+  /** Throws {@link OutsideCommit.Failure} only for a reply that refuses the commit. */
+  void commit(Loaded base, TableMetadata next) {
+    try {
+      base.operations().commit(base.staged() ? null : base.metadata(), next);
+    } catch (RuntimeException e) {
+      String message = "could not commit to catalog \"%s\": %s".formatted(config.name(), masked(e));
+      throw switch (e) {
+        case CommitFailedException _ ->
+            new OutsideCommit.Setback(SqlState.SERIALIZATION_FAILURE, message);
+        case AlreadyExistsException _, NoSuchTableException _, NoSuchNamespaceException _ ->
+            new OutsideCommit.Failure(SqlState.SERIALIZATION_FAILURE, message);
+        case NotAuthorizedException _, ForbiddenException _ ->
+            new OutsideCommit.Failure(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, message);
+        case BadRequestException _, UnsupportedOperationException _ ->
+            new OutsideCommit.Failure(SqlState.IO_ERROR, message);
+        default -> new OutsideCommit.Setback(SqlState.IO_ERROR, message);
+      };
+    }
+  }
+
+  Optional<Loaded> load(OutsideName name) {
     return ask(
         catalog -> {
           try {
             // The client takes a name such as tickets.files for a table of metadata, which is none.
-            return catalog.loadTable(SessionContext.createEmpty(), identifier)
+            return catalog.loadTable(SessionContext.createEmpty(), identifier(name))
                     instanceof BaseTable table
-                ? Optional.of(readable(table))
+                ? Optional.of(readable(table.operations(), table.operations().current()))
                 : Optional.empty();
           } catch (NoSuchTableException | NoSuchNamespaceException _) {
             return Optional.empty();
@@ -114,8 +199,7 @@ final class IcebergRestCatalog implements OutsideCatalog {
         });
   }
 
-  private Loaded readable(BaseTable table) {
-    TableMetadata metadata = table.operations().current();
+  private Loaded readable(TableOperations table, TableMetadata metadata) {
     var given = (TableConfig) table.io();
     MetadataFiles.requireKnownFormat(metadata);
     if (given.plansScansItself()) {
@@ -126,7 +210,9 @@ final class IcebergRestCatalog implements OutsideCatalog {
     }
     return new Loaded(
         metadata,
-        config.vendedCredentials() ? given.vended(metadata.location()) : Optional.empty());
+        config.vendedCredentials() ? given.vended(metadata.location()) : Optional.empty(),
+        table,
+        table.current() == null);
   }
 
   @Override
@@ -225,8 +311,7 @@ final class IcebergRestCatalog implements OutsideCatalog {
     return Objects.toString(config.tokenUrl(), ResourcePaths.tokens());
   }
 
-  /** Without the cause, since a server may repeat the secret in its message. */
-  private SqlException failure(RuntimeException cause) {
+  private String masked(RuntimeException cause) {
     String message = String.valueOf(Throwables.getRootCause(cause).getMessage());
     if (secret != null) {
       String key = secret.replaceFirst("^[^:]*:(?=.)", "");
@@ -235,12 +320,16 @@ final class IcebergRestCatalog implements OutsideCatalog {
     for (String token : List.copyOf(issuedTokens)) {
       message = EchoedSecrets.mask(message, token);
     }
+    return Ascii.truncate(message, 500, "...");
+  }
+
+  /** Without the cause, since a server may repeat the secret in its message. */
+  private SqlException failure(RuntimeException cause) {
     boolean refused =
         cause instanceof NotAuthorizedException || cause instanceof ForbiddenException;
     return new SqlException(
         refused ? SqlState.INVALID_AUTHORIZATION_SPECIFICATION : SqlState.IO_ERROR,
-        "could not read catalog \"%s\": %s"
-            .formatted(config.name(), Ascii.truncate(message, 500, "...")));
+        "could not read catalog \"%s\": %s".formatted(config.name(), masked(cause)));
   }
 
   @Override

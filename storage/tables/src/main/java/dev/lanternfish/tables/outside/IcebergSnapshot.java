@@ -3,6 +3,7 @@ package dev.lanternfish.tables.outside;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,19 +17,30 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
 
 /**
  * What a plan or a job keeps of a catalog's table. It has the metadata itself, since the catalog's
  * reply is what counts, and a metadata file may be deleted long before its snapshot expires.
  *
  * @param vended whether the catalog hands out the keys to the files
- * @param metadata Iceberg's, with only the current snapshot and the properties that a scan needs
+ * @param metadata Iceberg's, with only the current snapshot and the properties that scans and
+ *     writes need
+ * @param staged whether the table is yet to be created
  */
 record IcebergSnapshot(
-    CatalogConfig.IcebergRest catalog, OutsideName name, boolean vended, JsonNode metadata) {
+    CatalogConfig.IcebergRest catalog,
+    OutsideName name,
+    boolean vended,
+    JsonNode metadata,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean staged) {
   static ScanSource source(
-      CatalogConfig.IcebergRest catalog, OutsideName name, boolean vended, TableMetadata table) {
-    byte[] json = Json.write(new IcebergSnapshot(catalog, name, vended, trimmed(table)));
+      CatalogConfig.IcebergRest catalog, OutsideName name, IcebergRestCatalog.Loaded loaded) {
+    TableMetadata table = loaded.metadata();
+    byte[] json =
+        Json.write(
+            new IcebergSnapshot(
+                catalog, name, loaded.vended().isPresent(), trimmed(table), loaded.staged()));
     String fullName = catalog.name() + "." + name;
     return TableSchema.foreignSource(
             table, fullName, fullName + "#" + Hashing.sha256().hashBytes(json))
@@ -48,7 +60,11 @@ record IcebergSnapshot(
       snapshots.add(parse(SnapshotParser.toJson(current)));
     }
     // Other properties may hold secrets.
-    Maps.filterKeys(table.properties(), TableSchema::describesColumns)
+    Maps.filterKeys(
+            table.properties(),
+            key ->
+                TableSchema.describesColumns(key)
+                    || key.equals(TableProperties.WRITE_DATA_LOCATION))
         .forEach(json.putObject("properties")::put);
     return json;
   }

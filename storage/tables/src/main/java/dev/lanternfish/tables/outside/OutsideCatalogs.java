@@ -34,6 +34,7 @@ public final class OutsideCatalogs implements AutoCloseable {
   private final LoadingCache<CatalogConfig, Listing> listings;
   private final VendedBuckets vended;
   private final CatalogScanner scanner;
+  private final IcebergTargets targets;
 
   public OutsideCatalogs(
       ObjectStore store, Locations locations, S3Settings s3, NodeEnvironment node) {
@@ -49,7 +50,9 @@ public final class OutsideCatalogs implements AutoCloseable {
             .expireAfterAccess(IDLE)
             .build(config -> new Listing(() -> clients.get(config)));
     vended = new VendedBuckets(s3, this::vend);
-    scanner = new CatalogScanner(locations, new Confinement(store, node), vended);
+    var confinement = new Confinement(store, node);
+    scanner = new CatalogScanner(locations, confinement, vended);
+    targets = new IcebergTargets(this::ask, locations, confinement, vended);
   }
 
   private OutsideCatalog connect(CatalogConfig config) {
@@ -98,19 +101,22 @@ public final class OutsideCatalogs implements AutoCloseable {
     return scanner;
   }
 
-  private CompletableFuture<TableConfig.Vended> vend(
-      CatalogConfig.IcebergRest catalog, OutsideName name) {
+  public IcebergTargets targets() {
+    return targets;
+  }
+
+  private CompletableFuture<TableConfig.Vended> vend(VendedBuckets.Table table) {
     return ask(
-        catalog,
+        table.catalog(),
         client ->
             ((IcebergRestCatalog) client)
-                .vend(name)
+                .vend(table)
                 .orElseThrow(
                     () ->
                         new SqlException(
                             SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                             "catalog \"%s\" no longer hands out credentials for \"%s\""
-                                .formatted(catalog.name(), name))));
+                                .formatted(table.catalog().name(), table.name()))));
   }
 
   private <T> CompletableFuture<T> ask(CatalogConfig catalog, Function<OutsideCatalog, T> request) {

@@ -15,12 +15,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Buckets that are read with the keys that a catalog hands out for a table. Each node asks for its
- * own, so no key is ever in a plan or a job.
+ * Buckets that are opened with the keys that a catalog hands out for a table. Each node asks for
+ * its own, so no key is ever in a plan or a job.
  */
 final class VendedBuckets implements AutoCloseable {
   private static final int MAX_CLIENTS = 256;
@@ -30,7 +30,11 @@ final class VendedBuckets implements AutoCloseable {
 
   private static final Duration CLOCK_SKEW = Duration.ofSeconds(30);
 
-  private record Table(CatalogConfig.IcebergRest catalog, OutsideName name) {}
+  /**
+   * @param staged null unless the table is yet to be created
+   */
+  record Table(
+      CatalogConfig.IcebergRest catalog, OutsideName name, @Nullable IcebergSnapshot staged) {}
 
   private record Bucket(
       Table table, String name, @Nullable URI endpoint, @Nullable String region) {}
@@ -43,10 +47,7 @@ final class VendedBuckets implements AutoCloseable {
           .<Bucket, ObjectStore>removalListener((_, client, _) -> requireNonNull(client).close())
           .build();
 
-  VendedBuckets(
-      S3Settings s3,
-      BiFunction<CatalogConfig.IcebergRest, OutsideName, CompletableFuture<TableConfig.Vended>>
-          vend) {
+  VendedBuckets(S3Settings s3, Function<Table, CompletableFuture<TableConfig.Vended>> vend) {
     this.s3 = s3;
     keys =
         Caffeine.newBuilder()
@@ -55,11 +56,11 @@ final class VendedBuckets implements AutoCloseable {
                 Expiry.<Table, TableConfig.Vended>writing(
                     (_, given) ->
                         Duration.between(Instant.now(), given.expires()).minus(CLOCK_SKEW)))
-            .buildAsync((table, _) -> vend.apply(table.catalog(), table.name()));
+            .buildAsync((table, _) -> vend.apply(table));
   }
 
   ObjectStore open(IcebergSnapshot snapshot, String bucket) {
-    var table = new Table(snapshot.catalog(), snapshot.name());
+    var table = new Table(snapshot.catalog(), snapshot.name(), snapshot.staged() ? snapshot : null);
     TableConfig.Vended first = current(table);
     return clients.get(
         new Bucket(table, bucket, first.endpoint(), first.region()),

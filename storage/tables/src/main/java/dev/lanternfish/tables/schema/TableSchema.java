@@ -143,6 +143,11 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
     return columns.stream().map(TableColumn::column).toList();
   }
 
+  /** For each column of the table with this UUID, an id that a rename keeps. */
+  public List<String> columnIds(String table) {
+    return iceberg.columns().stream().map(field -> table + "/" + field.fieldId()).toList();
+  }
+
   /** The column's position, or -1. */
   public int indexOf(String name) {
     return Lists.transform(columns, TableColumn::name).indexOf(name);

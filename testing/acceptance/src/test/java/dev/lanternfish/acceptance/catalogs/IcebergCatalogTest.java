@@ -98,7 +98,7 @@ class IcebergCatalogTest {
         .formatted(name, lake.uri(), options);
   }
 
-  private static String rows(Sql session, String query) throws SQLException {
+  static String rows(Sql session, String query) throws SQLException {
     return session.rows(query).stream()
         .map(row -> String.join("|", row))
         .collect(Collectors.joining(" "));
@@ -366,7 +366,7 @@ class IcebergCatalogTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "INSERT INTO lake.support.tickets VALUES (4, '')",
+        "INSERT INTO lake.support.tickets VALUES (4, '') RETURNING id",
         "UPDATE lake.support.tickets SET id = 1",
         "DELETE FROM lake.support.tickets",
         "MERGE INTO lake.support.tickets t USING (SELECT 1 AS id) s ON t.id = s.id WHEN MATCHED THEN DELETE",
@@ -377,11 +377,12 @@ class IcebergCatalogTest {
         "ALTER TABLE lake.support.tickets RENAME TO other",
         "ALTER TABLE lake.support.tickets OWNER TO ana",
         "COMMENT ON COLUMN lake.support.tickets.id IS 'x'",
-        "CREATE TABLE lake.support.more AS SELECT 1",
+        "CREATE TABLE lake.support.more (id int)",
+        "CREATE MATERIALIZED VIEW lake.support.more AS SELECT 1",
         "CREATE VIEW lake.support.more AS SELECT 1",
         "CREATE SCHEMA lake.more",
-        "SUBMIT JOB writing AS INSERT INTO lake.support.tickets VALUES (4, '')",
-        "GRANT INSERT ON lake.support.tickets TO ana",
+        "SUBMIT JOB writing AS DELETE FROM lake.support.tickets",
+        "GRANT UPDATE ON lake.support.tickets TO ana",
         "GRANT SELECT ON ALL TABLES IN SCHEMA lake.support TO ana",
         "CREATE CATALOG ops WITH (type = 'postgres', uri = 'postgresql://reader@127.0.0.1:1/helpdesk')"
       })
@@ -496,7 +497,7 @@ class IcebergCatalogTest {
   }
 
   @Test
-  void filesAreReadWithTheKeysThatTheCatalogHandsOut() throws Exception {
+  void filesAreReadAndWrittenWithTheKeysThatTheCatalogHandsOut() throws Exception {
     String secret = Minio.CREDENTIALS.get("AWS_SECRET_ACCESS_KEY");
     lake.tableConfigs.put(
         "remote", Map.of("s3.endpoint", minio.endpoint().toString(), "client.region", "us-east-1"));
@@ -520,6 +521,14 @@ class IcebergCatalogTest {
     admin.run("WAIT FOR JOB fetched");
 
     assertThat(rows(admin, "SELECT count(DISTINCT id) FROM fetched")).isEqualTo("300000");
+    lake.tableConfigs.put("uploaded", lake.tableConfigs.get("remote"));
+    lake.credentials.put("uploaded", lake.credentials.get("remote"));
+    lake.locations.put("uploaded", "s3://%s/uploaded".formatted(Minio.BUCKET));
+    admin.run("SUBMIT JOB uploaded AS CREATE TABLE lake.support.uploaded AS TABLE fetched");
+    admin.run("WAIT FOR JOB uploaded");
+    admin.run("INSERT INTO lake.support.uploaded VALUES (-1)");
+    assertThat(rows(admin, "SELECT count(DISTINCT id) FROM lake.support.uploaded"))
+        .isEqualTo("300001");
     assertNotKept(secret);
     createCatalog("own_keys", "token_env = 'LAKE_TOKEN', vended_credentials = 'off'");
     assertFails(admin, "SELECT sum(id) FROM own_keys.support.remote", "58030")

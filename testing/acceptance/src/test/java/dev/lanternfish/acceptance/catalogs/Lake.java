@@ -21,26 +21,43 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.apache.iceberg.rest.HTTPRequest;
 import org.apache.iceberg.rest.RESTCatalogAdapter;
 import org.apache.iceberg.rest.RESTCatalogServlet;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.credentials.ImmutableCredential;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.util.component.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iceberg's own REST server on loopback, behind bearer tokens, with PyIceberg as its other engine.
  */
-final class Lake implements AutoCloseable {
-  static final String TOKEN = "a-lasting-token";
+public final class Lake implements AutoCloseable {
+  /** Stands between the catalog and each request to commit. */
+  public interface Gate {
+    /**
+     * @param apply passes the request on, now or later, and returns the catalog's status
+     * @return the status to reply with
+     */
+    int pass(IntSupplier apply);
+  }
+
+  public static final String TOKEN = "a-lasting-token";
   static final String CLIENT_SECRET = "a-client-secret";
 
+  public volatile Gate gate = IntSupplier::getAsInt;
   final AtomicInteger logins = new AtomicInteger();
   final AtomicInteger requests = new AtomicInteger();
 
@@ -49,13 +66,21 @@ final class Lake implements AutoCloseable {
 
   final Map<String, Map<String, String>> credentials = new ConcurrentHashMap<>();
 
+  final Map<String, String> locations = new ConcurrentHashMap<>();
+
   private final Set<String> issuedTokens = ConcurrentHashMap.newKeySet();
   private final Server server =
       new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-  private final InMemoryCatalog catalog = new InMemoryCatalog();
+  public final InMemoryCatalog catalog =
+      new InMemoryCatalog() {
+        @Override
+        protected String defaultWarehouseLocation(TableIdentifier table) {
+          return locations.getOrDefault(table.name(), super.defaultWarehouseLocation(table));
+        }
+      };
   private volatile CompletableFuture<Boolean> answering = CompletableFuture.completedFuture(true);
 
-  Lake(Path warehouse) throws Exception {
+  public Lake(Path warehouse) throws Exception {
     catalog.initialize("lake", Map.of("warehouse", "file://" + warehouse));
     var context = new ServletContextHandler();
     context.addServlet(new RESTCatalogServlet(new Adapter()), "/*");
@@ -69,7 +94,7 @@ final class Lake implements AutoCloseable {
     server.start();
   }
 
-  String uri() {
+  public String uri() {
     return "http://127.0.0.1:" + server.getURI().getPort();
   }
 
@@ -87,6 +112,7 @@ final class Lake implements AutoCloseable {
   }
 
   void answer() {
+    gate = IntSupplier::getAsInt;
     answering.obtrudeValue(true);
   }
 
@@ -178,16 +204,22 @@ final class Lake implements AutoCloseable {
     }
 
     @Override
-    protected <T extends RESTResponse> T execute(
+    protected <T extends RESTResponse> @Nullable T execute(
         HTTPRequest request,
         Class<T> type,
         Consumer<ErrorResponse> errors,
         Consumer<Map<String, String>> headers) {
-      T response = super.execute(request, type, errors, headers);
+      T response =
+          request.body() instanceof UpdateTableRequest
+              ? commit(request, type, errors)
+              : super.execute(request, type, errors, headers);
       if (!(response instanceof LoadTableResponse loaded)) {
         return response;
       }
-      String table = request.path().substring(request.path().lastIndexOf('/') + 1);
+      String table =
+          request.body() instanceof CreateTableRequest create
+              ? create.name()
+              : request.path().substring(request.path().lastIndexOf('/') + 1);
       LoadTableResponse.Builder reply =
           LoadTableResponse.builder()
               .withTableMetadata(loaded.tableMetadata())
@@ -201,6 +233,32 @@ final class Lake implements AutoCloseable {
                 .build());
       }
       return type.cast(reply.build());
+    }
+
+    private <T extends RESTResponse> @Nullable T commit(
+        HTTPRequest request, Class<T> type, Consumer<ErrorResponse> errors) {
+      var reply = new AtomicReference<T>();
+      int status =
+          gate.pass(
+              () -> {
+                var code = new AtomicInteger(200);
+                try {
+                  reply.set(super.execute(request, type, error -> code.set(error.code()), _ -> {}));
+                } catch (RESTException _) {
+                  // It follows the error's report.
+                }
+                return code.get();
+              });
+      if (status != 200) {
+        errors.accept(
+            ErrorResponse.builder()
+                .responseCode(status)
+                .withMessage("status " + status)
+                .withType("Gate")
+                .build());
+        return null;
+      }
+      return reply.get();
     }
   }
 

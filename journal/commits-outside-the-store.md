@@ -1,0 +1,48 @@
+# Commits outside the store
+
+**Problem.** A job [commits exactly once](jobs-exactly-once.md) because its rows and its receipt are one entry of our log, fenced by its epoch. A write to an
+Iceberg catalog, or to a file, commits in a system that knows nothing of epochs. A reply can be lost, a frozen coordinator can send late, and other engines
+can remove the evidence. The options below were weighed by reading Iceberg's client and server. Only the chosen ones were built.
+
+## The protocol
+
+| option | result |
+|---|---|
+| Iceberg's own commit loop | It does not outlive its process, and gives up if a snapshot is not there at once, though the request may still be on its way |
+| Put the job's id in the snapshot's summary, and look for it before each commit | Repeats the write once that snapshot has expired |
+| A table property as a receipt | Survives expiry, but adds a property for each write to somebody else's table |
+| Store the request, and send the same one again | Safe, but a new table's request holds the catalog's default properties, which may be secrets |
+| **Store what identifies the attempt, fenced by the epoch. Judge it from the target, and prepare the next on that same state** | Chosen |
+
+All attempts of a write have one snapshot id, made from the statement's id. What proves that an attempt did *not* land is its sequence number. While the table has not
+reached that number, the attempt is open, and a new one competes for the same number, so at most one lands. Once another snapshot has it, the attempt is lost. If neither a snapshot nor a
+manifest has it any more, nobody can know, and that is 08007. Format 1 has no such numbers, and is refused.
+
+The first sketch judged an attempt and then loaded the table again to prepare the next. The old request could land and expire in between, so both now use one load.
+It also took 409 for proof. Iceberg's HTTP client repeats a POST after a 503 with `Retry-After`, so even a refusal is checked against the table.
+
+A cancel cannot recall a request. Every way of stopping a job goes through `JobEntry.stop`, so that is where a stored attempt turns the error into 08007.
+
+An export is the same problem with another kind of evidence: the version of the file that it replaces, and the hash of what it sent.
+
+**What cannot be closed.**
+- A catalog forgets a table that is dropped or renamed, and then looks as if our creation never arrived. We look for the metadata file that a commit leaves, and for a purge of our
+  manifest list. A catalog that leaves neither would get the table again. So would any, from a frozen coordinator that wakes after the table was created and dropped.
+- A reader that takes an exported file away before the takeover looks gets it a second time.
+- A takeover removes the unfinished uploads of earlier runs. A small S3 object is one PUT, which has none, so a frozen coordinator can still send it.
+- A backup that is older than a job's commit has no attempt. Resuming that job in a restored store finds its snapshot by id, unless it has expired.
+
+## Where the rows wait
+
+A job that calls models, and every export, first writes a scratch table in our store, in pieces. Writing to the lake all night would leave a small file for each piece, which we cannot merge there,
+and files that look like orphans to the lake's upkeep. Streaming an export would make a takeover scan everything again. Sort keys are stored with the rows, so `ORDER BY` holds.
+Statements, and jobs without calls, write straight to the lake.
+
+## Types
+
+The first plan was to keep exact SQL types in table properties, as our own tables do. But those properties are also how a scan knows that it may trust a table's statistics as ours,
+and they go stale when another engine widens a column. So a catalog's table has Iceberg's types only. An unbounded `numeric` would then be text even to us, and is refused with the cast to use.
+
+A table's creator gets no grant on it. Grants go by name, so it would also cover whatever later takes that name.
+
+**Not tried:** any catalog but Iceberg's own test server. Each node stages a new table again to get its keys, which a catalog that keeps staged tables may not like.

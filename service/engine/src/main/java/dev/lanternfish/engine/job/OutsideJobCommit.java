@@ -1,0 +1,95 @@
+package dev.lanternfish.engine.job;
+
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.StagedOutsideWrite;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.tables.commit.CommitAttempt;
+import dev.lanternfish.tables.commit.OutsideCommit;
+import dev.lanternfish.tables.commit.OutsideWrite;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * One run's commit in another system. Only the run that holds the job can store an attempt, and the
+ * next run begins with that one. See journal/commits-outside-the-store.md.
+ */
+final class OutsideJobCommit {
+  private static final Duration PATIENCE = Duration.ofHours(1);
+
+  private final Catalog store;
+  private final JobEntry job;
+  private final Runnable checkNotCancelled;
+  private final BiConsumer<Duration, SqlException> pause;
+  private OptionalLong committedRows = OptionalLong.empty();
+
+  OutsideJobCommit(
+      Catalog store,
+      JobEntry job,
+      Runnable checkNotCancelled,
+      BiConsumer<Duration, SqlException> pause) {
+    this.store = store;
+    this.job = job;
+    this.checkNotCancelled = checkNotCancelled;
+    this.pause = pause;
+  }
+
+  /** The count of rows, if this run or an earlier one has committed them. */
+  OptionalLong settle(Function<CommitAttempt, OutsideWrite.Outcome> lookUp) {
+    if (committedRows.isEmpty()
+        && stored(store.cached()).orElse(null) instanceof OpenCommit open
+        && protocol(_ -> {}, open::rows).hasLanded(lookUp)) {
+      committedRows = OptionalLong.of(open.rows());
+    }
+    return committedRows;
+  }
+
+  void commit(StagedOutsideWrite staged, LongSupplier rows) {
+    protocol(staged.beforeSending(), rows).commit(staged.write());
+    committedRows = OptionalLong.of(rows.getAsLong());
+  }
+
+  private Optional<OpenCommit> stored(CatalogSnapshot snapshot) {
+    var catalog = new CatalogView(snapshot);
+    job.requireHeld(catalog);
+    return catalog.get(OpenCommit.KEYSPACE, job.name());
+  }
+
+  private OutsideCommit protocol(Edit beforeSending, LongSupplier rows) {
+    var host =
+        new OutsideCommit.Host() {
+          @Override
+          public void record(CommitAttempt attempt) {
+            commitIfHeld(
+                catalog -> {
+                  checkNotCancelled.run();
+                  beforeSending.apply(catalog);
+                  catalog.put(
+                      OpenCommit.KEYSPACE, job.name(), new OpenCommit(attempt, rows.getAsLong()));
+                });
+          }
+
+          @Override
+          public void clear() {
+            commitIfHeld(catalog -> OpenCommit.forget(catalog, job.name()));
+          }
+
+          @Override
+          public void pause(Duration time, SqlException reason) {
+            pause.accept(time, reason);
+          }
+        };
+    return new OutsideCommit(
+        host, PATIENCE, stored(store.snapshot()).map(OpenCommit::attempt).orElse(null));
+  }
+
+  private void commitIfHeld(Edit edit) {
+    store.commit(job.whileHeld(edit)::changeOf);
+  }
+}

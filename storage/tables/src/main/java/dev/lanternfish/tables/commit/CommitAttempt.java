@@ -1,0 +1,45 @@
+package dev.lanternfish.tables.commit;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.lanternfish.plan.ScanSource;
+import org.jspecify.annotations.Nullable;
+
+/** What any coordinator needs in order to learn whether a commit happened. A job stores it. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = CommitAttempt.Snapshot.class, name = "snapshot"),
+  @JsonSubTypes.Type(value = CommitAttempt.File.class, name = "file")
+})
+public sealed interface CommitAttempt {
+  /** The table or file, for messages. */
+  String targetName();
+
+  /**
+   * Adds a snapshot to a catalog's table.
+   *
+   * @param id the same in all attempts of one write
+   * @param sequenceNumber only one of a table's snapshots can ever get it
+   * @param manifestList that of the earliest attempt that may still land
+   */
+  record Snapshot(ScanSource.Table table, long id, long sequenceNumber, String manifestList)
+      implements CommitAttempt {
+    @Override
+    public String targetName() {
+      return table.name();
+    }
+  }
+
+  /**
+   * Replaces a file.
+   *
+   * @param replaced the version that it had, or null if there was none
+   */
+  record File(String path, @Nullable String replaced, long bytes, String sha256)
+      implements CommitAttempt {
+    @Override
+    public String targetName() {
+      return path;
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.lanternfish.tables.outside;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.Requests;
+import dev.lanternfish.tables.commit.CommitAttempt;
+import dev.lanternfish.tables.commit.OutsideCommit;
+import dev.lanternfish.tables.commit.OutsideWrite;
+import dev.lanternfish.tables.commit.OutsideWrite.Outcome;
+import dev.lanternfish.tables.iceberg.MemoryOperations;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.TableEditor;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.outside.IcebergRestCatalog.Loaded;
+import dev.lanternfish.tables.schema.TableSchema;
+import dev.lanternfish.tables.spi.WrittenFile;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Adds data files to a catalog's table, or creates the table with them, in one snapshot. */
+public final class IcebergAppend implements OutsideWrite {
+  private final IcebergTarget target;
+  private final List<WrittenFile> written;
+  private final String queryId;
+  private final long snapshotId;
+  private volatile TableMetadata latest;
+  private volatile boolean filesChecked;
+
+  IcebergAppend(IcebergTarget target, List<WrittenFile> written, String queryId) {
+    this.target = target;
+    this.written = written;
+    this.queryId = queryId;
+    snapshotId = Hashing.sha256().hashString(queryId, UTF_8).asLong() & Long.MAX_VALUE;
+    latest = target.metadata();
+  }
+
+  /** The ids of the written columns. A new table's are known only once an attempt is prepared. */
+  public List<String> columnIds() {
+    return TableSchema.of(target.metadata()).columnIds(latest.uuid());
+  }
+
+  @Override
+  public OutsideWrite.State read() {
+    Optional<Loaded> found = target.load();
+    return new OutsideWrite.State() {
+      @Override
+      public Outcome outcomeOf(@Nullable CommitAttempt open) {
+        return new SnapshotEvidence(target, snapshotId)
+            .outcomeOf(found, (CommitAttempt.Snapshot) open);
+      }
+
+      @Override
+      public OutsideWrite.Request prepare(@Nullable CommitAttempt open) {
+        Loaded base =
+            target.isNew()
+                ? target.stageAgain()
+                : found
+                    .filter(table -> table.metadata().uuid().equals(target.metadata().uuid()))
+                    .orElseThrow(IcebergAppend.this::changed);
+        return request(base, (CommitAttempt.Snapshot) open);
+      }
+    };
+  }
+
+  private OutsideWrite.Request request(Loaded base, CommitAttempt.@Nullable Snapshot open) {
+    if (!takesOurFiles(base.metadata())) {
+      throw changed();
+    }
+    requireFiles();
+    TableMetadata next = withSnapshot(base.metadata());
+    latest = next;
+    Snapshot added = next.currentSnapshot();
+    return new OutsideWrite.Request() {
+      @Override
+      public CommitAttempt attempt() {
+        return new CommitAttempt.Snapshot(
+            target.source(),
+            snapshotId,
+            added.sequenceNumber(),
+            open == null ? added.manifestListLocation() : open.manifestList());
+      }
+
+      @Override
+      public void send() {
+        var _ =
+            target.ask(
+                client -> {
+                  client.commit(base, next);
+                  return true;
+                });
+      }
+    };
+  }
+
+  /** As in Iceberg, files stay valid when columns are added, dropped, renamed or widened. */
+  private boolean takesOurFiles(TableMetadata now) {
+    TableMetadata then = target.metadata();
+    return now.spec(then.defaultSpecId()) instanceof PartitionSpec spec
+        && spec.fields().stream().allMatch(part -> now.schema().findField(part.sourceId()) != null)
+        && now.schema().columns().stream()
+            .filter(Types.NestedField::isRequired)
+            .allMatch(
+                field ->
+                    then.schema().findField(field.fieldId()) instanceof Types.NestedField ours
+                        ? ours.isRequired()
+                        : field.initialDefault() != null);
+  }
+
+  /** To the other engines' upkeep, the files of a job that was paused for days are orphans. */
+  private void requireFiles() {
+    if (!filesChecked) {
+      Requests.forEach(
+          paths(),
+          path -> {
+            Location file = target.files().resolve(path);
+            if (file.store().stat(file.key()).isEmpty()) {
+              throw new SqlException(
+                  SqlState.UNDEFINED_FILE,
+                  "\"%s\" was deleted before it could be committed: run the statement afresh"
+                      .formatted(path));
+            }
+          });
+      filesChecked = true;
+    }
+  }
+
+  private TableMetadata withSnapshot(TableMetadata base) {
+    String folder = IcebergTarget.folder(base, TableProperties.WRITE_METADATA_LOCATION, "metadata");
+    var operations =
+        new MemoryOperations(base, new MetadataFiles(target.files()), name -> folder + name) {
+          @Override
+          public long newSnapshotId() {
+            return snapshotId;
+          }
+        };
+    return operations.apply(
+        table -> {
+          AppendFiles append = table.newAppend().set("lanternfish.query-id", queryId);
+          written.forEach(file -> append.appendFile(TableEditor.dataFile(base, file)));
+          return append;
+        });
+  }
+
+  private SqlException changed() {
+    return new OutsideCommit.Failure(
+        SqlState.SERIALIZATION_FAILURE,
+        "table \"%s\" was dropped, renamed or altered while it was being written"
+            .formatted(target.source().name()));
+  }
+
+  private List<String> paths() {
+    return Lists.transform(
+        written, file -> TableEditor.dataFile(target.metadata(), file).location());
+  }
+
+  @Override
+  public void discard() {
+    Thread.startVirtualThread(() -> Requests.forEach(paths(), target::delete));
+  }
+}

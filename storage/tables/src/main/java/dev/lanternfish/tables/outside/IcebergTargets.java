@@ -1,0 +1,73 @@
+package dev.lanternfish.tables.outside;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.commit.CommitAttempt;
+import dev.lanternfish.tables.commit.OutsideWrite.Outcome;
+import dev.lanternfish.tables.iceberg.PartitioningOption;
+import dev.lanternfish.tables.iceberg.TableEditor;
+import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.schema.TableSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.iceberg.PartitionSpec;
+
+/** A node's way to write catalogs' Iceberg tables. Thread-safe. */
+public final class IcebergTargets {
+  /** Runs a request on a catalog's client, within a time limit. */
+  interface Clients {
+    <T> CompletableFuture<T> ask(CatalogConfig catalog, Function<OutsideCatalog, T> request);
+  }
+
+  private final Clients clients;
+  private final Function<IcebergSnapshot, Locations> files;
+
+  IcebergTargets(Clients clients, Locations own, Confinement confinement, VendedBuckets vended) {
+    this.clients = clients;
+    files =
+        table ->
+            own.restricted(
+                bucket -> table.vended() ? vended.open(table, bucket) : own.bucket(bucket),
+                confinement::checkNew);
+  }
+
+  /** Has the catalog choose a new table's location. The table exists only once a write commits. */
+  public CompletableFuture<ScanSource> stage(
+      CatalogConfig.IcebergRest catalog,
+      OutsideName name,
+      List<Column> columns,
+      Map<String, String> options) {
+    if (!Set.of(TableEditor.PARTITIONING).containsAll(options.keySet())) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "a catalog's table takes no option but partitioning");
+    }
+    TableSchema schema = TableSchema.ofColumns(columns);
+    PartitionSpec spec =
+        PartitioningOption.parse(
+            options.getOrDefault(TableEditor.PARTITIONING, "").strip(), schema);
+    return clients.ask(
+        catalog,
+        client -> {
+          var rest = (IcebergRestCatalog) client;
+          rest.requireSchemaOf(name);
+          return IcebergSnapshot.source(
+              catalog, name, rest.stage(name, schema.iceberg(), spec, null));
+        });
+  }
+
+  /** Takes a table as it was read from its catalog, or staged. */
+  public IcebergTarget of(ScanSource.Table table) {
+    IcebergSnapshot snapshot = IcebergSnapshot.of(table);
+    return new IcebergTarget(table, snapshot, files.apply(snapshot), clients);
+  }
+
+  public Outcome outcomeOf(CommitAttempt.Snapshot attempt) {
+    IcebergTarget target = of(attempt.table());
+    return new SnapshotEvidence(target, attempt.id()).outcomeOf(target.load(), attempt);
+  }
+}

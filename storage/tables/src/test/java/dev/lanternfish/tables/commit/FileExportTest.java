@@ -1,0 +1,60 @@
+package dev.lanternfish.tables.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.tables.io.Location;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class FileExportTest implements OutsideCommit.Host {
+  private final InMemoryStore bucket = new InMemoryStore();
+  private final Location file = new Location(bucket, "digest.csv");
+  private final AtomicInteger uploads = new AtomicInteger();
+  private final FileExport export =
+      new FileExport(
+          file, out -> new PrintStream(out, true, UTF_8).print("try " + uploads.incrementAndGet()));
+
+  @Override
+  public void record(CommitAttempt attempt) {}
+
+  @Override
+  public void clear() {}
+
+  @Override
+  public void pause(Duration time, SqlException reason) {}
+
+  /** Has one coordinator die, after doing this with its request, and another take over. */
+  private String afterTakeover(Consumer<OutsideWrite.Request> lastAct) {
+    bucket.put(file.key(), "yesterday".getBytes(UTF_8));
+    try (OutsideWrite.Request request = export.read().prepare(null)) {
+      lastAct.accept(request);
+      new OutsideCommit(this, Duration.ZERO, request.attempt()).commit(export);
+    }
+    return new String(file.read(), UTF_8);
+  }
+
+  @Test
+  void aFinishedUploadIsNotRepeated() {
+    assertThat(afterTakeover(OutsideWrite.Request::send)).isEqualTo("try 1");
+  }
+
+  @Test
+  void anUnfinishedUploadIsRepeated() {
+    assertThat(afterTakeover(_ -> {})).isEqualTo("try 2");
+  }
+
+  @Test
+  void aFileThatAnotherWriterHasSinceReplacedIsLeftInDoubt() {
+    assertThatThrownBy(() -> afterTakeover(_ -> bucket.put(file.key(), "newer".getBytes(UTF_8))))
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.state().code()).isEqualTo("08007"));
+    assertThat(file.read()).asString(UTF_8).isEqualTo("newer");
+  }
+}

@@ -1,0 +1,330 @@
+package dev.lanternfish.engine.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.catalogs.Lake;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.StagedOutsideWrite;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.activity.Failure;
+import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.commit.OutsideWrite;
+import dev.lanternfish.tables.iceberg.MemoryOperations;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.io.RangeCache;
+import dev.lanternfish.tables.outside.CatalogConfig;
+import dev.lanternfish.tables.outside.IcebergTarget;
+import dev.lanternfish.tables.outside.NodeEnvironment;
+import dev.lanternfish.tables.outside.OutsideName;
+import dev.lanternfish.tables.schema.TableSchema;
+import dev.lanternfish.tables.spi.PageSink;
+import dev.lanternfish.tables.spi.WrittenFile;
+import io.trino.spi.Page;
+import io.trino.spi.block.LongArrayBlock;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A job's commit to a catalog, under faults that a seed draws. The protocol, its records in the
+ * store and the catalog's client are the product's. One party acts at a time: all else happens
+ * while a run stands still between two of its steps. {@code -Dseeds=5000} searches further.
+ */
+class OutsideCommitSimulationTest {
+  private static final List<Column> COLUMNS = List.of(new Column("id", SqlType.BIGINT));
+  private static final Peer HOLDER = new Peer("coordinator", 1, "127.0.0.1", 1);
+
+  @TempDir Path warehouse;
+
+  @Test
+  void aCommitLandsAtMostOnceAndOnly08007LeavesItsOutcomeOpen() throws Exception {
+    Map<String, Integer> endings = new TreeMap<>();
+    var node = new NodeEnvironment(_ -> Lake.TOKEN, Set.of(), _ -> false);
+    try (var lake = new Lake(warehouse.resolve("lake"));
+        var storage =
+            new Storage(
+                new DirectoryStore(warehouse.resolve("store")),
+                S3Settings.NONE,
+                RangeCache.NONE,
+                node)) {
+      lake.catalog.createNamespace(Namespace.of("sim"));
+      for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
+        endings.merge(new Night(seed, lake, storage).play(), 1, Integer::sum);
+      }
+    }
+    System.out.println("First endings: " + endings);
+    assertThat(endings).containsKeys("committed", "08007", "57014");
+  }
+
+  private static final class Night {
+    private final Random random;
+    private final Lake lake;
+    private final Storage storage;
+    private final Catalog store;
+    private final TableIdentifier table;
+    private final IcebergTarget target;
+    private final List<WrittenFile> files;
+    private final List<Runnable> delayed = new ArrayList<>();
+    private final List<String> history = new ArrayList<>();
+    private int faultsLeft;
+    private int landings;
+    private boolean evidenceRemoved;
+
+    Night(int seed, Lake lake, Storage storage) {
+      this.lake = lake;
+      this.storage = storage;
+      random = new Random(seed * 7919L);
+      faultsLeft = random.nextInt(2, 14);
+      history.add("seed " + seed);
+      var memory = new InMemoryStore();
+      var _ = Catalogs.init(memory);
+      store = new Catalog(memory);
+      table = TableIdentifier.of("sim", "t" + seed);
+      target = storage.catalogs().targets().of((ScanSource.Table) pin(seed % 4 == 0));
+      try (PageSink sink = target.sink()) {
+        sink.append(new Page(new LongArrayBlock(1, Optional.empty(), new long[] {seed})));
+        files = sink.finish();
+      }
+    }
+
+    private ScanSource pin(boolean isNew) {
+      var config =
+          new CatalogConfig.IcebergRest(
+              "lake", URI.create(lake.uri()), null, "TOKEN", null, null, null, false);
+      var name = new OutsideName("sim", table.name());
+      if (isNew) {
+        return storage.catalogs().targets().stage(config, name, COLUMNS, Map.of()).join();
+      }
+      lake.catalog
+          .buildTable(table, TableSchema.ofColumns(COLUMNS).iceberg())
+          .withProperty("format-version", random.nextBoolean() ? "2" : "3")
+          .create();
+      if (random.nextBoolean()) {
+        race();
+      }
+      return storage.catalogs().table(config, name).join();
+    }
+
+    /** Returns how the job ended while there were faults. */
+    String play() {
+      lake.gate = this::carry;
+      edit(
+          catalog ->
+              catalog.put(
+                  JobEntry.KEYSPACE,
+                  "night",
+                  JobEntry.submitted("night", "ana", HOLDER, Instant.now())));
+      while (job().isRunning()) {
+        takeOver();
+      }
+      String ending =
+          job().failure() instanceof Failure failure ? failure.state().code() : "committed";
+      faultsLeft = 0;
+      if (!ending.equals("08007")) {
+        delayed.forEach(Runnable::run);
+        assertThat(landings)
+            .as("%s after %s", ending, history)
+            .isEqualTo(ending.equals("committed") ? 1 : 0);
+      }
+      if (!ending.equals("committed")) {
+        history.add("resume");
+        takeOver();
+      }
+      delayed.forEach(Runnable::run);
+      if (job().failure() instanceof Failure failure) {
+        assertThat(evidenceRemoved).as("%s after %s", failure, history).isTrue();
+        assertThat(failure.state().code()).isEqualTo("08007");
+        assertThat(landings).as("%s", history).isLessThan(2);
+      } else {
+        assertThat(landings).as("%s", history).isOne();
+      }
+      return ending;
+    }
+
+    private void takeOver() {
+      edit(catalog -> catalog.update(JobEntry.KEYSPACE, "night", job -> job.runningOn(HOLDER)));
+      run(job());
+    }
+
+    /** The steps of {@link JobRun}. One that is overtaken goes on, as a frozen coordinator does. */
+    private void run(JobEntry job) {
+      var commit = new OutsideJobCommit(store, job, () -> {}, (_, _) -> meanwhile());
+      try {
+        if (commit.settle(storage::outcomeOf).isEmpty()) {
+          meanwhile();
+          OutsideWrite append = target.append(files, job.queryId());
+          OutsideWrite slow =
+              () -> {
+                OutsideWrite.State seen = append.read();
+                meanwhile();
+                return seen;
+              };
+          commit.commit(new StagedOutsideWrite("t", slow, _ -> {}), () -> 1);
+        }
+        meanwhile();
+        edit(job.whileHeld(catalog -> catalog.put(JobEntry.KEYSPACE, "night", job.committed())));
+      } catch (SqlException e) {
+        edit(catalog -> job.held(catalog).ifPresent(now -> now.stop(catalog, e)));
+      }
+    }
+
+    private int carry(IntSupplier request) {
+      IntSupplier counted =
+          () -> {
+            int status = request.getAsInt();
+            history.add("arrives: " + status);
+            landings += status == 200 ? 1 : 0;
+            return status;
+          };
+      meanwhile();
+      int status =
+          switch (draw(
+              "none", "delay", "delay", "lose reply", "lose reply", "refuse", "send twice")) {
+            case "delay" -> {
+              delayed.add(() -> history.add("late: " + counted.getAsInt()));
+              yield 504;
+            }
+            case "lose reply" -> {
+              var _ = counted.getAsInt();
+              yield 502;
+            }
+            case "refuse" -> 403;
+            case "send twice" -> {
+              var _ = counted.getAsInt();
+              yield counted.getAsInt();
+            }
+            default -> counted.getAsInt();
+          };
+      meanwhile();
+      return status;
+    }
+
+    private void meanwhile() {
+      while (faultsLeft > 0 && random.nextInt(5) < 2) {
+        switch (draw(
+            "race",
+            "race",
+            "expire",
+            "compact",
+            "compact",
+            "deliver",
+            "deliver",
+            "take over",
+            "take over",
+            "cancel")) {
+          case "race" -> race();
+          case "expire" -> expire();
+          case "compact" -> {
+            race();
+            otherEngine(base -> base.rewriteManifests().clusterBy(_ -> 1));
+            expire();
+          }
+          case "deliver" -> {
+            if (!delayed.isEmpty()) {
+              delayed.remove(random.nextInt(delayed.size())).run();
+            }
+          }
+          case "take over" -> {
+            if (job().isRunning()) {
+              takeOver();
+            }
+          }
+          default -> {
+            JobEntry job = job();
+            edit(
+                catalog ->
+                    job.held(catalog)
+                        .ifPresent(now -> now.stop(catalog, TrackedStatement.cancelledByUser())));
+          }
+        }
+      }
+    }
+
+    private String draw(String... events) {
+      history.add(faultsLeft-- > 0 ? events[random.nextInt(events.length)] : "none");
+      return history.getLast();
+    }
+
+    private void race() {
+      DataFile theirs =
+          DataFiles.builder(PartitionSpec.unpartitioned())
+              .withPath("/" + UUID.randomUUID() + ".parquet")
+              .withFileSizeInBytes(1)
+              .withRecordCount(1)
+              .build();
+      otherEngine(base -> base.newFastAppend().appendFile(theirs));
+    }
+
+    private void expire() {
+      operations()
+          .filter(ops -> ops.current().snapshots().size() > 1)
+          .ifPresent(
+              ops -> {
+                TableMetadata base = ops.current();
+                ops.commit(
+                    base, base.removeSnapshotsIf(old -> !old.equals(base.currentSnapshot())));
+                evidenceRemoved = true;
+              });
+    }
+
+    private void otherEngine(Function<BaseTable, SnapshotUpdate<?>> change) {
+      operations()
+          .ifPresent(
+              ops -> {
+                TableMetadata base = ops.current();
+                var io = new MetadataFiles(new Locations(storage.store(), S3Settings.NONE));
+                ops.commit(
+                    base,
+                    new MemoryOperations(base, io, name -> base.location() + "/metadata/" + name)
+                        .apply(change));
+              });
+    }
+
+    private Optional<TableOperations> operations() {
+      return Optional.of(table)
+          .filter(lake.catalog::tableExists)
+          .map(name -> ((BaseTable) lake.catalog.loadTable(name)).operations());
+    }
+
+    private JobEntry job() {
+      return new CatalogView(store.cached()).require(JobEntry.KEYSPACE, "night");
+    }
+
+    private void edit(Edit edit) {
+      store.commit(edit::changeOf);
+    }
+  }
+}
