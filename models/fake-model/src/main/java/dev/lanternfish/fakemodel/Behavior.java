@@ -151,6 +151,12 @@ public final class Behavior {
   String labelsCsv = "";
 
   @Option(
+      names = "--embeddings-csv",
+      description =
+          "A file with the columns text and embedding, which has spaces between its numbers.")
+  String embeddingsCsv = "";
+
+  @Option(
       names = "--difficulty",
       description = "Above 0, labels follow from a text's words, the less so the higher it is.")
   double difficulty;

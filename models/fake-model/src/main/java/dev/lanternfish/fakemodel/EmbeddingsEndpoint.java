@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Floats;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -44,7 +46,14 @@ final class EmbeddingsEndpoint {
       bytes += inputBytes;
       question.longestInputTokens =
           Math.max(question.longestInputTokens, Question.tokens(inputBytes));
-      float[] vector = question.addRow(input.asText()).embedding(dimensions);
+      Answers answers = question.addRow(input.asText());
+      float[] vector =
+          TextFiles.lookUp(behavior.embeddingsCsv, "embedding", input.asText())
+              .map(
+                  numbers ->
+                      Floats.toArray(
+                          Splitter.on(' ').splitToStream(numbers).map(Float::valueOf).toList()))
+              .orElseGet(() -> answers.embedding(dimensions));
       ObjectNode item = NODES.objectNode().put("object", "embedding").put("index", items.size());
       items.add(
           base64 ? item.put("embedding", littleEndian(vector)) : item.putPOJO("embedding", vector));

@@ -1,15 +1,7 @@
 package dev.lanternfish.fakemodel;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.NamedCsvRecord;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -19,9 +11,6 @@ public final class Labelling {
   private static final int WORD_BUCKETS = 1 << 12;
   private static final int VOTED_LABELS = 32;
   private static final float[] VOTES = new float[WORD_BUCKETS * VOTED_LABELS];
-
-  private static final LoadingCache<String, Map<String, String>> FILES =
-      Caffeine.newBuilder().maximumSize(4).build(Labelling::read);
 
   static {
     SplittableRandom random = new SplittableRandom(1);
@@ -37,9 +26,9 @@ public final class Labelling {
    */
   static int choose(Answers answers, List<String> labels, int hashed, Behavior behavior) {
     int label =
-        behavior.labelsCsv.isEmpty()
-            ? -1
-            : labels.indexOf(FILES.get(behavior.labelsCsv).getOrDefault(answers.input(), ""));
+        TextFiles.lookUp(behavior.labelsCsv, "label", answers.input())
+            .map(labels::indexOf)
+            .orElse(-1);
     if (label < 0) {
       label =
           behavior.difficulty > 0 ? learnable(answers, labels.size(), behavior.difficulty) : hashed;
@@ -76,13 +65,5 @@ public final class Labelling {
       }
     }
     return IntStream.range(0, scores.length).reduce(0, (a, b) -> scores[b] > scores[a] ? b : a);
-  }
-
-  private static Map<String, String> read(String file) throws IOException {
-    Map<String, String> labels = new HashMap<>();
-    try (CsvReader<NamedCsvRecord> rows = CsvReader.builder().ofNamedCsvRecord(Path.of(file))) {
-      rows.forEach(row -> labels.put(row.getField("text"), row.getField("label")));
-    }
-    return labels;
   }
 }

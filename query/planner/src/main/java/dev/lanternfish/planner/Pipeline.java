@@ -31,6 +31,8 @@ import dev.lanternfish.planner.lists.BreakListTies;
 import dev.lanternfish.planner.lists.CollectedLists;
 import dev.lanternfish.planner.lists.SortQuestionLists;
 import dev.lanternfish.planner.lists.SortWindowTexts;
+import dev.lanternfish.planner.matching.OrderByLikeness;
+import dev.lanternfish.planner.matching.RecallPlacement;
 import dev.lanternfish.planner.rewrite.DeferFileReads;
 import dev.lanternfish.planner.rewrite.DropConstantKeys;
 import dev.lanternfish.planner.rewrite.ExpandWith;
@@ -127,7 +129,8 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("LowerAggregates", LowerAggregates::apply),
         each("SimplifySubqueries", SimplifySubqueries::apply),
         each("DropConstantKeys", DropConstantKeys::apply),
-        each("PushDownLimits", PushDownLimits::apply));
+        each("PushDownLimits", PushDownLimits::apply),
+        whole("RecallPlacement", RecallPlacement::check));
   }
 
   private List<Pass> decorrelate() {
@@ -171,6 +174,8 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
 
   private List<Pass> placeCalls() {
     return List.of(
+        withDemand(
+            "OrderByLikeness", new OrderByLikeness(estimator, context.workload().job())::apply),
         each("SkipDroppedGroups", rel -> SkipDroppedGroups.apply(rel, estimator)),
         each("StreamLargeGroups", rel -> StreamLargeGroups.apply(rel, estimator)),
         whole("StreamSharedGroups", rel -> StreamSharedGroups.apply(rel, estimator)),

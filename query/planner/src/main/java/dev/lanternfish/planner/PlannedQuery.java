@@ -6,6 +6,8 @@ import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.calls.KeyRandomAnswers;
+import dev.lanternfish.planner.cost.Estimate;
+import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.explain.CallReport;
 import dev.lanternfish.planner.explain.InputSample;
 import dev.lanternfish.planner.explain.PlanText;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -31,6 +34,8 @@ public final class PlannedQuery {
 
   private final Function<ProxySite.LookUp, List<ProxySite>> proxySites;
   private final List<Query> logical;
+  private final BiFunction<Phase, Query, PlannedQuery> parts;
+  private final Supplier<Estimator> sampling;
   private final BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume;
 
   PlannedQuery(
@@ -40,8 +45,12 @@ public final class PlannedQuery {
       Function<Function<InputSample, OptionalDouble>, CallReport> report,
       Function<ProxySite.LookUp, List<ProxySite>> proxySites,
       List<Query> logical,
+      BiFunction<Phase, Query, PlannedQuery> parts,
+      Supplier<Estimator> sampling,
       BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume) {
     this.logical = logical;
+    this.parts = parts;
+    this.sampling = sampling;
     this.proxySites = proxySites;
     this.resume = resume;
     this.plan = plan;
@@ -62,6 +71,16 @@ public final class PlannedQuery {
   /** The plan as it stood after a phase. */
   public Query after(Phase phase) {
     return logical.get(phase.ordinal());
+  }
+
+  /** Plans a query of its own, made of parts of the plan as it stood after a phase. */
+  public PlannedQuery part(Phase after, Query query) {
+    return parts.apply(after, query);
+  }
+
+  /** For a part of the plan. It reads samples of the tables. */
+  Estimate sizeOf(Rel part) {
+    return sampling.get().of(part);
   }
 
   /** Changes the plan as it stood after a phase, and runs the later phases on the result. */

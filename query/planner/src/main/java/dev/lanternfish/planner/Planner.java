@@ -1,5 +1,6 @@
 package dev.lanternfish.planner;
 
+import com.google.common.base.Suppliers;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
@@ -30,6 +31,7 @@ import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +40,7 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -156,6 +159,8 @@ public final class Planner {
     Estimator estimator = pipeline.estimator();
     Invariants.check(query, EnumSet.allOf(Phase.class));
 
+    Supplier<Estimator> sampling =
+        Suppliers.memoize(() -> new Estimator(new SampledStatistics(environment, context)));
     Annotations annotations = new Annotations();
     List<Fragment> fragments =
         new PhysicalPlanner(
@@ -189,6 +194,12 @@ public final class Planner {
             new ProxySites(estimator, part -> planPart(part, pipeline), lookUp)
                 .find(rel, stoppableSites(plan, readInPart)),
         logical,
+        (phase, part) ->
+            planFrom(
+                Collections.nCopies(phase.ordinal() + 2, part),
+                null,
+                new Pipeline(context, estimator, Demand.ALL, smallRows)),
+        sampling,
         resume);
   }
 

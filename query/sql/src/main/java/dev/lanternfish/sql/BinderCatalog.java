@@ -54,6 +54,10 @@ public interface BinderCatalog {
     throw SqlException.unsupported("read_file");
   }
 
+  default boolean hasDefaultModel(Model.Kind kind) {
+    return false;
+  }
+
   /**
    * The rows of {@code read_parquet}, {@code read_csv}, {@code read_json} or {@code read_iceberg}.
    * Fails if the user may not read server-side files.

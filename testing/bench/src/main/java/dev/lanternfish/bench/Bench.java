@@ -9,6 +9,7 @@ import dev.lanternfish.bench.job.CoordinatorBench;
 import dev.lanternfish.bench.job.EmbeddingsBench;
 import dev.lanternfish.bench.job.EstimatesBench;
 import dev.lanternfish.bench.job.JobBench;
+import dev.lanternfish.bench.job.JoinsBench;
 import dev.lanternfish.bench.job.LakeBench;
 import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.PipelineBench;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Command;
       ShapesBench.class,
       ProxyBench.class,
       SearchBench.class,
+      JoinsBench.class,
       WholeTableBench.class,
       TokensBench.class,
       NightBench.class,

@@ -26,6 +26,7 @@ final class ModelHelpers {
     library.add("ai_count_tokens(text) int4", row -> countTokens(row.text(0)));
     Distance.declare(library);
     FileFunctions.declare(library);
+    Likeness.declare(library);
   }
 
   /** In pieces that end with a word where they can, since no token spans such a place. */

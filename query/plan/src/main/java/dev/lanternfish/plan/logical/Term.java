@@ -4,6 +4,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Recall;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +42,7 @@ public sealed interface Term
               mapped,
               call.occurrence(),
               call.agreement(),
+              call.recall(),
               call.written());
       case ModelError _ -> new ModelError(mapped.getFirst());
       case Let let -> new Let(let.variable(), mapped.getFirst(), mapped.getLast());
@@ -62,6 +64,7 @@ public sealed interface Term
    * @param occurrence 0 at temperature 0. Above it, a number for each call in the statement's text,
    *     since each is a random answer of its own.
    * @param agreement null unless a learned proxy may answer
+   * @param recall null unless a join on this filter may rank its pairs
    * @param written numbers the statement's distinct calls from 1, and stays with each copy that the
    *     planner makes. It takes no part in equality.
    */
@@ -71,6 +74,7 @@ public sealed interface Term
       List<Term> arguments,
       int occurrence,
       @Nullable Agreement agreement,
+      @Nullable Recall recall,
       int written)
       implements Term {
     /**
@@ -86,7 +90,16 @@ public sealed interface Term
         List<Term> arguments,
         int occurrence,
         @Nullable Agreement agreement) {
-      this(function, model, arguments, occurrence, agreement, 0);
+      this(function, model, arguments, occurrence, agreement, null, 0);
+    }
+
+    public ModelAnswer withRecall(@Nullable Recall promise) {
+      return new ModelAnswer(function, model, arguments, occurrence, agreement, promise, written);
+    }
+
+    /** Whether a join on it may leave out pairs that it would pass. */
+    public boolean mayMissPairs() {
+      return recall != null && recall.share() < 1;
     }
 
     /** Whether its first argument joins attachments to its text. */
@@ -95,11 +108,11 @@ public sealed interface Term
     }
 
     public ModelAnswer withOccurrence(int number) {
-      return new ModelAnswer(function, model, arguments, number, agreement, written);
+      return new ModelAnswer(function, model, arguments, number, agreement, recall, written);
     }
 
     public ModelAnswer writtenAs(int number) {
-      return new ModelAnswer(function, model, arguments, occurrence, agreement, number);
+      return new ModelAnswer(function, model, arguments, occurrence, agreement, recall, number);
     }
 
     @Override

@@ -8,6 +8,9 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Recall;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -86,6 +89,15 @@ public final class ColumnLineage {
     }
     if (term instanceof Term.ModelAnswer call) {
       calls.add(call);
+      if (call.recall() instanceof Recall recall && recall.embedding() instanceof Model model) {
+        // The planner embeds parts of these, to rank the pairs.
+        call.arguments().stream()
+            .filter(text -> !(text instanceof Term.Literal))
+            .forEach(
+                text ->
+                    calls.add(
+                        new Term.ModelAnswer(ModelFunction.EMBED, model, List.of(text), 0, null)));
+      }
     } else if (term instanceof Term.Subquery subquery) {
       add(subquery.query());
       add(subquery.value());

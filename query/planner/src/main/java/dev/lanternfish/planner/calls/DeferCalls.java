@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.expr.library.Likeness;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -10,6 +12,7 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -118,9 +121,17 @@ public final class DeferCalls {
     return new DeferThroughJoin(join, left, right, demand, estimator).apply();
   }
 
+  private static boolean isSketch(Assignment assignment) {
+    return assignment.value() instanceof Term.Call call && call.function().equals(Likeness.SKETCH);
+  }
+
   private Deferred through(Rel node, Deferred input, Demand demand, Term above) {
     boolean asks = Rels.terms(node).stream().anyMatch(Terms::hasCalls);
     return switch (node) {
+      // Deferred past its join, a row's sketch would be made again for each pair.
+      case Rel.Compute(_, List<Assignment> values)
+          when values.stream().anyMatch(DeferCalls::isSketch) ->
+          input.computing(values);
       case Rel.Compute compute ->
           input.with(
               compute.assignments(),

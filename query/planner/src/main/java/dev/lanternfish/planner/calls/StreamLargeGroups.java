@@ -260,6 +260,7 @@ public final class StreamLargeGroups {
         Stream.concat(Stream.of(texts), prompt.stream()).toList(),
         call.occurrence(),
         null,
+        null,
         call.written());
   }
 

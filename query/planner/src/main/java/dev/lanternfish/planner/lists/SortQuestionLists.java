@@ -123,6 +123,7 @@ public final class SortQuestionLists {
             .toList(),
         call.occurrence(),
         call.agreement(),
+        call.recall(),
         call.written());
   }
 

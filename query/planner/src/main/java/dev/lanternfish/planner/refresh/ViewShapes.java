@@ -12,6 +12,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.matching.RecallPlacement;
 import dev.lanternfish.planner.rewrite.FoldConstants;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -67,7 +68,8 @@ public final class ViewShapes {
   public static Optional<TracedView> trace(
       Query query, StatementContext context, ToDoubleFunction<Scan> size) {
     var shapes = new ViewShapes(query);
-    if (!shapes.nodes.stream().allMatch(ViewShapes::repeats)) {
+    if (!shapes.nodes.stream().allMatch(ViewShapes::repeats)
+        || RecallPlacement.find(query.rel()).isPresent()) {
       return Optional.empty();
     }
     return shapes.nodes(Rel.Scan.class).stream()

@@ -54,7 +54,7 @@ final class AgreementBinder {
     return allRows == 1 || eachLabel == 1 ? null : new Agreement(allRows, eachLabel);
   }
 
-  private static double share(Call call, String name, double absent, Scope scope) {
+  static double share(Call call, String name, double absent, Scope scope) {
     Expression written = call.named().get(name);
     if (written == null) {
       return absent;

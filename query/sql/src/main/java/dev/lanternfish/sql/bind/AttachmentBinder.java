@@ -52,7 +52,12 @@ final class AttachmentBinder {
 
   /** A chat function's arguments, with its attachments joined to its text. */
   List<Term> attach(Call call, List<Term> arguments) {
-    for (String other : List.of("agreement", PromptArgument.ON_OVERFLOW.sqlName())) {
+    for (String other :
+        List.of(
+            "agreement",
+            RecallBinder.SHARE,
+            RecallBinder.EMBEDDING,
+            PromptArgument.ON_OVERFLOW.sqlName())) {
       if (call.named().containsKey(other)) {
         throw SqlException.unsupported(other + " with attachments");
       }

@@ -2,7 +2,6 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.ColumnSchema;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
@@ -126,7 +125,10 @@ final class ModelCallBinder {
             case AttachmentBinder.ARGUMENT ->
                 function != null && function.modelKind() == Model.Kind.CHAT;
             case CHOICES_ARGUMENT -> function == ModelFunction.GENERATE;
-            default -> AgreementBinder.takes(function, name) || PromptBinder.takes(function, name);
+            default ->
+                AgreementBinder.takes(function, name)
+                    || RecallBinder.takes(function, name)
+                    || PromptBinder.takes(function, name);
           };
       if (!known) {
         throw new SqlException(
@@ -149,17 +151,20 @@ final class ModelCallBinder {
     Model model = model(call, function.modelKind());
     return call.named().containsKey(AttachmentBinder.ARGUMENT)
         ? answer(function, model.unpacked(), new AttachmentBinder(scope).attach(call, arguments))
-        : answer(function, model, arguments, AgreementBinder.bind(call, function, scope));
+        : numbered(
+            RecallBinder.bind(
+                call,
+                new Term.ModelAnswer(
+                    function, model, arguments, 0, AgreementBinder.bind(call, function, scope)),
+                scope));
   }
 
   private Term answer(ModelFunction function, Model model, List<Term> arguments) {
-    return answer(function, model, arguments, null);
+    return numbered(new Term.ModelAnswer(function, model, arguments, 0, null));
   }
 
-  private Term answer(
-      ModelFunction function, Model model, List<Term> arguments, @Nullable Agreement agreement) {
-    var call = new Term.ModelAnswer(function, model, arguments, 0, agreement);
-    if (model.reuseAnswers()) {
+  private Term numbered(Term.ModelAnswer call) {
+    if (call.model().reuseAnswers()) {
       return scope.findings().numbered(call);
     }
     Draws draws = scope.findings().draws();

@@ -11,6 +11,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.prepare.ViewDecisions;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.RecallSite;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -189,7 +190,7 @@ public final class Refresh implements Submitter, CarryOver {
 
   public List<String> explain() {
     PlannedQuery plan = plan();
-    Optional<String> lineage = lineageOf(plan.plan());
+    Optional<String> lineage = lineageOf(plan.plan()).filter(_ -> RecallSite.of(plan).isEmpty());
     RowRefresh rows = byRows.get().orElse(null);
     String how;
     if (rows != null && lastState().filter(rows::continues).isPresent()) {

@@ -411,6 +411,12 @@ public final class StatementCatalog implements BinderCatalog {
     return kept;
   }
 
+  @Override
+  public boolean hasDefaultModel(Model.Kind kind) {
+    return ModelEntry.ofKind(scope.caller().definitions(), kind).stream()
+        .anyMatch(ModelEntry::defaultOfKind);
+  }
+
   private static ModelEntry defaultModel(CatalogView definitions, Model.Kind kind) {
     List<ModelEntry> models = ModelEntry.ofKind(definitions, kind);
     String problem =

@@ -10,6 +10,7 @@ import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.engine.prepare.ViewDecisions;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.proxy.StatementProxies;
+import dev.lanternfish.engine.recall.RecallJoin;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
 import io.trino.spi.Page;
@@ -42,8 +43,10 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
       scope.remark(refuted.getMessage() + "; starting again without it");
       strategies.all.forEach(Strategy::withdraw);
       pages.clear();
-      // Nothing refutes the rates of a sample, and they would be costly to go without.
-      PlannedQuery sampled = new StatementEstimates(this, _ -> {}).prepare(plan);
+      // Nothing refutes a sample's rates or a join's depth, and they would be costly to go without.
+      PlannedQuery sampled =
+          new RecallJoin(this, _ -> {})
+              .prepare(new StatementEstimates(this, _ -> {}).prepare(plan));
       executions.start(sampled, inputs, strategies.purpose.get()).forEach(pages::add);
     }
     return pages;
@@ -161,6 +164,7 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
             scope.caller().settings().timeZone(),
             remarks);
     return new Strategies(
-        List.of(new StatementEstimates(this, remarks), proxies), proxies::purpose);
+        List.of(new StatementEstimates(this, remarks), new RecallJoin(this, remarks), proxies),
+        proxies::purpose);
   }
 }

@@ -11,6 +11,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.matching.RecallPlacement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,7 @@ public final class ViewReuse {
       return byRows ? AnswerReuse.SAME_IDENTITIES : AnswerReuse.NOT_PROVED;
     }
     return sites.stream().anyMatch(site -> site.keyedByRow() || site.agreement() != null)
+            || RecallPlacement.find(query.rel()).isPresent()
             || nodes.stream()
                 .anyMatch(
                     node ->

@@ -19,6 +19,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.decision.Decisions;
 import dev.lanternfish.planner.decision.Versions;
 import dev.lanternfish.planner.decision.Versions.Fills;
+import dev.lanternfish.planner.matching.RecallPlacement;
 import dev.lanternfish.scheduler.piece.StageKey;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.sql.BoundStatement;
@@ -160,6 +161,9 @@ public final class Recheck {
     }
     if (!decisions.areRepeatable()) {
       throw refusal(target, "it picks its rows by chance");
+    }
+    if (RecallPlacement.find(write.query().rel()).isPresent()) {
+      throw refusal(target, "it has a join with recall");
     }
     Fills fills = fills(target);
     try (var scratch = new ScratchTables(scope, target)) {

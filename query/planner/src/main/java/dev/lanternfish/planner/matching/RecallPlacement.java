@@ -1,0 +1,169 @@
+package dev.lanternfish.planner.matching;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.RowNumbers;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.estimate.EstimateSite;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Allows a filter to miss pairs only where the result is then that of fewer pairs. Elsewhere, as
+ * under NOT EXISTS, a missed pair would make a row that the exact query does not have.
+ */
+public final class RecallPlacement {
+  private final Term.ModelAnswer call;
+
+  /** Values that sum up the pairs found, such as their count. They may be shown, but not tested. */
+  private final Set<Variable> totals = new HashSet<>();
+
+  private RecallPlacement(Term.ModelAnswer call) {
+    this.call = call;
+  }
+
+  /**
+   * Fails with 0A000 unless a normalized plan has at most one {@code recall}, and in such a place.
+   */
+  public static Rel check(Rel rel) {
+    Optional<Term.ModelAnswer> call = find(rel);
+    if (call.isPresent() && uses(rel, Term.ModelAnswer::mayMissPairs).size() > 1) {
+      throw SqlException.unsupported("more than one use of recall in a statement");
+    }
+    // Its interval would not allow for the missed pairs.
+    if (call.isPresent() && EstimateSite.next(rel).isPresent()) {
+      throw SqlException.unsupported("recall in a statement with an estimate");
+    }
+    if (call.isPresent() && !allows(rel, call.get())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "recall is supported only in the condition of an inner join or of WHERE EXISTS, and not where a missed pair"
+              + " would make a false row, as under NOT, an outer join, EXCEPT or a test of an aggregate");
+    }
+    return rel;
+  }
+
+  /** The call that may miss pairs, if a plan has one. */
+  public static Optional<Term.ModelAnswer> find(Rel rel) {
+    return uses(rel, Term.ModelAnswer::mayMissPairs).stream().findFirst();
+  }
+
+  public static boolean allows(Rel normalized, Term.ModelAnswer call) {
+    return isUsedOnce(normalized, call)
+        && new RecallPlacement(call).onlyLosesRows(normalized, false);
+  }
+
+  public static boolean isUsedOnce(Rel rel, Term.ModelAnswer call) {
+    return uses(rel, other -> other.written() == call.written()).size() == 1;
+  }
+
+  /** Whether the call stands in a correlated subquery, so that its recall counts the outer rows. */
+  public static boolean countsRows(Rel normalized, Term.ModelAnswer call) {
+    return Rels.allNodes(normalized).stream()
+        .flatMap(node -> Rels.subqueries(node).stream())
+        .anyMatch(
+            subquery ->
+                !Rels.free(subquery.query()).isEmpty() && isUsedOnce(subquery.query(), call));
+  }
+
+  private static List<Term.ModelAnswer> uses(Rel rel, Predicate<Term.ModelAnswer> test) {
+    List<Term.ModelAnswer> found = new ArrayList<>();
+    for (Rel relation : SharedQueries.relations(rel)) {
+      Rels.allNodes(relation)
+          .forEach(node -> Rels.terms(node).forEach(term -> collect(term, test, found)));
+    }
+    return found;
+  }
+
+  private static void collect(
+      Term term, Predicate<Term.ModelAnswer> test, List<Term.ModelAnswer> found) {
+    if (term instanceof Term.ModelAnswer call && test.test(call)) {
+      found.add(call);
+    } else if (term instanceof Term.Subquery subquery) {
+      collect(subquery.value(), test, found);
+    }
+    term.arguments().forEach(argument -> collect(argument, test, found));
+  }
+
+  /** Of a node that has the call in or below it. */
+  private boolean onlyLosesRows(Rel node, boolean inSubquery) {
+    boolean correlated = !Rels.free(node).isEmpty();
+    if (correlated && !inSubquery) {
+      return false;
+    }
+    for (Rel input : Rels.inputs(node)) {
+      if (isUsedOnce(input, call)) {
+        return onlyLosesRows(input, inSubquery) && passesOn(node, input, correlated);
+      }
+    }
+    if (!(node instanceof Rel.Filter
+        || (node instanceof Rel.Join join && join.kind() == JoinKind.INNER))) {
+      return false;
+    }
+    if (ModelJoin.filters(node).stream().anyMatch(other -> other.written() == call.written())) {
+      return correlated || SharedQueries.nodes(node).stream().anyMatch(Rel.Join.class::isInstance);
+    }
+    return !inSubquery
+        && Logic.conjuncts(Rels.terms(node).getFirst()).stream()
+            .anyMatch(
+                conjunct ->
+                    conjunct instanceof Term.Subquery exists
+                        && exists.kind() == Term.Subquery.Kind.ANY
+                        && isUsedOnce(exists.query(), call)
+                        && onlyLosesRows(exists.query(), true)
+                        && !Terms.uses(exists.value(), totals));
+  }
+
+  /** Whether fewer rows of this input make no false row of the node. It notes the node's totals. */
+  private boolean passesOn(Rel node, Rel input, boolean correlated) {
+    switch (node) {
+      case Rel.Compute compute -> noteTotals(compute.assignments());
+      case Rel.Aggregate groups -> groups.calls().forEach(value -> totals.add(value.variable()));
+      // A row's number only picks among the pairs found, as a LIMIT does.
+      case Rel.Window window when !RowNumbers.areAllOf(window) ->
+          totals.addAll(Rels.defined(window));
+      case Rel.SetOperation union ->
+          union
+              .branches()
+              .forEach(branch -> noteTotals(Assignment.zip(union.variables(), branch.outputs())));
+      default -> {}
+    }
+    return switch (node) {
+      case Rel.Compute _, Rel.Sort _, Rel.Barrier _, Rel.Numbered _ -> true;
+      case Rel.Filter _, Rel.Generate _ -> !testsTotals(node);
+      case Rel.Join join ->
+          !testsTotals(join)
+              && switch (join.kind()) {
+                case INNER -> true;
+                case LEFT, SINGLE -> input.equals(join.left());
+                case RIGHT -> input.equals(join.right());
+                default -> false;
+              };
+      case Rel.Aggregate _, Rel.Expand _ -> !correlated && !testsTotals(node);
+      case Rel.Window _, Rel.SetOperation _, Rel.Limit _ -> !correlated;
+      default -> false;
+    };
+  }
+
+  private void noteTotals(List<Assignment> assignments) {
+    assignments.stream()
+        .filter(each -> Terms.uses(each.value(), totals))
+        .forEach(each -> totals.add(each.variable()));
+  }
+
+  private boolean testsTotals(Rel node) {
+    return Rels.terms(node).stream().anyMatch(term -> Terms.uses(term, totals));
+  }
+}

@@ -1,0 +1,2 @@
+/** The strategy that calibrates a join with {@code recall}. */
+package dev.lanternfish.engine.recall;
