@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs each page's SQL examples, in order, on a fresh cluster. */
 class ManualTest {
-  private static final Path HOME = Path.of(System.getProperty("lanternfish.home"));
+  static final Path HOME = Path.of(System.getProperty("lanternfish.home"));
   private static final Pattern EXAMPLE =
       Pattern.compile("^```sql\n(.*?)^```", Pattern.DOTALL | Pattern.MULTILINE);
 
@@ -98,8 +98,12 @@ class ManualTest {
   }
 
   private static String examples(Path page) throws IOException {
+    return examples(Files.readString(page));
+  }
+
+  static String examples(String markdown) {
     return EXAMPLE
-        .matcher(Files.readString(page))
+        .matcher(markdown)
         .results()
         .map(example -> example.group(1))
         .collect(joining("\n"));
