@@ -109,6 +109,43 @@ public sealed interface ScanSource {
   }
 
   /**
+   * A table of another database. Before it is read, it gets either a snapshot or a copy.
+   *
+   * @param table where it is, in a form that only its scanner knows
+   * @param copy holds the rows and columns that a job needs
+   */
+  record Remote(
+      String name,
+      List<Column> columns,
+      String table,
+      @Nullable Snapshot snapshot,
+      @Nullable Table copy)
+      implements ScanSource {
+    /**
+     * What a statement reads of the table.
+     *
+     * @param id the database's
+     * @param parts conditions in its SQL, which divide the rows that the statement needs
+     * @param rows an estimate of those
+     * @param limit how many of them are enough
+     */
+    public record Snapshot(String id, List<String> parts, long rows, long limit) {}
+
+    public Remote at(Snapshot taken) {
+      return new Remote(name, columns, table, taken, null);
+    }
+
+    public Remote copiedTo(Table stored) {
+      return new Remote(name, columns, table, null, stored);
+    }
+
+    /** A column as a copy has it. */
+    public Column copiedColumn(int position) {
+      return new Column("column" + position, columns.get(position).type());
+    }
+  }
+
+  /**
    * Rows that only the statement's coordinator has, such as a system table or the input of COPY. It
    * finds them by {@code name}.
    */

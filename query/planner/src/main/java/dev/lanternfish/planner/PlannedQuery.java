@@ -95,6 +95,11 @@ public final class PlannedQuery {
         : resume(Phase.PACE, KeyRandomAnswers::apply);
   }
 
+  /** False if a view hides rows from the user. */
+  public boolean showsRows() {
+    return text.showsRows();
+  }
+
   /** The requests expected if no answer is stored, or 0 if that would tell of hidden rows. */
   public long estimatedCalls() {
     return text.showsRows() ? plan.estimatedCalls() : 0;

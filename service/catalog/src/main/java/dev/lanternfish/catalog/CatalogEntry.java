@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import dev.lanternfish.catalog.settings.Options;
 import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.SqlException;
@@ -12,6 +13,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.outside.CatalogConfig;
 import dev.lanternfish.tables.outside.OutsideName;
+import dev.lanternfish.tables.postgres.PostgresServer;
 import dev.lanternfish.tables.text.Loss;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +86,7 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
     if (given
         .required("type", value -> Quantities.choice(value, "iceberg_rest", "postgres"))
         .equals("postgres")) {
-      throw SqlException.unsupported("a catalog of type postgres");
+      return postgres(given);
     }
     var config =
         new CatalogConfig.IcebergRest(
@@ -111,6 +113,23 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
           SqlState.INVALID_PARAMETER_VALUE, "token_url and scope need credential_env");
     }
     return config;
+  }
+
+  private CatalogConfig postgres(Options given) {
+    var server =
+        new PostgresServer(
+            name,
+            given.required("uri", PostgresServer::parseUri),
+            given.optional("password_env", Options::variableName).orElse(null),
+            given.optional("connections", CatalogEntry::connections).orElse(8));
+    given.rejectUnknown();
+    return new CatalogConfig.Postgres(server);
+  }
+
+  private static int connections(String value) {
+    Integer count = Ints.tryParse(value);
+    checkArgument(count != null && count >= 1 && count <= 64, "expected a number from 1 to 64");
+    return count;
   }
 
   /** Iceberg's client would replace {@code env:NAME} with any variable, and send that. */

@@ -47,6 +47,7 @@ import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
@@ -152,7 +153,9 @@ public final class Coordinator implements Backend, AutoCloseable {
 
     @Override
     public double sample(Scan scan, Consumer<SourcePage> rows) {
-      return RowSample.read(storage, scan, rows);
+      return scan.source() instanceof ScanSource.Remote remote && remote.copy() == null
+          ? storage.catalogs().postgres().sample(scan, rows)
+          : RowSample.read(storage, scan, rows);
     }
 
     @Override

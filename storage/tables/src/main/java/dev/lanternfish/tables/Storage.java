@@ -37,6 +37,7 @@ import dev.lanternfish.tables.outside.NodeEnvironment;
 import dev.lanternfish.tables.outside.OutsideCatalogs;
 import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
+import dev.lanternfish.tables.postgres.PostgresTable;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSink;
 import dev.lanternfish.tables.spi.PageSource;
@@ -116,17 +117,20 @@ public final class Storage implements Scanner, AutoCloseable {
 
   @Override
   public List<Split> splits(Scan scan) {
-    return scanner(scan).splits(scan);
+    Scan read = ofCopy(scan);
+    return scanner(read).splits(read);
   }
 
   @Override
   public List<SplitGroup> splitLazily(Scan scan) {
-    return scanner(scan).splitLazily(scan);
+    Scan read = ofCopy(scan);
+    return scanner(read).splitLazily(read);
   }
 
   @Override
   public PageSource open(Scan scan, Split split) {
-    return scanner(scan).open(scan, split);
+    Scan read = ofCopy(scan);
+    return scanner(read).open(read, split);
   }
 
   /** Empty unless the scan reads all of a table whose manifests can stand in for its rows. */
@@ -157,6 +161,9 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** For each column of a table, an id that no other column has and that a rename keeps. */
   public List<String> columnIds(ScanSource table) {
+    if (table instanceof ScanSource.Remote remote) {
+      return PostgresTable.of(remote).columnIds();
+    }
     TableMetadata found = metadataOf((ScanSource.Table) table);
     return TableSchema.of(found).columnIds(found.uuid());
   }
@@ -350,11 +357,23 @@ public final class Storage implements Scanner, AutoCloseable {
     return metadata;
   }
 
+  /** The same scan, of the copy that a job has made of its source, if there is one. */
+  private static Scan ofCopy(Scan scan) {
+    return scan.source() instanceof ScanSource.Remote remote
+            && remote.copy() instanceof ScanSource.Table copy
+        ? new Scan(
+            copy,
+            scan.columns().stream().map(remote::copiedColumn).map(copy.columns()::indexOf).toList(),
+            scan.filter())
+        : scan;
+  }
+
   private Scanner scanner(Scan scan) {
     return switch (scan.source()) {
       case ScanSource.Table table -> table.outside() == null ? tableScanner : catalogs.scanner();
       case ScanSource.Files files ->
           files.format() == ScanSource.Format.PARQUET ? parquetScanner : textScanner;
+      case ScanSource.Remote _ -> catalogs.postgres();
       case ScanSource.Coordinator rows ->
           throw new IllegalArgumentException(rows.name() + " is not stored");
     };

@@ -202,7 +202,12 @@ public final class Transaction implements AutoCloseable {
    * files lie among the other's, so whatever keeps or erases those does the same to them.
    */
   public Table createScratch(Table target, TableName name, List<TableColumn> columns) {
-    return createIn(target.metadata().location(), name, columns, Map.of());
+    return createScratch(target.metadata().location(), name, columns);
+  }
+
+  /** The same, in a folder that the caller must delete. */
+  public Table createScratch(String location, TableName name, List<TableColumn> columns) {
+    return createIn(location, name, columns, Map.of());
   }
 
   private Table createIn(

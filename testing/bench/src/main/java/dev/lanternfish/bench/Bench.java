@@ -1,6 +1,7 @@
 package dev.lanternfish.bench;
 
 import dev.lanternfish.bench.clients.ClientsBench;
+import dev.lanternfish.bench.clients.PostgresBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.AttachmentsBench;
@@ -63,6 +64,7 @@ import picocli.CommandLine.Command;
       SqlBench.class,
       EverydayBench.class,
       ClientsBench.class,
+      PostgresBench.class,
       FaultsBench.class,
     })
 public final class Bench {

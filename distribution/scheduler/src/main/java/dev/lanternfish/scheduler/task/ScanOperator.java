@@ -55,7 +55,10 @@ final class ScanOperator implements SourceOperator {
   private @Nullable CompletableFuture<NextSplit> asked;
 
   /** The answered request that the driver has been shown, which is no reason to wake it again. */
-  private @Nullable CompletableFuture<NextSplit> seenAsked;
+  private @Nullable CompletableFuture<?> seenAsked;
+
+  /** The reader's next rows, while they are awaited from another system. */
+  private @Nullable CompletableFuture<?> arriving;
 
   private @Nullable SplitReader reader;
   private CompletableFuture<?> timer = NOT_BLOCKED;
@@ -101,6 +104,14 @@ final class ScanOperator implements SourceOperator {
     }
     Page page = null;
     try {
+      if (arriving != null && !arriving.isDone()) {
+        return null;
+      }
+      arriving = reader.ready();
+      if (!arriving.isDone()) {
+        return null;
+      }
+      arriving = null;
       page = read(reader);
     } catch (SqlException e) {
       if (!refused && !mayTryAgain(e)) {
@@ -200,7 +211,7 @@ final class ScanOperator implements SourceOperator {
 
   @Override
   public boolean isWorking() {
-    return memory != null && asked == null;
+    return memory != null && asked == null && arriving == null;
   }
 
   /**
@@ -208,12 +219,16 @@ final class ScanOperator implements SourceOperator {
    */
   @Override
   public CompletableFuture<?> blocked() {
-    if (asked != null && asked != seenAsked) {
-      seenAsked = asked.isDone() ? asked : null;
-      return asked;
+    CompletableFuture<?> awaited = asked != null ? asked : arriving;
+    if (awaited != null && awaited != seenAsked) {
+      seenAsked = awaited.isDone() ? awaited : null;
+      return awaited;
     }
     if (memory != null && timer.isDone()) {
-      if (!pulledSinceTimer && timer != NOT_BLOCKED && taskMemory.isWantedByOthers()) {
+      if (!pulledSinceTimer
+          && timer != NOT_BLOCKED
+          && taskMemory.isWantedByOthers()
+          && (reader == null || reader.isRepeatable())) {
         park();
       } else {
         pulledSinceTimer = false;

@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.task;
 
 import dev.lanternfish.tables.spi.PageSource;
 import io.trino.spi.connector.SourcePage;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,12 +26,8 @@ final class SplitReader implements PageSource {
   @Override
   public @Nullable SourcePage next() {
     earlierRows = returnedRows;
-    if (source == null) {
-      source = open.get();
-      source.reportMemory(listener);
-      sourceRows = 0;
-    }
-    for (SourcePage page = source.next(); page != null; page = source.next()) {
+    PageSource pages = opened();
+    for (SourcePage page = pages.next(); page != null; page = pages.next()) {
       int rows = page.getPositionCount();
       long seen = returnedRows - sourceRows;
       sourceRows += rows;
@@ -44,6 +41,26 @@ final class SplitReader implements PageSource {
       }
     }
     return null;
+  }
+
+  @Override
+  public CompletableFuture<?> ready() {
+    earlierRows = returnedRows;
+    return opened().ready();
+  }
+
+  @Override
+  public boolean isRepeatable() {
+    return source == null || source.isRepeatable();
+  }
+
+  private PageSource opened() {
+    if (source == null) {
+      source = open.get();
+      source.reportMemory(listener);
+      sourceRows = 0;
+    }
+    return source;
   }
 
   /** Closes it, so that it goes on from where it was before the last call of {@link #next}. */

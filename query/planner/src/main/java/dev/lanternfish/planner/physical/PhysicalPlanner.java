@@ -232,7 +232,7 @@ public final class PhysicalPlanner {
           case ScanSource.Coordinator _ -> true;
           // Rows wait a long time for calls, and it is the workers that have the memory for that.
           case ScanSource.Table _ -> rows <= smallRows && !makesCalls;
-          case ScanSource.Files _ -> false;
+          case ScanSource.Files _, ScanSource.Remote _ -> false;
         };
     return flows.start(
         node, scan.variables(), local ? Placement.COORDINATOR : Placement.WORKERS, List.of());

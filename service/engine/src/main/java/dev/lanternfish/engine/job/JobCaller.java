@@ -127,6 +127,11 @@ record JobCaller(
   }
 
   @Override
+  public Optional<String> stagingFolder() {
+    return Optional.ofNullable(files).map(JobFiles::stagingFolder);
+  }
+
+  @Override
   public void checkFailuresWereJudged() {
     if (files != null) {
       files.checkFailuresWereJudged();

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
 final class JobFiles {
   private static final Logger LOG = LoggerFactory.getLogger(JobFiles.class);
   private static final String ROOT = "jobs/";
-  private static final Pattern KEY = Pattern.compile(ROOT + "(\\d{8}_\\d{6}_[0-9a-f]{12})/[^/]+");
+  private static final Pattern KEY =
+      Pattern.compile(ROOT + "(\\d{8}_\\d{6}_[0-9a-f]{12})/([^/]+|tables/.+)");
 
   /**
    * The catalog's part, under the job's name.
@@ -100,6 +101,10 @@ final class JobFiles {
 
   static String folder(JobEntry job) {
     return ROOT + job.queryId() + "/";
+  }
+
+  String stagingFolder() {
+    return folder(job) + "tables";
   }
 
   /** Blocks the first time. */

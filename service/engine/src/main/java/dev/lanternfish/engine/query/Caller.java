@@ -10,6 +10,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.Submitter;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,11 @@ public interface Caller extends Submitter {
    */
   default byte[] once(String name, Supplier<byte[]> make) {
     return make.get();
+  }
+
+  /** The folder in the store where a job keeps copies of other databases' rows. */
+  default Optional<String> stagingFolder() {
+    return Optional.empty();
   }
 
   default AdvancePurchase advancePurchase() {

@@ -95,14 +95,15 @@ public final class ColumnRules {
     return lineage.get().of(value).stream()
         .flatMap(
             column ->
-                column.source() instanceof ScanSource.Table table
-                    ? ruleKeys(table, column.position())
+                column.source() instanceof ScanSource.Table
+                        || column.source() instanceof ScanSource.Remote
+                    ? ruleKeys(column.source(), column.position())
                     : Stream.empty());
   }
 
-  private Stream<String> ruleKeys(ScanSource.Table table, int position) {
+  private Stream<String> ruleKeys(ScanSource table, int position) {
     String id = columnIds.computeIfAbsent(table, source -> columnIds(scope, source)).get(position);
-    return table.outside() == null
+    return table instanceof ScanSource.Table own && own.outside() == null
         ? Stream.of(id)
         : Stream.of(id, ColumnRule.keyByName(table.name(), table.columns().get(position).name()));
   }

@@ -57,7 +57,13 @@ public final class OutsideTables {
         table
             .catalog(scope.caller().definitions())
             .orElseThrow(() -> RelationEntry.missing(table.qualifiedName()));
-    ScanSource source = scope.tracked().await(catalogs.table(catalog.config(), outside.name()));
+    CompletableFuture<ScanSource> asked = catalogs.table(catalog.config(), outside.name());
+    ScanSource source;
+    try {
+      source = scope.tracked().await(asked);
+    } finally {
+      asked.cancel(true);
+    }
     return source instanceof ScanSource.Table iceberg ? iceberg.withLossy(catalog.lossy()) : source;
   }
 

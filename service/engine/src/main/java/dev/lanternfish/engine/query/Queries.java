@@ -2,18 +2,24 @@ package dev.lanternfish.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.rewrite.RemoteBounds;
 import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.bind.Binder;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.postgres.PostgresRead;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.airlift.slice.Slice;
 import io.trino.spi.Page;
@@ -21,7 +27,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds, plans and runs the queries of one statement. */
@@ -92,6 +100,12 @@ public final class Queries {
 
   public PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
     PlannedQuery plan = executions.plan(query, target, rowLimit);
+    // It refuses the columns that cannot be read.
+    var _ = PostgresRead.in(plan.plan());
+    return keyAnswers(plan);
+  }
+
+  private PlannedQuery keyAnswers(PlannedQuery plan) {
     return scope
             .refreshing()
             .flatMap(RelationEntry::materialized)
@@ -102,9 +116,31 @@ public final class Queries {
   }
 
   private PlannedQuery planToRun(Query query, @Nullable WriteTarget target, long rowLimit) {
-    PlannedQuery planned = plan(query, target, rowLimit);
+    Query bounded =
+        scope.catalog().isEmpty(CatalogEntry.KEYSPACE)
+            ? query
+            : RemoteBounds.apply(query, this::onlyValue);
+    PlannedQuery planned =
+        keyAnswers(new RemoteReads(scope).pin(executions.plan(bounded, target, rowLimit)));
     UnfilledViews.refuse(scope, planned.plan());
     return planned;
+  }
+
+  /** Empty if its data makes it fail, since the statement may never need the value. */
+  private Optional<Term> onlyValue(Query query) {
+    try {
+      List<List<@Nullable Object>> rows = collectAside(query);
+      return Optional.of(
+          new Term.Literal(
+              query.outputs().getFirst().type(),
+              rows.isEmpty() ? null : rows.getFirst().getFirst()));
+    } catch (SqlException e) {
+      if (!e.state().code().startsWith("22") && e.state() != SqlState.CARDINALITY_VIOLATION) {
+        throw e;
+      }
+      scope.tracked().detach();
+      return Optional.empty();
+    }
   }
 
   /** Runs a query to its end, and returns its rows, of which there must be few. */
@@ -197,6 +233,6 @@ public final class Queries {
     }
     // A sample that fails is only left out.
     scope.tracked().checkNotCancelled();
-    return lines;
+    return Stream.concat(lines.stream(), RemoteReads.describe(plan)).toList();
   }
 }

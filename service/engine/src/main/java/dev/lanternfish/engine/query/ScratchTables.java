@@ -29,26 +29,42 @@ public final class ScratchTables implements AutoCloseable {
 
   private record KeptFile(long rows, String description) {}
 
+  private interface Maker {
+    Table make(Transaction tables, TableName name, List<TableColumn> columns);
+  }
+
   private final SqlTransaction work;
   private final SqlTransaction.Mark before;
   private final Transaction staged;
-  private final @Nullable Table target;
+  private final Maker maker;
 
   /**
    * @param target null if it lies outside the store. Each table then gets a folder of its own.
    */
   public ScratchTables(StatementScope scope, @Nullable Table target) {
+    this(
+        scope,
+        (tables, name, columns) ->
+            target == null
+                ? tables.create(name, columns, Map.of())
+                : tables.createScratch(target, name, columns));
+  }
+
+  /** In a folder that the caller must delete. */
+  static ScratchTables in(StatementScope scope, String location) {
+    return new ScratchTables(
+        scope, (tables, name, columns) -> tables.createScratch(location, name, columns));
+  }
+
+  private ScratchTables(StatementScope scope, Maker maker) {
     work = scope.transaction();
     before = work.mark();
     staged = work.changeTables();
-    this.target = target;
+    this.maker = maker;
   }
 
   public Table create(String name, List<Column> columns) {
-    var table = new TableName(SCHEMA, name);
-    return target == null
-        ? staged.create(table, TableColumn.of(columns), Map.of())
-        : staged.createScratch(target, table, TableColumn.of(columns));
+    return maker.make(staged, new TableName(SCHEMA, name), TableColumn.of(columns));
   }
 
   /** A table with a column for each value. */

@@ -56,7 +56,9 @@ final class AccessTables {
             "token_url",
             "scope",
             "vended_credentials",
-            "lossy")) {
+            "lossy",
+            "password_env",
+            "connections")) {
       table = table.text(option, catalog -> catalog.options().get(option));
     }
     return table;

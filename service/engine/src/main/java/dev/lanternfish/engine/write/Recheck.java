@@ -151,6 +151,11 @@ public final class Recheck {
     if (reads.equals(reads(scope, Versions.reading(firstTarget, Fills.NONE, own)))) {
       return write;
     }
+    // Its copy may lack the rows that it would now read.
+    if (scans(plan(scope, own)).stream()
+        .anyMatch(scan -> scan.source() instanceof ScanSource.Remote)) {
+      throw refusal(target, "it reads a table of PostgreSQL");
+    }
     // The catalogs are read as at SUBMIT, and have no later version to compare with.
     boolean readsCatalogs =
         scans(plan(scope, own)).stream()

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.outside;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.lanternfish.tables.postgres.PostgresServer;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -26,4 +27,11 @@ public sealed interface CatalogConfig {
       @Nullable String scope,
       boolean vendedCredentials)
       implements CatalogConfig {}
+
+  record Postgres(PostgresServer server) implements CatalogConfig {
+    @Override
+    public String name() {
+      return server.catalog();
+    }
+  }
 }

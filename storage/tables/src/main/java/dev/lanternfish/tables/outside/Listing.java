@@ -74,12 +74,7 @@ final class Listing {
     Duration rest = REST_AFTER_FAILURE;
     try {
       OutsideCatalog client = catalog.get();
-      tables =
-          client.list(MAX_TABLES).stream()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      LOADS_AT_ONCE, name -> Map.entry(name, columns(client, name))))
-              .collect(toImmutableMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first));
+      tables = client.listWithColumns(MAX_TABLES).orElseGet(() -> loadEach(client));
       whole = tables.size() < MAX_TABLES;
       rest = Comparators.min(watch.elapsed().multipliedBy(REST_FACTOR), LONGEST_REST);
     } catch (SqlException e) {
@@ -88,6 +83,13 @@ final class Listing {
     } finally {
       end(watch.elapsed(), rest);
     }
+  }
+
+  private Map<OutsideName, List<Column>> loadEach(OutsideCatalog client) {
+    return client.list(MAX_TABLES).stream()
+        .gather(
+            Gatherers.mapConcurrent(LOADS_AT_ONCE, name -> Map.entry(name, columns(client, name))))
+        .collect(toImmutableMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first));
   }
 
   private List<Column> columns(OutsideCatalog client, OutsideName name) {

@@ -11,6 +11,8 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.postgres.PostgresScanner;
+import dev.lanternfish.tables.postgres.PostgresSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,8 @@ public final class OutsideCatalogs implements AutoCloseable {
   private OutsideCatalog connect(CatalogConfig config) {
     return switch (config) {
       case CatalogConfig.IcebergRest rest -> new IcebergRestCatalog(rest, node);
+      case CatalogConfig.Postgres database ->
+          new PostgresCatalog(new PostgresSchema(database.server(), node::secret));
     };
   }
 
@@ -66,7 +70,7 @@ public final class OutsideCatalogs implements AutoCloseable {
     return node.ownSecrets().contains(variable);
   }
 
-  /** A table at its present snapshot. Fails with 42P01 if there is none. */
+  /** A table at its present snapshot. Fails with 42P01 if there is none. It can be cancelled. */
   public CompletableFuture<ScanSource> table(CatalogConfig catalog, OutsideName name) {
     return ask(
         catalog,
@@ -95,6 +99,10 @@ public final class OutsideCatalogs implements AutoCloseable {
   /** Whether {@link #listed} has all of them. */
   public boolean isListedWhole(CatalogConfig catalog) {
     return listings.get(catalog).isWhole();
+  }
+
+  public PostgresScanner postgres() {
+    return new PostgresScanner(node::secret);
   }
 
   public CatalogScanner scanner() {
@@ -130,19 +138,28 @@ public final class OutsideCatalogs implements AutoCloseable {
                 reply.completeExceptionally(e);
               }
             });
-    return reply
-        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-        .exceptionally(
-            failure -> {
-              if (!(failure instanceof TimeoutException)) {
-                throw SqlException.from(failure);
+    CompletableFuture<T> outcome =
+        reply
+            .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+            .exceptionally(
+                failure -> {
+                  if (!(failure instanceof TimeoutException)) {
+                    throw SqlException.from(failure);
+                  }
+                  asking.interrupt();
+                  throw new SqlException(
+                      SqlState.IO_ERROR,
+                      "catalog \"%s\" did not answer within %d s"
+                          .formatted(catalog.name(), TIMEOUT.toSeconds()));
+                });
+    var _ =
+        outcome.whenComplete(
+            (_, _) -> {
+              if (outcome.isCancelled()) {
+                asking.interrupt();
               }
-              asking.interrupt();
-              throw new SqlException(
-                  SqlState.IO_ERROR,
-                  "catalog \"%s\" did not answer within %d s"
-                      .formatted(catalog.name(), TIMEOUT.toSeconds()));
             });
+    return outcome;
   }
 
   @Override

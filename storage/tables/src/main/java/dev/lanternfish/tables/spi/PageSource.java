@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.spi;
 
 import io.trino.spi.connector.SourcePage;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,16 @@ public interface PageSource extends AutoCloseable {
    * Split#memoryBytes}. The listener may throw, after which the source can only be closed.
    */
   default void reportMemory(LongConsumer listener) {}
+
+  /** Completes once {@link #next} need not wait for another system. */
+  default CompletableFuture<?> ready() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Whether opening its split again gives the same rows in the same order. */
+  default boolean isRepeatable() {
+    return true;
+  }
 
   @Override
   void close();

@@ -383,8 +383,7 @@ class IcebergCatalogTest {
         "CREATE SCHEMA lake.more",
         "SUBMIT JOB writing AS DELETE FROM lake.support.tickets",
         "GRANT UPDATE ON lake.support.tickets TO ana",
-        "GRANT SELECT ON ALL TABLES IN SCHEMA lake.support TO ana",
-        "CREATE CATALOG ops WITH (type = 'postgres', uri = 'postgresql://reader@127.0.0.1:1/helpdesk')"
+        "GRANT SELECT ON ALL TABLES IN SCHEMA lake.support TO ana"
       })
   void whatIsNotBuiltIsRefused(String statement) {
     assertFails(admin, statement, "0A000");

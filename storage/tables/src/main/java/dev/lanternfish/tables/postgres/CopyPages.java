@@ -1,0 +1,166 @@
+package dev.lanternfish.tables.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.format.BinaryFormat;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.tables.spi.PageSource;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.VariableWidthBlockBuilder;
+import io.trino.spi.connector.SourcePage;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyOut;
+
+/** A query's rows, by binary COPY. They are received one page ahead, on virtual threads. */
+final class CopyPages implements PageSource {
+  private static final int PAGE_BYTES = 512 << 10;
+  private static final int PAGE_ROWS = 8192;
+
+  /** A signature, flags, and the length of an extension that no server sends. */
+  private static final int HEADER_BYTES = 19;
+
+  private static final int TRAILER_BYTES = 2;
+
+  private final PostgresSession session;
+  private final @Nullable String snapshot;
+  private final String sql;
+  private final Scan scan;
+  private @Nullable CopyOut copy;
+  private boolean ended;
+  private CompletableFuture<List<ByteBuffer>> received;
+
+  CopyPages(PostgresSession session, @Nullable String snapshot, String sql, Scan scan) {
+    this.session = session;
+    this.snapshot = snapshot;
+    this.sql = sql;
+    this.scan = scan;
+    received = receiveSoon();
+  }
+
+  private CompletableFuture<List<ByteBuffer>> receiveSoon() {
+    return CompletableFuture.supplyAsync(this::receive, Thread::startVirtualThread);
+  }
+
+  /** The server sends a message for each row. Empty at the end. */
+  private List<ByteBuffer> receive() {
+    try {
+      int header = 0;
+      if (copy == null) {
+        session.begin(snapshot);
+        copy = session.copy(sql);
+        header = HEADER_BYTES;
+      }
+      List<ByteBuffer> rows = new ArrayList<>();
+      for (int bytes = 0; !ended && bytes < PAGE_BYTES && rows.size() < PAGE_ROWS; header = 0) {
+        byte[] message = session.read(copy);
+        if (message == null) {
+          ended = true;
+        } else if (message.length - header > TRAILER_BYTES) {
+          // A row begins with its number of values.
+          rows.add(ByteBuffer.wrap(message).position(header + Short.BYTES));
+          bytes += message.length;
+        }
+      }
+      return rows;
+    } catch (SQLException e) {
+      throw session.failure(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> ready() {
+    return received.exceptionally(_ -> List.of());
+  }
+
+  @Override
+  public boolean isRepeatable() {
+    return false;
+  }
+
+  @Override
+  public @Nullable SourcePage next() {
+    List<ByteBuffer> rows = awaitRows();
+    if (rows.isEmpty()) {
+      return null;
+    }
+    received = receiveSoon();
+    Block[] blocks = new Block[scan.columns().size()];
+    for (int i = 0; i < blocks.length; i++) {
+      blocks[i] = decode(scan.source().columns().get(scan.columns().get(i)), rows);
+    }
+    return SourcePage.create(new Page(rows.size(), blocks));
+  }
+
+  /** Only the planner's samples wait here. */
+  private List<ByteBuffer> awaitRows() {
+    while (true) {
+      try {
+        return requireNonNull(
+            Uninterruptibles.getUninterruptibly(received, Duration.ofMillis(100)));
+      } catch (TimeoutException _) {
+        CancellationCheck.spend(0);
+      } catch (ExecutionException e) {
+        throw SqlException.from(e);
+      }
+    }
+  }
+
+  /** Takes the next value of each row. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
+  private Block decode(Column column, List<ByteBuffer> rows) {
+    SqlType type = column.type();
+    BlockBuilder out = type.blockType().createBlockBuilder(null, rows.size());
+    try {
+      for (ByteBuffer row : rows) {
+        int length = row.getInt();
+        if (length < 0) {
+          out.appendNull();
+          continue;
+        }
+        int start = row.position();
+        row.position(start + length);
+        switch (type.kind()) {
+          // The server has checked these, and holds them as we do.
+          case TEXT, VARCHAR, CHAR, JSON, BYTEA ->
+              ((VariableWidthBlockBuilder) out).writeEntry(row.array(), start, length);
+          default ->
+              Values.write(
+                  type,
+                  out,
+                  BinaryFormat.decode(
+                      type, Arrays.copyOfRange(row.array(), start, start + length)));
+        }
+      }
+    } catch (SqlException e) {
+      CancellationCheck.spend(0);
+      throw new SqlException(
+          e.state(),
+          "could not read column \"%s\" of \"%s\": %s"
+              .formatted(column.name(), scan.source().name(), e.getMessage()),
+          e);
+    }
+    return out.build();
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}

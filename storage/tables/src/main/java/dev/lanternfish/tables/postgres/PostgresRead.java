@@ -1,0 +1,158 @@
+package dev.lanternfish.tables.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.math.LongMath;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.Layout;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Filter;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What is needed of one table.
+ *
+ * @param columns positions in the source's
+ * @param condition in the server's SQL
+ * @param limit how many of the rows that pass it are enough
+ */
+public record PostgresRead(
+    ScanSource.Remote source, List<Integer> columns, String condition, long limit) {
+  static final String TOO_LONG = "a row is longer than 32 MB";
+  private static final int MOST_ROW_BYTES = 32 << 20;
+
+  /** A value that the server stores in fewer bytes is not worth measuring. */
+  private static final int SHORT_BYTES = 16 << 10;
+
+  /** One for each table, which covers all the plan's scans of it. Refuses unreadable columns. */
+  public static List<PostgresRead> in(DistributedPlan plan) {
+    Map<String, PostgresRead> reads = new TreeMap<>();
+    for (Fragment fragment : plan.fragments()) {
+      if (fragment.scan().orElse(null) instanceof Scan scan
+          && scan.source() instanceof ScanSource.Remote source) {
+        reads.merge(source.table(), of(scan, limitIn(fragment)), PostgresRead::union);
+      }
+    }
+    return List.copyOf(reads.values());
+  }
+
+  static PostgresRead of(Scan scan, long limit) {
+    var source = (ScanSource.Remote) scan.source();
+    PostgresTable table = PostgresTable.of(source);
+    for (int column : scan.columns()) {
+      if (table.attributes().get(column).refusedType() instanceof String type) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "column \"%s\" of \"%s\" has type %s, which is not supported: leave it out, or cast it in a view on that server"
+                .formatted(source.columns().get(column).name(), source.name(), type));
+      }
+    }
+    return new PostgresRead(source, scan.columns(), PushedFilter.of(scan).sql(), limit);
+  }
+
+  private static long limitIn(Fragment fragment) {
+    return fragment
+        .root()
+        .descendants()
+        .mapToLong(
+            node ->
+                node instanceof Limit limit && keepsAllSent(limit.input())
+                    ? LongMath.saturatedAdd(limit.offset(), limit.count())
+                    : Limit.ALL)
+        .min()
+        .orElseThrow();
+  }
+
+  /** Whether a node gives a row for each that the server sends. */
+  private static boolean keepsAllSent(PlanNode node) {
+    return switch (node) {
+      case Scan _ -> true;
+      case Project project -> keepsAllSent(project.input());
+      case Filter filter ->
+          filter.input() instanceof Scan scan
+              && filter.condition().equals(scan.filter())
+              && PushedFilter.of(scan).whole();
+      default -> false;
+    };
+  }
+
+  private PostgresRead union(PostgresRead other) {
+    return new PostgresRead(
+        source,
+        Stream.concat(columns.stream(), other.columns.stream()).distinct().toList(),
+        condition.equals(other.condition)
+            ? condition
+            : "(%s) OR (%s)".formatted(condition, other.condition),
+        Limit.ALL);
+  }
+
+  /** A line for EXPLAIN. */
+  public String describe() {
+    return "Asked of %s: %s%s%s"
+        .formatted(
+            source.name(),
+            columns.isEmpty() ? "no column" : selected().map(Column::name).collect(joining(", ")),
+            condition.equals("true") ? "" : " WHERE " + condition.replace("::pg_catalog.", "::"),
+            limitClause());
+  }
+
+  /** The query for the rows that also meet a second condition. Its last column is always NULL. */
+  String sql(String part) {
+    return "SELECT %s FROM %s WHERE (%s) AND %s%s"
+        .formatted(
+            Stream.concat(selected().map(PostgresRead::value), Stream.of(lengthCheck()))
+                .collect(joining(", ")),
+            PostgresTable.of(source).sql(),
+            condition,
+            part,
+            limitClause());
+  }
+
+  /** The cast turns an enum or a domain into the type that we read. */
+  static String value(Column column) {
+    return SqlText.cast(SqlText.identifier(column.name()), column.type());
+  }
+
+  /** Fails on the server, since the driver would take in a row that is larger than our heap. */
+  private String lengthCheck() {
+    String bytes =
+        selected()
+            .filter(
+                column ->
+                    column.type().layout() == Layout.BYTES
+                        || column.type().layout() == Layout.ARRAY)
+            .map(
+                column ->
+                    "CASE WHEN pg_column_size(%1$s) > %2$d THEN octet_length(%1$s%3$s)::int8 ELSE 0 END"
+                        .formatted(
+                            SqlText.identifier(column.name()),
+                            SHORT_BYTES,
+                            column.type().kind() == Kind.BYTEA ? "" : "::text"))
+            .collect(joining(" + "));
+    // The text names a function, or the server would cast it while planning.
+    return bytes.isEmpty()
+        ? "NULL::int4"
+        : "CASE WHEN %s > %d THEN ('%s ' || pg_backend_pid())::int4 END"
+            .formatted(bytes, MOST_ROW_BYTES, TOO_LONG);
+  }
+
+  private Stream<Column> selected() {
+    return columns.stream().map(source.columns()::get);
+  }
+
+  private String limitClause() {
+    return limit == Limit.ALL ? "" : " LIMIT " + limit;
+  }
+}

@@ -1,0 +1,201 @@
+package dev.lanternfish.tables.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.QueryExecutor;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One read-only transaction, on a connection of its own. One thread at a time uses it, and any
+ * thread may close it.
+ */
+final class PostgresSession implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresSession.class);
+  private static final int LOGIN_SECONDS = 10;
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+
+  interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  private final PostgresServer server;
+  private final String password;
+  private @Nullable BaseConnection connection;
+  private boolean closed;
+
+  /** Whether the server may still be working on a query. */
+  private volatile boolean busy;
+
+  /**
+   * @param secrets gives the value of a variable
+   */
+  PostgresSession(PostgresServer server, UnaryOperator<String> secrets) {
+    this.server = server;
+    // With no password at all, the driver would take one from the node's ~/.pgpass.
+    password = server.passwordEnv() == null ? "" : secrets.apply(server.passwordEnv());
+  }
+
+  /**
+   * Connects. Settings are local to the transaction, which suits a connection pooler.
+   *
+   * @param snapshot one that another session has exported, or null for a new one at each query
+   */
+  void begin(@Nullable String snapshot) throws SQLException {
+    BaseConnection opened = connect();
+    synchronized (this) {
+      if (closed) {
+        opened.close();
+      }
+      connection = opened;
+    }
+    // The exporter holds the tables' locks. If an ALTER TABLE waits for those, this session would
+    // wait behind it, in a deadlock that the server cannot see.
+    String begin =
+        snapshot == null
+            ? "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
+            : "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT %s; SET LOCAL lock_timeout = '3s'"
+                .formatted(SqlText.literal(snapshot));
+    try (Statement statement = opened.createStatement()) {
+      statement.execute(
+          begin
+              + "; SET LOCAL timezone = 'UTC'; SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL jit = off");
+    }
+    // A query that finds few rows may rightly be silent for long.
+    opened.setNetworkTimeout(Runnable::run, 0);
+  }
+
+  private BaseConnection connect() throws SQLException {
+    URI uri = server.uri();
+    var options = new Properties();
+    options.putAll(PostgresServer.parameters(uri));
+    PGProperty.USER.set(options, uri.getUserInfo());
+    PGProperty.PASSWORD.set(options, password);
+    PGProperty.APPLICATION_NAME.set(options, "lanternfish");
+    PGProperty.ASSUME_MIN_SERVER_VERSION.set(options, "12");
+    PGProperty.GSS_ENC_MODE.set(options, "disable");
+    PGProperty.CONNECT_TIMEOUT.set(options, LOGIN_SECONDS);
+    PGProperty.SOCKET_TIMEOUT.set(options, LOGIN_SECONDS);
+    PGProperty.TCP_KEEP_ALIVE.set(options, true);
+    PGProperty.PREPARE_THRESHOLD.set(options, 0);
+    String url =
+        "jdbc:postgresql://%s:%d/%s"
+            .formatted(
+                uri.getHost(),
+                uri.getPort() < 0 ? 5432 : uri.getPort(),
+                URLEncoder.encode(uri.getPath().substring(1), UTF_8));
+    return requireNonNull(new Driver().connect(url, options)).unwrap(BaseConnection.class);
+  }
+
+  <T> List<T> query(String sql, RowReader<T> reader) throws SQLException {
+    busy = true;
+    try (Statement statement = connection().createStatement()) {
+      statement.setEscapeProcessing(false);
+      List<T> rows = new ArrayList<>();
+      for (ResultSet row = statement.executeQuery(sql); row.next(); ) {
+        rows.add(reader.read(row));
+      }
+      busy = false;
+      return rows;
+    }
+  }
+
+  /** The server's plan. Making it locks the query's tables against rewrites, until the close. */
+  JsonNode explain(String sql) throws SQLException {
+    return query("EXPLAIN (FORMAT JSON) " + sql, row -> Json.read(row.getBytes(1), JsonNode.class))
+        .getFirst()
+        .at("/0/Plan");
+  }
+
+  CopyOut copy(String sql) throws SQLException {
+    busy = true;
+    return connection().getCopyAPI().copyOut("COPY (" + sql + ") TO STDOUT (FORMAT binary)");
+  }
+
+  /** The next message of a copy, or null at its end. */
+  byte @Nullable [] read(CopyOut copy) throws SQLException {
+    byte[] message = copy.readFromCopy();
+    if (message == null) {
+      busy = false;
+    }
+    return message;
+  }
+
+  private synchronized BaseConnection connection() {
+    return requireNonNull(connection);
+  }
+
+  /** Without the cause, since a server may repeat the password. */
+  SqlException failure(SQLException cause) {
+    String code = Strings.nullToEmpty(cause.getSQLState());
+    String message =
+        cause instanceof PSQLException error
+                && error.getServerErrorMessage() instanceof ServerErrorMessage sent
+            ? String.valueOf(sent.getMessage())
+            : String.valueOf(cause.getMessage());
+    SqlState state = SqlState.IO_ERROR;
+    if (code.startsWith("28")) {
+      state = SqlState.INVALID_AUTHORIZATION_SPECIFICATION;
+    } else if (code.equals(SqlState.INSUFFICIENT_PRIVILEGE.code())) {
+      state = SqlState.INSUFFICIENT_PRIVILEGE;
+    } else if (code.equals(LOCK_NOT_AVAILABLE)) {
+      message = "another session wants the table for itself: try again";
+    } else if (message.contains(PostgresRead.TOO_LONG)) {
+      state = SqlState.PROGRAM_LIMIT_EXCEEDED;
+      message = PostgresRead.TOO_LONG;
+    }
+    return new SqlException(
+        state,
+        "could not read catalog \"%s\": %s"
+            .formatted(
+                server.catalog(), password.isEmpty() ? message : message.replace(password, "***")));
+  }
+
+  /** Ends the transaction and cancels its query, without waiting for the server. */
+  @Override
+  public synchronized void close() {
+    if (!closed && connection != null) {
+      QueryExecutor link = connection.getQueryExecutor();
+      Thread.startVirtualThread(() -> hangUp(link));
+    }
+    closed = true;
+  }
+
+  private void hangUp(QueryExecutor link) {
+    if (busy) {
+      link.abort();
+    } else {
+      link.close();
+    }
+    // The server notices a closed connection only when it next sends something.
+    if (busy) {
+      try {
+        link.sendQueryCancel();
+      } catch (SQLException e) {
+        LOG.debug("Could not cancel a query of catalog {}", server.catalog(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.lanternfish.tables.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.ScanSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a plan keeps of a table or view, besides its columns' names and types.
+ *
+ * @param rows the server's estimate
+ * @param attributes one for each column
+ */
+public record PostgresTable(
+    PostgresServer server,
+    String schema,
+    String name,
+    long oid,
+    double rows,
+    List<Attribute> attributes) {
+
+  /**
+   * @param number stays the same when the column is renamed
+   * @param refusedType the name of its type, if that cannot be read
+   * @param bytewise whether the server takes its texts as equal only if their UTF-8 is
+   */
+  public record Attribute(int number, @Nullable String refusedType, boolean bytewise) {}
+
+  public static PostgresTable of(ScanSource.Remote source) {
+    return Json.read(source.table().getBytes(UTF_8), PostgresTable.class);
+  }
+
+  ScanSource.Remote source(List<Column> columns) {
+    return new ScanSource.Remote(
+        String.join(".", server.catalog(), schema, name),
+        columns,
+        new String(Json.write(this), UTF_8),
+        null,
+        null);
+  }
+
+  PostgresTable withRows(double estimate) {
+    return new PostgresTable(server, schema, name, oid, estimate, attributes);
+  }
+
+  /** For each column, an id that a rename of it or of the table keeps. */
+  public List<String> columnIds() {
+    return attributes.stream()
+        .map(column -> "postgres:%s:%d/%d".formatted(server.catalog(), oid, column.number()))
+        .toList();
+  }
+
+  String sql() {
+    return SqlText.identifier(schema) + "." + SqlText.identifier(name);
+  }
+}

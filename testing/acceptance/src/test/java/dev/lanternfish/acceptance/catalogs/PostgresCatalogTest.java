@@ -1,0 +1,462 @@
+package dev.lanternfish.acceptance.catalogs;
+
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
+import dev.lanternfish.acceptance.Postgres;
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.core.LocalPorts;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Reading the tables of a real PostgreSQL server. */
+class PostgresCatalogTest {
+  private static final String PASSWORD = "the-readers-own-password";
+  private static final String SESSIONS =
+      "SELECT count(*) FROM pg_stat_activity WHERE usename = 'reader'";
+
+  @AutoClose private static Postgres postgres;
+  @AutoClose private static Sql server;
+  @AutoClose private static TestCluster cluster;
+  @AutoClose private static Sql admin;
+
+  @BeforeAll
+  static void start() throws Exception {
+    postgres = Postgres.start();
+    server = new Sql(postgres.connect());
+    server.run(
+        """
+        CREATE USER reader PASSWORD '%s' IN ROLE pg_read_all_data;
+        CREATE TYPE mood AS ENUM ('sad', 'fine', 'glad');
+        CREATE TABLE small AS SELECT id, 'text ' || id AS body FROM generate_series(1, 3) id;
+        CREATE TABLE accounts (id int PRIMARY KEY, balance int, pad text) WITH (fillfactor = 10);
+        INSERT INTO accounts SELECT id, 10, repeat('x', 300) FROM generate_series(1, 20000) id;
+        ANALYZE
+        """
+            .formatted(PASSWORD));
+    cluster =
+        TestCluster.start(
+                2,
+                2,
+                shape -> shape,
+                Map.of("OPS_PASSWORD", PASSWORD, "WRONG_PASSWORD", "a-wrong-password"))
+            .withModels(1_000);
+    admin = cluster.connect();
+    admin.run(catalogSql("ops", uri("reader"), "OPS_PASSWORD"));
+  }
+
+  @AfterEach
+  void nothingIsLeftOnTheServer() {
+    cluster.gateway().configure(Map.of("stalled", false));
+    await().until(() -> server.number(SESSIONS) == 0);
+  }
+
+  private static String uri(String user) {
+    return "postgresql://%s@127.0.0.1:%s/postgres"
+        .formatted(user, postgres.clientEnvironment().get("PGPORT"));
+  }
+
+  private static String catalogSql(String name, String uri, String variable) {
+    return "CREATE CATALOG %s WITH (type = 'postgres', uri = '%s', password_env = '%s')"
+        .formatted(name, uri, variable);
+  }
+
+  private static String rows(String query) throws SQLException {
+    return CatalogChecks.rows(admin, query);
+  }
+
+  @Test
+  void everyTypeKeepsItsValuesInAQueryAndInAJob() throws Exception {
+    server.run(
+        """
+        CREATE DOMAIN code AS varchar(3); CREATE DOMAIN short_code AS code;
+        CREATE TABLE "Ty""p'es?" (id int2, b bool, i int4, l int8, o oid, r real, d float8, n numeric,
+          m numeric(7,2), h numeric(5,-2), "T x" text, v varchar(9), c char(4), na name, y bytea, u uuid, j json,
+          jb jsonb, da date, t time(3), ts timestamp, tz timestamptz, iv interval, a int4[], e mood, es mood[],
+          k short_code);
+        INSERT INTO "Ty""p'es?" VALUES
+          (1, true, -2147483648, 9223372036854775807, 4294967295, 'NaN', '-0', 1.500, 12345.67, 1200, 'é😀\\', 'v ', 'c',
+           'n', '\\x00ff', gen_random_uuid(), '{"b": 1,  "b":2}', '{"bb": 1.0, "a": ["é"]}', '0044-03-15 BC', '24:00',
+           'infinity', '2021-03-28 02:30:00.000001+02', '1 year -2 days 3.5 s', '{1,NULL}', 'sad', '{glad}', 'abc'),
+          (2, false, 0, 0, 0, 0.1, '-Infinity', 1e-40, 0, 0, '', '', '', '', '', NULL, 'null', '""', '-infinity', '0:00',
+           '1969-12-31 23:59:59.999999', '-infinity', '0', '{}', 'glad', '{}', '');
+        INSERT INTO "Ty""p'es?" VALUES (3)
+        """);
+    String table = "public.\"Ty\"\"p'es?\" ORDER BY 1";
+    admin.run("SUBMIT JOB typed AS CREATE TABLE typed AS SELECT * FROM ops." + table);
+    admin.run("WAIT FOR JOB typed");
+
+    assertThat(admin.rows("SELECT * FROM ops." + table))
+        .isEqualTo(server.rows("SELECT * FROM " + table))
+        .isEqualTo(admin.rows("SELECT * FROM typed ORDER BY 1"));
+    assertThat(
+            rows(
+                "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'typed'::regclass AND attname IN ('m', 'k') ORDER BY attnum"))
+        .isEqualTo("numeric(7,2) character varying(3)");
+  }
+
+  @Test
+  void whatCannotBeKeptIsRefusedByName() throws Exception {
+    server.run(
+        "CREATE TABLE odd AS SELECT 1 AS id, '::1'::inet AS ip, 'NaN'::numeric AS n, '{{1},{2}}'::int[] AS grid, repeat('x', 40000000) AS huge");
+
+    assertThat(rows("SELECT id FROM (SELECT * FROM ops.public.odd) o")).isEqualTo("1");
+    assertFails(admin, "TABLE ops.public.odd", "0A000").hasMessageContainingAll("\"ip\"", "inet");
+    assertFails(
+        admin, "SUBMIT JOB odd AS CREATE TABLE odd AS SELECT ip FROM ops.public.odd", "0A000");
+    assertThatThrownBy(() -> rows("SELECT n FROM ops.public.odd"))
+        .hasMessageContaining("column \"n\"");
+    assertFails(admin, "SELECT grid FROM ops.public.odd", "0A000").hasMessageContaining("\"grid\"");
+    assertFails(admin, "SELECT huge FROM ops.public.odd", "54000");
+    assertFails(admin, "TABLE ops.public.none", "42P01");
+    for (String write :
+        List.of(
+            "INSERT INTO ops.public.small VALUES (1)",
+            "DELETE FROM ops.public.small",
+            "TRUNCATE ops.public.small",
+            "DROP TABLE ops.public.small",
+            "CREATE TABLE ops.public.made AS SELECT 1 AS id")) {
+      assertFails(admin, write, "0A000");
+    }
+  }
+
+  @Test
+  void randomFiltersGiveTheRowsThatTheyGiveOnACopy() throws Exception {
+    server.run(
+        """
+        -- This server is built without ICU, which such a collation needs.
+        CREATE COLLATION blind FROM "C";
+        UPDATE pg_collation SET collisdeterministic = false WHERE collname = 'blind';
+        CREATE TABLE mixed AS SELECT id, nullif(id % 5, 0)::int2 AS n, word AS t,
+          word::varchar(9) COLLATE blind AS b, word::char(5) AS c, (enum_range(NULL::mood))[id % 4] AS e,
+          ('{0.1,NaN,-0}'::real[])[id % 4] AS r, (id / 8.0)::numeric(6,2) AS m, id % 3 = 0 AS yes,
+          '2021-03-27'::date + id % 3 AS d, '2021-03-27 20:00'::timestamp + id * interval '10 min' AS ts,
+          '2021-03-27 20:00Z'::timestamptz + id * interval '10 min' AS tz
+        FROM generate_series(1, 63) id,
+          LATERAL (SELECT (ARRAY['a', 'A', 'B', 'é', 'a ', 'it''s', '\\', ''])[id % 9] AS word) w
+        """);
+    List<String> tests =
+        new ArrayList<>(
+            List.of(
+                "yes",
+                "n IS NULL",
+                "r IS NULL",
+                "n IN (1, NULL)",
+                "t IN ('a', 'B')",
+                "b IN ('a', 'e')",
+                "t LIKE 'a%'",
+                "b LIKE '_'",
+                "e = 'none'",
+                "n BETWEEN 2 AND 3"));
+    for (String sides :
+        List.of(
+            "n ? 2",
+            "n ? 2.5",
+            "n ? id",
+            "id ? 9999999999",
+            "t ? 'a'",
+            "t ? 'it''s'",
+            "t ? '\\'",
+            "'B' ? t",
+            "t ? e",
+            "t ? b",
+            "b ? 'a'",
+            "c ? 'a'",
+            "e ? 'glad'",
+            "r ? 0.1",
+            "r ? 0",
+            "m ? 1.125",
+            "m ? 2",
+            "d ? '2021-03-28'",
+            "d ? tz",
+            "ts ? tz",
+            "ts ? '2021-03-28 02:30'",
+            "tz ? '2021-03-28 02:30'",
+            "tz ? '2021-03-28'::date",
+            "tz::date ? '2021-03-28'",
+            "tz ? '0001-01-01 BC'",
+            "ts ? 'infinity'",
+            "t::varchar(1) ? 'a'")) {
+      Stream.of("=", "<").forEach(operator -> tests.add(sides.replace("?", operator)));
+    }
+    var random = new Random(41);
+    for (int i = 0, plain = tests.size(); i < 24; i++) {
+      tests.add(
+          "%s(%s %s %s)"
+              .formatted(
+                  random.nextBoolean() ? "NOT " : "",
+                  tests.get(random.nextInt(plain)),
+                  random.nextBoolean() ? "AND" : "OR",
+                  tests.get(random.nextInt(plain))));
+    }
+
+    assertThat(
+            rows(
+                "EXPLAIN SELECT FROM ops.public.mixed WHERE t < 'a' AND b = 'a' AND r > 0 AND d < tz"))
+        .endsWith("WHERE (\"t\"::text COLLATE pg_catalog.\"C\" < E'a'::text)");
+    try (Sql berlin = cluster.connect()) {
+      berlin.run("SET timezone = 'Europe/Berlin'; CREATE TABLE mixed AS TABLE ops.public.mixed");
+      var copied = berlin.rows("SELECT id, %s FROM mixed".formatted(String.join(", ", tests)));
+      for (int i = 0; i < tests.size(); i++) {
+        int column = i + 1;
+        assertThat(berlin.rows("SELECT id FROM ops.public.mixed WHERE " + tests.get(i)))
+            .as(tests.get(i))
+            .containsExactlyInAnyOrderElementsOf(
+                copied.stream()
+                    .filter(row -> "t".equals(row.get(column)))
+                    .map(row -> row.subList(0, 1))
+                    .toList());
+      }
+    }
+  }
+
+  @Test
+  void theServerComputesOnlyTheColumnsAndRowsThatAreNeeded() throws Exception {
+    server.run("CREATE VIEW mined AS SELECT id, body, 6 / (3 - id) AS fails FROM small");
+
+    assertThat(rows("SELECT sum(id) FROM ops.public.mined")).isEqualTo("6");
+    assertThat(rows("SELECT fails FROM ops.public.mined WHERE body = 'text 2'")).isEqualTo("6");
+    assertThat(rows("SELECT fails FROM ops.public.mined WHERE id > 0 OFFSET 1 LIMIT 1"))
+        .isEqualTo("6");
+    assertThat(
+            rows("SELECT id FROM ops.public.mined WHERE id > 0 AND upper(body) = 'TEXT 3' LIMIT 1"))
+        .isEqualTo("3");
+    assertThat(
+            rows(
+                "SELECT count(*) FROM (SELECT FROM ops.public.small LIMIT 1) a, ops.public.small b WHERE id > 1"))
+        .isEqualTo("2");
+    assertFails(admin, "TABLE ops.public.mined", "58030").hasMessageContaining("division by zero");
+    assertThat(rows("EXPLAIN SELECT ai_summarize(body) FROM ops.public.mined WHERE id > 1"))
+        .contains("Asked of ops.public.mined: id, body WHERE", "calls 2,");
+  }
+
+  @Test
+  void thePartsOfALargeTableAreReadAtOneSnapshot() throws Exception {
+    server.run(
+        """
+        CREATE TABLE parted (id int, pad text) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF parted FOR VALUES FROM (0) TO (3000) WITH (fillfactor = 10);
+        CREATE TABLE high PARTITION OF parted DEFAULT WITH (fillfactor = 10);
+        INSERT INTO parted SELECT id, pad FROM accounts WHERE id <= 10000
+        """);
+    var stop = new AtomicBoolean();
+    var transfers =
+        new FutureTask<>(
+            () -> {
+              int id = 0;
+              while (!stop.get()) {
+                server.run(
+                    "UPDATE accounts SET balance = balance + sign(id - 10000.5) WHERE id IN (%1$d, 20001 - %1$d)"
+                        .formatted(1 + id++ % 10_000));
+              }
+              return id;
+            });
+    Thread.startVirtualThread(transfers);
+    try {
+      for (int i = 0; i < 5; i++) {
+        assertThat(
+                rows(
+                    "SELECT count(*), sum(a.balance) FROM ops.public.accounts a JOIN ops.public.accounts b USING (id, balance)"))
+            .isEqualTo("20000|200000");
+      }
+    } finally {
+      stop.set(true);
+    }
+    assertThat(transfers.get()).isPositive();
+    assertThat(rows("SELECT count(*), sum(id) FROM ops.public.parted")).isEqualTo("10000|50005000");
+  }
+
+  @Test
+  void aSlowServerDelaysNoOtherStatementAndACancelReachesEachOfItsReaders() throws Exception {
+    server.run(
+        """
+        CREATE TABLE slow WITH (fillfactor = 10) AS TABLE accounts;
+        ALTER TABLE slow ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY sleeps ON slow USING (pg_sleep(600 + id) IS NOT NULL)
+        """);
+    try (Sql waiter = cluster.connect()) {
+      int process = (int) waiter.number("SELECT pg_backend_pid()");
+      var read =
+          new FutureTask<>(
+              () -> assertFails(waiter, "SELECT sum(id) FROM ops.public.slow", "57014"));
+      Thread.startVirtualThread(read);
+      await().until(() -> server.number(SESSIONS + " AND wait_event = 'PgSleep'") >= 2);
+
+      assertThat(rows("SELECT count(*) FROM ops.public.accounts")).isEqualTo("20000");
+      admin.run("SELECT pg_cancel_backend(" + process + ")");
+      read.get();
+    }
+  }
+
+  @Test
+  void aTimeoutReachesAServerThatWaitsForALock() throws Exception {
+    try (var locker = new Sql(postgres.connect());
+        Sql waiter = cluster.connect()) {
+      locker.run("BEGIN; LOCK small");
+      waiter.run("SET statement_timeout = '500ms'");
+
+      assertFails(waiter, "TABLE ops.public.small", "57014");
+      await().until(() -> server.number(SESSIONS) == 0);
+    }
+  }
+
+  @Test
+  void aJobThatIsTakenOverSeesTheRowsThatItFirstRead() throws Exception {
+    server.run(
+        "CREATE TABLE moving AS SELECT id, 'moving ' || id AS body FROM generate_series(1, 4) id; CREATE TABLE counted AS TABLE moving");
+    cluster.gateway().configure(Map.of("stalled", true));
+    try (var second = new Sql(cluster.nodes().connect(1))) {
+      second.run(
+          "SUBMIT JOB night AS CREATE TABLE digest AS SELECT id, ai_summarize(body) AS s, (SELECT count(*) FROM ops.public.counted) AS n FROM ops.public.moving WHERE id < 4");
+    }
+    Path folder =
+        Path.of(
+            cluster.nodes().shape().orElseThrow().store().location(),
+            "jobs",
+            rows("SELECT query_id FROM system.jobs WHERE name = 'night'"));
+    await()
+        .ignoreExceptions()
+        .until(() -> holdsFile(folder, "once-") && server.number(SESSIONS) == 0);
+    server.run("DROP TABLE moving, counted");
+
+    cluster.nodes().nodes(Member.Role.COORDINATOR).get(1).kill();
+    cluster.gateway().configure(Map.of("stalled", false));
+    admin.run("WAIT FOR JOB night");
+
+    assertThat(rows("SELECT id, n FROM digest WHERE s IS NOT NULL ORDER BY 1"))
+        .isEqualTo("1|4 2|4 3|4");
+    await().ignoreExceptions().until(() -> !holdsFile(folder, ".parquet"));
+  }
+
+  private static boolean holdsFile(Path folder, String part) {
+    return Streams.stream(MoreFiles.fileTraverser().breadthFirst(folder))
+        .anyMatch(file -> file.toString().contains(part));
+  }
+
+  @Test
+  void aMergeFollowsATableByItsRecentRowsAlone() throws Exception {
+    server.run(
+        """
+        CREATE TABLE live AS SELECT id, 1 AS n, '2026-01-01Z'::timestamptz + id * interval '1 day' AS updated_at
+          FROM generate_series(1, 3) id;
+        CREATE VIEW followed AS SELECT id, 6 / n AS n, updated_at FROM live
+        """);
+    admin.run("CREATE TABLE followed AS TABLE ops.public.followed WITH NO DATA");
+    String merge =
+        """
+        MERGE INTO followed t USING (SELECT * FROM ops.public.followed
+          WHERE updated_at > (SELECT coalesce(max(updated_at), '1970-01-01') FROM followed) - interval '1 hour') s
+        ON t.id = s.id
+        WHEN MATCHED AND t.updated_at <> s.updated_at THEN UPDATE SET n = s.n, updated_at = s.updated_at
+        WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.n, s.updated_at)
+        """;
+    admin.run(merge);
+    // The old row now fails any query that reads it.
+    server.run(
+        "UPDATE live SET n = 0 WHERE id = 1; UPDATE live SET n = 2, updated_at = now() WHERE id = 2; INSERT INTO live VALUES (4, 3, now())");
+    admin.run("SUBMIT JOB follow AS " + merge);
+    admin.run("WAIT FOR JOB follow");
+
+    assertThat(rows("SELECT id, n FROM followed ORDER BY 1")).isEqualTo("1|6 2|3 3|6 4|2");
+  }
+
+  @Test
+  void aJobWhoseTargetChangesUnderItFailsAndChangesNothing() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", true));
+    admin.run("CREATE TABLE raced AS SELECT 1 AS id, 'old' AS s");
+    admin.run(
+        "SUBMIT JOB loser AS UPDATE raced SET s = ai_summarize('raced ' || body) FROM ops.public.small t WHERE t.id = raced.id");
+    admin.run("UPDATE raced SET s = 'new'");
+    cluster.gateway().configure(Map.of("stalled", false));
+
+    assertFails(admin, "WAIT FOR JOB loser", "40001").hasMessageContaining("PostgreSQL");
+    assertThat(rows("TABLE raced")).isEqualTo("1|new");
+  }
+
+  @Test
+  void aRefreshSeesTheServersNewRows() throws Exception {
+    server.run("CREATE TABLE names AS TABLE small");
+    admin.run("CREATE TABLE ids AS SELECT 1 AS id");
+    admin.run(
+        "CREATE MATERIALIZED VIEW named AS SELECT body FROM ids JOIN ops.public.names USING (id)");
+    server.run("UPDATE names SET body = 'second'");
+    admin.run("REFRESH MATERIALIZED VIEW named");
+    assertThat(rows("TABLE named")).isEqualTo("second");
+
+    server.run("DELETE FROM names");
+    admin.run("SUBMIT JOB refresh AS REFRESH MATERIALIZED VIEW named");
+    admin.run("WAIT FOR JOB refresh");
+    assertThat(rows("TABLE named")).isEmpty();
+  }
+
+  @Test
+  void grantsAndPermittedModelsHold() throws Exception {
+    server.run("CREATE TABLE ruled AS TABLE small");
+    admin.run("CREATE USER ana PASSWORD 'her-long-password'; GRANT USAGE ON MODEL small TO ana");
+    try (var ana =
+        new Sql(
+            DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "ana", "her-long-password"))) {
+      assertFails(ana, "TABLE ops.public.ruled", "42501");
+      admin.run("GRANT SELECT ON ops.public.ruled TO ana");
+      assertThat(ana.rows("SELECT ai_summarize(body) FROM ops.public.ruled")).hasSize(3);
+      String listed =
+          "SELECT DISTINCT table_name FROM information_schema.columns WHERE table_schema = 'ops.public'";
+      assertThat(ana.rows(listed)).containsExactly(List.of("ruled"));
+      await().until(() -> rows(listed).contains("accounts"));
+
+      admin.run("ALTER TABLE ops.public.ruled ALTER COLUMN body SET (models = '')");
+      server.run("ALTER TABLE ruled RENAME body TO words");
+      assertFails(ana, "SELECT ai_summarize(words) FROM ops.public.ruled", "42501");
+      admin.run("CREATE TABLE ruled_copy AS TABLE ops.public.ruled");
+      assertFails(admin, "SELECT ai_summarize(words) FROM ruled_copy", "42501");
+      server.run("DROP TABLE ruled; CREATE TABLE ruled AS TABLE small");
+      assertFails(ana, "SELECT ai_summarize(body) FROM ops.public.ruled", "42501");
+
+      admin.run("REVOKE SELECT ON ops.public.ruled FROM ana");
+      assertFails(ana, "SELECT id FROM ops.public.ruled", "42501");
+    }
+  }
+
+  @Test
+  void passwordsAreNeitherShownNorKept() throws Exception {
+    for (String uri :
+        List.of(
+            uri("reader:" + PASSWORD),
+            uri("reader") + "?password=" + PASSWORD,
+            uri("reader") + "?socketFactory=x")) {
+      assertFails(admin, catalogSql("leaky", uri, "OPS_PASSWORD"), "22023")
+          .hasMessageNotContaining(PASSWORD);
+    }
+    assertFails(admin, catalogSql("leaky", uri("reader"), "LANTERNFISH_SECRET"), "22023");
+    admin.run(catalogSql("wrong", uri("reader"), "WRONG_PASSWORD"));
+    assertFails(admin, "TABLE wrong.public.small", "28000");
+    admin.run(
+        "ALTER CATALOG wrong SET (uri = 'postgresql://reader@127.0.0.1:%d/down')"
+            .formatted(LocalPorts.reserve(1)));
+    assertFails(admin, "TABLE wrong.public.small", "58030");
+
+    assertThat(rows("TABLE system.catalogs") + rows("TABLE system.queries"))
+        .contains("OPS_PASSWORD")
+        .doesNotContain(PASSWORD, "a-wrong-password");
+    CatalogChecks.assertNotKept(cluster, PASSWORD, "a-wrong-password");
+    admin.run("DROP CATALOG wrong");
+  }
+}
