@@ -6,6 +6,7 @@ import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
+import dev.lanternfish.expr.nearest.Codebook;
 import dev.lanternfish.operators.aggregate.Aggregation;
 import dev.lanternfish.operators.join.HashJoin;
 import dev.lanternfish.operators.join.KeptOrder;
@@ -34,6 +35,12 @@ import java.util.stream.IntStream;
  */
 public final class HoldingOperators implements OperatorPlanner {
   private final IdentityHashMap<PlanNode, HashJoin> joins = new IdentityHashMap<>();
+  private final Function<String, Optional<Codebook>> codebooks;
+
+  /** Takes a way to read the codebook of a vector index, by its key. */
+  public HoldingOperators(Function<String, Optional<Codebook>> codebooks) {
+    this.codebooks = codebooks;
+  }
 
   @Override
   public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
@@ -102,7 +109,7 @@ public final class HoldingOperators implements OperatorPlanner {
   private Pipeline join(Join node, TaskPlanner planner) {
     Pipeline right = planner.gather(planner.plan(node.right()));
     Pipeline left = planner.plan(node.left());
-    HashJoin join = new HashJoin(node, left.drivers());
+    HashJoin join = new HashJoin(node, left.drivers(), codebooks);
     joins.put(node, join);
     join.scanFilter().ifPresent(planner.scanFilters()::add);
     planner.end(right.then(Pipeline.HOLDING_BYTES, join::builder));

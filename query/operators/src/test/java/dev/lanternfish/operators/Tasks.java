@@ -111,7 +111,7 @@ final class Tasks implements AutoCloseable {
               List.of(
                   this::source,
                   this::pacedSource,
-                  new HoldingOperators(),
+                  new HoldingOperators(_ -> Optional.empty()),
                   new StreamingOperators()));
       planner.end(
           planner

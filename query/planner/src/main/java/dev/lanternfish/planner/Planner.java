@@ -73,6 +73,10 @@ public final class Planner {
     this.smallRows = smallRows;
   }
 
+  public Estimator estimator() {
+    return new Estimator(environment);
+  }
+
   /** Takes the most rows that are not worth sharing out among the workers. */
   public Planner withSmallTables(long rows) {
     return new Planner(environment, rows);

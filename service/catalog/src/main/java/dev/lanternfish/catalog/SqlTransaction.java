@@ -164,6 +164,11 @@ public final class SqlTransaction implements AutoCloseable {
     return (shownTables.containsKey(name) ? earliest().staged : staged).tableAsOf(name, time);
   }
 
+  /** See {@link Transaction#catalog}. */
+  public CatalogSnapshot tableCatalog() {
+    return staged.catalog();
+  }
+
   /** See {@link Transaction#loadRecord}. */
   public LoadRecord loadRecord(TableName name) {
     return staged.loadRecord(name);

@@ -24,6 +24,7 @@ import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.engine.job.AutoOptimizer;
+import dev.lanternfish.engine.job.IndexUpkeep;
 import dev.lanternfish.engine.job.JobBatches;
 import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.engine.job.JobMeters;
@@ -210,6 +211,8 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("follow-jobs", FOLLOW_INTERVAL, jobMeters::follow));
     tasks.add(
         new Periodic("merge-files", AutoOptimizer.INTERVAL, new AutoOptimizer(services)::runRound));
+    tasks.add(
+        new Periodic("keep-up-indexes", IndexUpkeep.INTERVAL, new IndexUpkeep(services)::runRound));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
     tasks.add(new Periodic("job-history", CLEANING_INTERVAL, this::tidyJobHistory));
     Thread.ofVirtual().name("finish-upgrade").start(upgrade::take);

@@ -7,6 +7,7 @@ import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Replaced;
 import dev.lanternfish.tables.Retention.Pin;
+import dev.lanternfish.tables.derived.DerivedFiles;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
@@ -72,6 +73,7 @@ final class Collector {
     FreedVersions freed = FreedVersions.since(formerHorizon, newest, catalog, store);
     List<Replaced<TableEntry>> replaced = freed.tables();
     TableEntry.all(newest).forEach(this::keep);
+    needed.addAll(DerivedFiles.roots(newest));
     replaced.forEach(this::keepIfRetained);
     Retention.pins(newest).forEach(this::keep);
     keepLoadRecords(freed.segments());
@@ -90,7 +92,7 @@ final class Collector {
         Retention.pins(newest).stream().map(Pin::version).collect(Collectors.toSet());
     // No VACUUM can name a table that was never committed, so any one clears it away.
     long latest = Retention.latestHorizon(newest);
-    Predicate<String> garbage =
+    Predicate<String> unneeded =
         key ->
             !needed.contains(key)
                 && FileNames.parse(key)
@@ -106,6 +108,10 @@ final class Collector {
                                     : Retention.horizon(newest, file.folder())))
                     .isPresent();
 
+    Predicate<String> garbage =
+        key ->
+            unneeded.test(DerivedFiles.rootOf(key).orElse(key))
+                || DerivedFiles.sourceOf(key).filter(unneeded).isPresent();
     List<String> all = store.list(FileNames.ROOT).stream().map(ObjectStore.Listed::key).toList();
     rememberAdopted(adopted, all);
     List<String> keys = all.stream().filter(garbage).toList();
@@ -175,9 +181,11 @@ final class Collector {
 
   private void keep(Pin pin) {
     try {
-      TableEntry.all(catalog.snapshotAt(pin.version())).stream()
-          .filter(pin::holds)
-          .forEach(this::keep);
+      CatalogSnapshot pinned = catalog.snapshotAt(pin.version());
+      TableEntry.all(pinned).stream().filter(pin::holds).forEach(this::keep);
+      DerivedFiles.roots(pinned).stream()
+          .filter(root -> pin.holds(FileNames.parse(root).orElseThrow().folder()))
+          .forEach(needed::add);
     } catch (SqlException e) {
       if (pin.folders() == null) {
         throw e;

@@ -14,6 +14,7 @@ import dev.lanternfish.store.WatchedStore;
 import dev.lanternfish.tables.commit.CommitAttempt;
 import dev.lanternfish.tables.commit.FileExport;
 import dev.lanternfish.tables.commit.OutsideWrite;
+import dev.lanternfish.tables.derived.IndexFiles;
 import dev.lanternfish.tables.files.ParquetScanner;
 import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
@@ -46,6 +47,7 @@ import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.spi.SplitGroup;
 import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
+import io.trino.parquet.metadata.BlockMetadata;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -58,6 +60,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,6 +77,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final ParquetFiles parquet;
   private final TableScanner tableScanner;
   private final RowFinder rowFinder;
+  private final IndexFiles indexFiles;
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
   private final LoadedFiles loadedFiles;
@@ -107,6 +111,7 @@ public final class Storage implements Scanner, AutoCloseable {
     rowFinder = new RowFinder(metadata, parquet, tableScanner);
     parquetScanner = new ParquetScanner(parquet, estimator);
     textScanner = new TextScanner(locations);
+    indexFiles = new IndexFiles(this.store);
     loadedFiles = new LoadedFiles(this.store);
     externalColumns = new ExternalColumns(path -> newestIceberg(path).columns(), EXTERNAL_PATIENCE);
   }
@@ -131,6 +136,23 @@ public final class Storage implements Scanner, AutoCloseable {
   public PageSource open(Scan scan, Split split) {
     Scan read = ofCopy(scan);
     return scanner(read).open(read, split);
+  }
+
+  /** As {@link #open}, for only the rows at these positions of one file of our own tables. */
+  public PageSource openAt(Scan scan, Split split, RoaringBitmap positions) {
+    return tableScanner.openAt(scan, split, positions);
+  }
+
+  /** The positions in a Parquet file that belong to one of its splits. */
+  public RoaringBitmap positionsIn(Split split) {
+    List<BlockMetadata> groups = parquet.rowGroups(split);
+    long first = groups.isEmpty() ? 0 : groups.getFirst().fileRowCountOffset();
+    long end = first + groups.stream().mapToLong(BlockMetadata::rowCount).sum();
+    return RoaringBitmap.bitmapOfRange(first, end);
+  }
+
+  public IndexFiles indexFiles() {
+    return indexFiles;
   }
 
   /** Empty unless the scan reads all of a table whose manifests can stand in for its rows. */
@@ -190,7 +212,7 @@ public final class Storage implements Scanner, AutoCloseable {
   public PageSink sink(WriteTarget target) {
     return TableSink.Descriptor.of(target).outside() instanceof ScanSource.Table outside
         ? catalogs.targets().of(outside).sink()
-        : TableSink.of(locations, metadata, target);
+        : TableSink.of(locations, metadata, indexFiles, target);
   }
 
   /** Finds the files and columns of read_parquet, read_csv, read_json or read_iceberg. */
@@ -342,7 +364,7 @@ public final class Storage implements Scanner, AutoCloseable {
   }
 
   FileMerger merger() {
-    return new FileMerger(locations, metadata, tableScanner);
+    return new FileMerger(locations, metadata, indexFiles, tableScanner);
   }
 
   RowFinder rowFinder() {

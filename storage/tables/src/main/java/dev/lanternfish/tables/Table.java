@@ -10,6 +10,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.Marking;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
@@ -21,10 +22,12 @@ import dev.lanternfish.tables.iceberg.TableSink;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.WrittenFile;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,12 +46,37 @@ public final class Table {
   private final MetadataFiles files;
   private final FileNames names;
   private final TableMetadata metadata;
+  private final List<VectorIndex> indexes = new ArrayList<>();
+  private final Map<Integer, String> codebooks = new TreeMap<>();
 
   Table(TableEntry entry, MetadataFiles files, FileNames names) {
+    this(entry, files, names, null);
+  }
+
+  /**
+   * Given the catalog, it knows its indexes, and the files that are written for it get their codes.
+   */
+  Table(TableEntry entry, MetadataFiles files, FileNames names, @Nullable CatalogSnapshot catalog) {
     this.entry = entry;
     this.files = files;
     this.names = names;
     this.metadata = files.table(entry.metadataLocation());
+    if (catalog != null) {
+      for (VectorIndex index : VectorIndex.inFolderOf(catalog, entry)) {
+        if (index.tableId().equals(id())) {
+          indexes.add(index);
+          index.codebook(catalog).ifPresent(root -> codebooks.put(index.position(this), root));
+        }
+      }
+    }
+  }
+
+  public List<VectorIndex> indexes() {
+    return List.copyOf(indexes);
+  }
+
+  String newDerivedRoot() {
+    return names.derived(metadata);
   }
 
   public TableName name() {
@@ -88,7 +116,7 @@ public final class Table {
     byte[] descriptor =
         Json.write(
             new TableSink.Descriptor(
-                entry.metadataLocation(), names, metadata.spec().isPartitioned(), null));
+                entry.metadataLocation(), names, metadata.spec().isPartitioned(), null, codebooks));
     return new WriteTarget(name().name(), schema().plainColumns(), new String(descriptor, UTF_8));
   }
 
@@ -210,7 +238,7 @@ public final class Table {
     return "column \"" + column + "\" of relation \"" + name() + "\"";
   }
 
-  private Stream<FileScanTask> tasks() {
+  Stream<FileScanTask> tasks() {
     return files.index().matching(metadata, Expressions.alwaysTrue());
   }
 

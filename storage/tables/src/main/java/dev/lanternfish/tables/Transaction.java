@@ -133,7 +133,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   public Optional<Table> table(TableName name) {
-    return find(name).map(entry -> new Table(entry, storage.metadata(), names));
+    return find(name).map(entry -> new Table(entry, storage.metadata(), names, staged.view()));
   }
 
   /** A table as it was last committed by a time. For a time still to come, that is its snapshot. */
@@ -225,6 +225,7 @@ public final class Transaction implements AutoCloseable {
         catalog ->
             Retention.noteDrop(catalog, last)
                 .and(LoadRecord.drop(catalog, last.folder()))
+                .and(VectorIndex.dropAll(catalog, last, _ -> true))
                 .delete(ListedColumns.key(last)));
     staged.record(name, changeOf(name).then(null, Reliance.ROWS, Set.of()));
   }
@@ -322,6 +323,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   public void dropColumn(TableName name, String column) {
+    dropIndexOn(existing(name), column);
     setColumn(name, existing(name).position(column), null, false);
   }
 
@@ -336,6 +338,9 @@ public final class Transaction implements AutoCloseable {
       table.requireNoColumn(changed.name());
     }
     TableColumn before = table.columns().get(position);
+    if (!before.type().equals(changed.type())) {
+      dropIndexOn(table, column);
+    }
     boolean fitsAnyRow =
         before.column().equals(changed.column()) && (before.notNull() || !changed.notNull());
     setColumn(name, position, changed, fitsAnyRow);
@@ -491,6 +496,11 @@ public final class Transaction implements AutoCloseable {
     reads.release();
     ownFolders.forEach(storage::deleteSoon);
     ownFolders.clear();
+  }
+
+  private void dropIndexOn(Table table, String column) {
+    int fieldId = table.schema().field(table.position(column)).fieldId();
+    update(catalog -> VectorIndex.dropAll(catalog, table.entry(), field -> field == fieldId));
   }
 
   private void setColumn(

@@ -49,7 +49,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
-  private static final BackupLayout LAYOUT =
+  static final BackupLayout LAYOUT =
       new BackupLayout(
           List.of("answers/"),
           key -> !key.endsWith(".csv"),

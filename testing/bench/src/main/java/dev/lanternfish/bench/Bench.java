@@ -24,6 +24,7 @@ import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.job.WholeTableBench;
 import dev.lanternfish.bench.sql.EverydayBench;
 import dev.lanternfish.bench.sql.SqlBench;
+import dev.lanternfish.bench.sql.VectorBench;
 import dev.lanternfish.bench.storage.AnswersBench;
 import dev.lanternfish.bench.storage.FeedBench;
 import dev.lanternfish.bench.storage.StorageBench;
@@ -63,6 +64,7 @@ import picocli.CommandLine.Command;
       WaitingBench.class,
       SqlBench.class,
       EverydayBench.class,
+      VectorBench.class,
       ClientsBench.class,
       PostgresBench.class,
       FaultsBench.class,

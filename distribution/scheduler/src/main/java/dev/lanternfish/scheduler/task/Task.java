@@ -186,7 +186,7 @@ final class Task {
         streaming,
         new CallOperators(calls, failures),
         new FirstMatchOperators(calls.slack(), failures),
-        new HoldingOperators(),
+        new HoldingOperators(site.node().storage().indexFiles()::codebook),
         rowIds,
         new RecursionOperators(() -> operators(calls), () -> requireNonNull(pool)));
   }

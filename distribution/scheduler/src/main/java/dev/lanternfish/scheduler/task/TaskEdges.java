@@ -125,19 +125,31 @@ final class TaskEdges implements OperatorPlanner {
             .filter(consumer -> mayNarrow && consumer.inputs().equals(List.of(node)))
             .flatMap(consumer -> BestSoFar.of(consumer, transform).stream())
             .toList();
+    Optional<IndexedSearch> search =
+        spec.fragment()
+            .root()
+            .descendants()
+            .filter(_ -> mayNarrow)
+            .flatMap(
+                consumer -> TopKPath.between(node, consumer, planner.task().statement()).stream())
+            .findFirst()
+            .flatMap(path -> IndexedSearch.of(path, transform, storage));
     return read(
         drivers,
         spec.size().readerBytes(),
         () -> turn.thenCompose(_ -> narrowed.get()).thenCompose(_ -> splits.get()),
         split -> {
           Function<Scan, PageSource> stored = some -> storage.open(some, split);
-          Function<Scan, PageSource> open = stored;
+          Function<Scan, PageSource> open = search.map(index -> index.opener(split)).orElse(stored);
           for (BestSoFar column : best) {
             open = column.narrow(open, stored);
           }
           return Suppliers.compose(open::apply, () -> narrowed.get().join());
         },
-        page -> best.forEach(column -> column.observe(page)),
+        page -> {
+          best.forEach(column -> column.observe(page));
+          search.ifPresent(index -> index.observe(page));
+        },
         filters,
         transform,
         node,

@@ -42,11 +42,38 @@ public enum Distance implements Kernel {
   /**
    * {@code among_best(measure, largest, bound, count, ofFirst)} in a join's condition is true. It
    * allows the join to leave out the pairs whose measure is worse than the bound or, if the count
-   * is not 0, than that of so many other matches of the same first (or second) vector's row.
+   * is not 0, than that of so many other matches of the same first (or second) vector's row. With
+   * {@code (..., filtered, codebook, recall)} it may use an index, and need find only that share of
+   * the rest.
    */
   public static final String AMONG_BEST = "among_best";
 
+  /**
+   * {@code via_index(key, offset, codebook, recall)} is its key, which is the offset plus or minus
+   * a column's measure against a constant. It allows the scan under a top-k to use that column's
+   * index.
+   */
+  public static final String VIA_INDEX = "via_index";
+
+  /** The measure of two vectors with this cosine and these lengths. */
+  public double of(double cosine, double leftLength, double rightLength) {
+    double product = cosine * leftLength * rightLength;
+    return switch (this) {
+      case COSINE_SIMILARITY -> cosine;
+      case COSINE -> 1 - cosine;
+      case INNER_PRODUCT -> product;
+      case NEGATIVE_INNER_PRODUCT -> -product;
+      case EUCLIDEAN ->
+          Math.sqrt(Math.max(0, leftLength * leftLength + rightLength * rightLength - 2 * product));
+    };
+  }
+
   static void declare(Library library) {
+    library.addKernel(
+        VIA_INDEX + "(float8, float8, text, float8) float8", batch -> batch.argument(0));
+    library
+        .add(AMONG_BEST + "(float8, bool, float8, int8, bool, bool, text, float8) bool", _ -> true)
+        .seesNulls();
     library.add(AMONG_BEST + "(float8, bool, float8, int8, bool) bool", _ -> true).seesNulls();
     for (Distance distance : values()) {
       for (String name : distance.names) {

@@ -3,6 +3,7 @@ package dev.lanternfish.operators.join;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.pipeline.ScanFilter;
+import dev.lanternfish.expr.nearest.Codebook;
 import dev.lanternfish.operators.hash.Partitions;
 import dev.lanternfish.operators.stage.StageOperator;
 import dev.lanternfish.plan.Join;
@@ -10,6 +11,7 @@ import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** What the one building driver and the probing drivers of a join share. */
@@ -26,8 +28,8 @@ public final class HashJoin {
   private volatile boolean abandoned;
   private volatile boolean betweenRounds;
 
-  public HashJoin(Join node, int probingDrivers) {
-    spec = new JoinSpec(node);
+  public HashJoin(Join node, int probingDrivers, Function<String, Optional<Codebook>> codebooks) {
+    spec = new JoinSpec(node, codebooks);
     this.probingDrivers = probingDrivers;
     paced = node.isPaced();
     reading = new AtomicInteger(probingDrivers);

@@ -1,9 +1,12 @@
 package dev.lanternfish.operators.join;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.nearest.Codebook;
 import dev.lanternfish.plan.Join;
 import dev.lanternfish.plan.JoinKind;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a join's parts need to know of its plan node, worked out once. */
@@ -13,15 +16,17 @@ record JoinSpec(
     List<SqlType> rightTypes,
     List<Integer> leftKeys,
     List<Integer> rightKeys,
-    @Nullable Nearness nearness) {
-  JoinSpec(Join node) {
+    @Nullable Nearness nearness,
+    Function<String, Optional<Codebook>> codebooks) {
+  JoinSpec(Join node, Function<String, Optional<Codebook>> codebooks) {
     this(
         node,
         node.left().types(),
         node.right().types(),
         node.keys().stream().map(Join.Key::left).toList(),
         node.keys().stream().map(Join.Key::right).toList(),
-        Nearness.of(node).orElse(null));
+        Nearness.of(node).orElse(null),
+        codebooks);
   }
 
   JoinKind kind() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import dev.lanternfish.exec.page.RowSizes;
+import dev.lanternfish.expr.nearest.UnitVectors;
 import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.hash.KeyIndex;
@@ -14,6 +15,7 @@ import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class JoinTable {
   private final boolean[] matched;
 
   private final Supplier<UnitVectors> unitVectors = Suppliers.memoize(this::scaleVectors);
+  private final Supplier<Optional<HeldCodes>> codes = Suppliers.memoize(this::prepareCodes);
 
   JoinTable(JoinSpec spec, Page rows, KeyIndex groups, int[] groupOfRow) {
     this.spec = spec;
@@ -69,6 +72,14 @@ final class JoinTable {
 
   UnitVectors unitVectors() {
     return unitVectors.get();
+  }
+
+  Optional<HeldCodes> codes() {
+    return codes.get();
+  }
+
+  private Optional<HeldCodes> prepareCodes() {
+    return HeldCodes.of(spec, unitVectors(), size());
   }
 
   private UnitVectors scaleVectors() {

@@ -3,6 +3,7 @@ package dev.lanternfish.operators.join;
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.page.RowSizes;
 import dev.lanternfish.expr.eval.Node;
 import dev.lanternfish.expr.eval.Rows;
@@ -35,7 +36,7 @@ final class Matches extends AbstractIterator<Page> {
   private final byte[] outcomes;
   private final int[] candidates;
   private final int pairsPerPage;
-  private final @Nullable NearPairs near;
+  private final @Nullable PairSource near;
   private final long widestPairBytes;
   private Iterator<Page> pairs = Pages.none();
   private int row;
@@ -74,14 +75,20 @@ final class Matches extends AbstractIterator<Page> {
         table.widestRowBytes() + (table.hasUniqueKeys() ? 0 : RowSizes.widest(left));
     this.near =
         best != null && residual != null && spec.nearness() instanceof Nearness nearness
-            ? new NearPairs(
+            ? nearPairs(
                 nearness,
-                spec.leftTypes().get(nearness.leftColumn()),
-                left,
-                table,
                 best,
                 (leftRows, rightRows, count) -> filter(residual, leftRows, rightRows, count))
             : null;
+  }
+
+  private PairSource nearPairs(
+      Nearness nearness, NearPairs.Best best, PairSource.Condition condition) {
+    SqlType type = spec.leftTypes().get(nearness.leftColumn());
+    return table.codes().orElse(null) instanceof HeldCodes codes
+            && codes.paysAfter(left.getPositionCount())
+        ? new IndexedPairs(nearness, type, left, table, codes, condition)
+        : new NearPairs(nearness, type, left, table, best, condition);
   }
 
   @Override

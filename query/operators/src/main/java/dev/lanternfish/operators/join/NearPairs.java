@@ -1,6 +1,7 @@
 package dev.lanternfish.operators.join;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.nearest.UnitVectors;
 import io.trino.spi.Page;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
@@ -13,18 +14,13 @@ import org.jspecify.annotations.Nullable;
  * precision, and leaves out only the pairs that lose even after the largest possible rounding. The
  * operators above compute the exact measure of the rest.
  */
-final class NearPairs {
+final class NearPairs implements PairSource {
   /** Multiples of the kernel's steps. A tile's left vectors stay in the second-level cache. */
   private static final int TILE_LEFT = 48;
 
   private static final int TILE_RIGHT = 192;
 
   private static final int MOST_WAITING = 1 << 16;
-
-  /** Keeps the pairs that meet the rest of the join's condition at the front, and counts them. */
-  interface Condition {
-    int keep(int[] leftRows, int[] rightRows, int count);
-  }
 
   /** For each owner, the best scores that its matches are sure to have. */
   static final class Best {
@@ -39,7 +35,16 @@ final class NearPairs {
       scores = new DoubleHeapPriorityQueue[owners];
     }
 
-    private void add(int owner, double score) {
+    double bound(int owner) {
+      return bounds[owner];
+    }
+
+    /** These owners have met all the other side, so only their bounds are still needed. */
+    void finish(int from, int to) {
+      Arrays.fill(scores, from, to, null);
+    }
+
+    void add(int owner, double score) {
       if (score <= bounds[owner]) {
         return;
       }
@@ -82,12 +87,13 @@ final class NearPairs {
     leftCount = rightCount == 0 ? 0 : page.getPositionCount();
   }
 
-  boolean isFinished() {
+  @Override
+  public boolean isFinished() {
     return leftFrom >= leftCount && waitingLeft.isEmpty();
   }
 
-  /** Does a tile's work or hands out pairs, and returns how many. */
-  int next(int[] leftRows, int[] rightRows) {
+  @Override
+  public int next(int[] leftRows, int[] rightRows) {
     // Pairs wait until their left rows have met all the right ones, when most can be dropped.
     if (waitingLeft.isEmpty() || (rightFrom > 0 && waitingLeft.size() < MOST_WAITING)) {
       tile(leftRows, rightRows);
@@ -133,8 +139,7 @@ final class NearPairs {
     admit(leftRows, rightRows, count, error);
     rightFrom = rightTo == rightCount ? 0 : rightTo;
     if (rightFrom == 0 && nearness.leftOwns()) {
-      // These rows have met all the right ones, so only their bounds are still needed.
-      Arrays.fill(best.scores, leftFrom, leftTo, null);
+      best.finish(leftFrom, leftTo);
     }
     leftFrom = rightFrom == 0 ? leftTo : leftFrom;
   }

@@ -6,6 +6,7 @@ import dev.lanternfish.expr.library.Distance;
 import dev.lanternfish.plan.Join;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@link Distance#AMONG_BEST} says of a join. A score is the measure, negated where less is
@@ -22,7 +23,11 @@ record Nearness(
     boolean leftOwns,
     int leftColumn,
     int rightColumn,
-    Expr others) {
+    Expr others,
+    @Nullable Index index) {
+  /** The key of a codebook that may be used, and the share of the pairs that must be found. */
+  record Index(String codebook, double recall, boolean filtered) {}
+
   /** Covers the rounding of the exact measure, and of a constant that it is taken from. */
   private static final double MARGIN = 1e-11;
 
@@ -61,7 +66,14 @@ record Nearness(
             Math.min(first, second),
             Math.max(first, second) - width,
             new Expr.Special(
-                Expr.Form.AND, conjuncts.subList(0, conjuncts.size() - 1), SqlType.BOOLEAN)));
+                Expr.Form.AND, conjuncts.subList(0, conjuncts.size() - 1), SqlType.BOOLEAN),
+            largest == measure.isSimilarity()
+                    && given.size() > 5
+                    && given.get(5) instanceof Expr.Constant(_, Boolean filtered)
+                    && given.get(6) instanceof Expr.Constant(_, String codebook)
+                    && given.get(7) instanceof Expr.Constant(_, Double recall)
+                ? new Index(codebook, recall, filtered)
+                : null));
   }
 
   /** What one probing driver keeps for each right row: a heap of scores, with room to grow. */
@@ -75,17 +87,7 @@ record Nearness(
    */
   double score(double cosine, double error, double leftLength, double rightLength, int side) {
     double extreme = cosine + (largest == measure.isSimilarity() ? side : -side) * error;
-    double product = extreme * leftLength * rightLength;
-    double value =
-        switch (measure) {
-          case COSINE_SIMILARITY -> extreme;
-          case COSINE -> 1 - extreme;
-          case INNER_PRODUCT -> product;
-          case NEGATIVE_INNER_PRODUCT -> -product;
-          case EUCLIDEAN ->
-              Math.sqrt(
-                  Math.max(0, leftLength * leftLength + rightLength * rightLength - 2 * product));
-        };
+    double value = measure.of(extreme, leftLength, rightLength);
     return (largest ? value : -value) + side * MARGIN * (1 + Math.abs(value));
   }
 }

@@ -40,7 +40,13 @@ final class TableBuilder {
     rows.add(page);
     keyBytes += RowSizes.bytes(Pages.columns(page, spec.rightKeys()), 0, page.getPositionCount());
     if (spec.nearness() instanceof Nearness nearness) {
-      keyBytes += page.getBlock(nearness.rightColumn()).getSizeInBytes() / 2;
+      long floatBytes = page.getBlock(nearness.rightColumn()).getSizeInBytes() / 2;
+      keyBytes += floatBytes;
+      if (nearness.index() != null) {
+        // The codes are held twice: in the rows' order, and by list.
+        keyBytes +=
+            2 * (floatBytes / Float.SIZE + (long) INDEX_BYTES_PER_ROW * page.getPositionCount());
+      }
     }
     return Spilling.mayGrow(memory, rows.retainedBytes() + keyBytes + bytesPerRow * rows.rows());
   }

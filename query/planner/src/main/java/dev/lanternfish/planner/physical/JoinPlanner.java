@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import dev.lanternfish.expr.library.Distance;
 import dev.lanternfish.plan.Fragment.Placement;
 import dev.lanternfish.plan.Join;
 import dev.lanternfish.plan.JoinKind;
@@ -43,6 +44,8 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
 
   private static final double MOST_SIFTING_SHARE = 0.25;
 
+  private static final double FEW_SEARCHING_ROWS = 4000;
+
   private record Side(Flow flow, List<Variable> keys, double bytes, double rows, double distinct) {
     Side in(Flow moved) {
       return new Side(moved, keys, bytes, rows, distinct);
@@ -72,7 +75,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
     JoinKind swapped = swapped(kind);
     boolean swap =
         swapped != null
-            && left.bytes < right.bytes
+            && holdsLeftForIndex(residual, left, right).orElse(left.bytes < right.bytes)
             && (kind == JoinKind.INNER || (!keys.isEmpty() && right.bytes > trivialBytes));
     List<Boolean> nullsEqual = keys.stream().map(Equality::nullsEqual).toList();
     if (leftFlow.node().isPaced()) {
@@ -86,6 +89,25 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
             residual,
             join)
         : build(kind, meet(kind, left, right, nullsEqual), nullsEqual, residual, join);
+  }
+
+  /**
+   * An index helps to find each row's nearest only among held rows. So the searched side is held
+   * even if it is the larger, unless so few rows search it that trying every pair is quicker.
+   */
+  private static Optional<Boolean> holdsLeftForIndex(List<Term> residual, Side left, Side right) {
+    if (!residual.isEmpty()
+        && residual.getLast() instanceof Term.Call(String name, List<Term> given, _)
+        && name.equals(Distance.AMONG_BEST)
+        && given.size() > 5
+        && !given.get(3).equals(Terms.bigint(0))
+        && given.getFirst().arguments().size() == 2) {
+      Term owner = given.getFirst().arguments().get(given.get(4).equals(Logic.TRUE) ? 0 : 1);
+      boolean rightOwns = Terms.uses(owner, right.flow.columns());
+      return Optional.of(rightOwns)
+          .filter(_ -> (rightOwns ? right : left).rows > FEW_SEARCHING_ROWS);
+    }
+    return Optional.empty();
   }
 
   private Side side(Rel rel, Flow flow, Set<Variable> kept, List<Term> keys) {

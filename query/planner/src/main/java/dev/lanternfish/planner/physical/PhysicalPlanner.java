@@ -50,9 +50,6 @@ public final class PhysicalPlanner {
 
   private static final double SHORT_LIST_ROWS = 100;
 
-  /** A longer top-k is a sort, which can spill. */
-  private static final long MAX_TOP_K = 10_000;
-
   private static final long MOST_KEPT_ROWS = 100_000;
 
   /** Up to this many rows, the coordinator is done before workers could be started. */
@@ -286,7 +283,7 @@ public final class PhysicalPlanner {
     Flow rows = operands.flow();
     List<SortKey> keys = operands.sortKeys(sort.orderBy());
     Flow sorted =
-        rowsWanted <= MAX_TOP_K
+        rowsWanted <= TopK.MOST_ROWS
             ? flows.then(rows, new TopK(rows.node(), keys, (int) rowsWanted), rows.columns())
             : flows.then(rows, new Sort(rows.node(), keys, sort.presorted()), rows.columns());
     return flows.merge(sorted, keys).withOrder(true);

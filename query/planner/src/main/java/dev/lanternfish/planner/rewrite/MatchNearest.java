@@ -40,47 +40,23 @@ import org.jspecify.annotations.Nullable;
 public final class MatchNearest {
   private static final long MOST_KEPT = 1000;
 
-  /** Taking a measure from a larger constant could round unequal values to ties. */
-  private static final double LARGEST_OFFSET = 100;
-
-  /** A term that is {@code offset + sign * call}. */
-  private record Measure(Term.Call call, int sign, double offset) {
-    static Optional<Measure> of(Term term) {
-      if (!(term instanceof Term.Call call) || Terms.isVolatile(term)) {
-        return Optional.empty();
-      }
-      List<Term> operands = call.arguments();
-      if (Distance.named(call.function()).isPresent()) {
-        return Optional.of(new Measure(call, 1, 0));
-      }
-      Double from =
-          !call.function().equals("-")
-              ? null
-              : operands.size() == 1 ? (Double) 0.0 : number(operands.getFirst());
-      return from == null || !(Math.abs(from) <= LARGEST_OFFSET)
-          ? Optional.empty()
-          : of(operands.getLast())
-              .map(inner -> new Measure(inner.call, -inner.sign, from - inner.offset));
-    }
-  }
-
-  private record Bound(Term.Call call, boolean largest, double value) {
+  record Bound(Term.Call call, boolean largest, double value) {
     static Optional<Bound> of(Term condition) {
       if (!(condition instanceof Term.Call(String operator, List<Term> operands, _))
           || !operator.matches("[<>]=?")) {
         return Optional.empty();
       }
-      boolean flipped = number(operands.getFirst()) != null;
-      Double limit = number(flipped ? operands.getFirst() : operands.getLast());
+      boolean flipped = Measure.number(operands.getFirst()) != null;
+      Double limit = Measure.number(flipped ? operands.getFirst() : operands.getLast());
       return limit == null || !Double.isFinite(limit)
           ? Optional.empty()
           : Measure.of(flipped ? operands.getLast() : operands.getFirst())
               .map(
                   measure ->
                       new Bound(
-                          measure.call,
-                          (operator.startsWith(">") != flipped) == (measure.sign > 0),
-                          (limit - measure.offset) * measure.sign));
+                          measure.call(),
+                          (operator.startsWith(">") != flipped) == (measure.sign() > 0),
+                          (limit - measure.offset()) * measure.sign()));
     }
   }
 
@@ -182,8 +158,8 @@ public final class MatchNearest {
                             mark(
                                 pairs,
                                 picker,
-                                measure.call,
-                                order.descending() == (measure.sign > 0),
+                                measure.call(),
+                                order.descending() == (measure.sign() > 0),
                                 count,
                                 groups)));
   }
@@ -363,9 +339,5 @@ public final class MatchNearest {
 
   private static boolean isOver(Term term, Set<Variable> side) {
     return !Terms.variables(term).isEmpty() && side.containsAll(Terms.variables(term));
-  }
-
-  private static @Nullable Double number(Term term) {
-    return term instanceof Term.Literal(_, Double value) ? value : null;
   }
 }

@@ -41,6 +41,17 @@ final class SchemaParser {
       return Optional.of(
           new SchemaStatement.DropSchemas(tokens.list(tokens::ownSchema), ifExists, cascade()));
     }
+    if (tokens.accept("create", "index")) {
+      return Optional.of(createIndex());
+    }
+    if (tokens.accept("drop", "index")) {
+      tokens.accept("concurrently");
+      boolean ifExists = tokens.accept("if", "exists");
+      Statement drop =
+          new SchemaStatement.DropIndexes(tokens.list(tokens::qualifiedName), ifExists);
+      cascade();
+      return Optional.of(drop);
+    }
     if (tokens.accept("truncate")) {
       tokens.accept("table");
       tokens.accept("only");
@@ -154,6 +165,26 @@ final class SchemaParser {
               kind, name.get(), ifExists, tokens.list(columns::alteration)));
     }
     return Optional.empty();
+  }
+
+  private Statement createIndex() {
+    // No build blocks a writer.
+    tokens.accept("concurrently");
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    String name = tokens.at("on") && !ifNotExists ? null : tokens.name();
+    tokens.expect("on");
+    tokens.accept("only");
+    QualifiedName table = tokens.qualifiedName();
+    if (!tokens.accept("using", "ivf")) {
+      throw SqlException.unsupported("CREATE INDEX without USING ivf");
+    }
+    tokens.expect("(");
+    String column = tokens.at("(") ? null : tokens.name();
+    if (column == null || !tokens.accept(")")) {
+      throw SqlException.unsupported("an index on anything but one plain column");
+    }
+    tokens.refuseAny(Set.of("include", "nulls", "with", "tablespace", "where"), "CREATE INDEX ...");
+    return new SchemaStatement.CreateIndex(name, ifNotExists, table, column);
   }
 
   private Statement compact() {

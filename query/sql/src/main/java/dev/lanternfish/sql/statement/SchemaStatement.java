@@ -57,6 +57,12 @@ public sealed interface SchemaStatement extends Statement {
       RelationKind kind, QualifiedName name, boolean ifExists, List<Alteration> alterations)
       implements SchemaStatement {}
 
+  /** {@code CREATE INDEX ... USING ivf}. Without a name, it is named after its table and column. */
+  record CreateIndex(@Nullable String name, boolean ifNotExists, QualifiedName table, String column)
+      implements SchemaStatement {}
+
+  record DropIndexes(List<QualifiedName> names, boolean ifExists) implements SchemaStatement {}
+
   record Truncate(List<QualifiedName> names) implements SchemaStatement {}
 
   /**

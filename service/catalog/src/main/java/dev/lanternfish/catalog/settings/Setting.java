@@ -47,6 +47,12 @@ public enum Setting {
    */
   MAX_MODEL_FAILURE_RATE(
       "max_model_failure_rate", "none", SettingValues.orNone(SettingValues::share)),
+  /**
+   * Below 1, searches and similarity joins use vector indexes, which makes them many times faster.
+   * It is off, since they then miss some neighbours. Lower it where an exact search is too slow.
+   * See journal/vector-index.md.
+   */
+  VECTOR_RECALL("vector_recall", "1", SettingValues::positiveShare),
   SMALL_TABLE_ROWS(
       "small_table_rows",
       String.valueOf(Planner.SMALL_TABLE_ROWS),

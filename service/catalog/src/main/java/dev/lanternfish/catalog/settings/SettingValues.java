@@ -56,6 +56,13 @@ final class SettingValues {
     return amount(value);
   }
 
+  static String positiveShare(String value) {
+    if (Quantities.amount(value) == 0) {
+      throw new IllegalArgumentException("a number above 0, and at most 1");
+    }
+    return share(value);
+  }
+
   static String onOff(String value) {
     return switch (Quantities.choice(value, "on", "off", "true", "false", "yes", "no", "1", "0")) {
       case "on", "true", "yes", "1" -> "on";

@@ -85,6 +85,12 @@ public final class Authorizer {
       case SchemaStatement.Truncate truncate ->
           truncate.names().stream().flatMap(name -> on(name, Privilege.TRUNCATE));
       case SchemaStatement.Comment comment -> ownerOf(comment.relation());
+      case SchemaStatement.CreateIndex create -> ownerOf(create.table());
+      case SchemaStatement.DropIndexes drop ->
+          drop.names().stream()
+              .flatMap(name -> scope.names().index(name).stream())
+              .map(index -> index.table(scope.transaction().tableCatalog()))
+              .flatMap(table -> ownerOf(new QualifiedName(table.schema(), table.name())));
       case SchemaStatement.Compact compact -> ownerOf(compact.name());
       case SchemaStatement.CreateSchema create ->
           isSelf(create.name()) || skipsCreating(create)

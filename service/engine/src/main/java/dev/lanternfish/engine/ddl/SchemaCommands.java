@@ -48,6 +48,10 @@ public final class SchemaCommands {
           done("TRUNCATE TABLE", () -> relations.truncate(truncate));
       case SchemaStatement.Comment comment -> done("COMMENT", () -> relations.comment(comment));
       case SchemaStatement.Compact compact -> done("VACUUM", () -> vacuum(compact));
+      case SchemaStatement.CreateIndex create ->
+          done("CREATE INDEX", () -> new IndexCommands(scope).create(create));
+      case SchemaStatement.DropIndexes drop ->
+          done("DROP INDEX", () -> new IndexCommands(scope).drop(drop));
       case SchemaStatement.CreateSchema create -> done("CREATE SCHEMA", () -> createSchema(create));
       case SchemaStatement.DropSchemas drop -> done("DROP SCHEMA", () -> dropSchemas(drop));
       case SchemaStatement.CreateCatalog create ->
@@ -85,6 +89,7 @@ public final class SchemaCommands {
     Compaction.tidy(scope, relation, table);
     if (compact.retain() != null) {
       scope.transaction().changeTables().forgetRemovedFiles(table.name());
+      new IndexCommands(scope).builder(table).forgetRemovedRows();
     }
   }
 

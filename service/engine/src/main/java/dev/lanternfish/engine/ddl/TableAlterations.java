@@ -212,6 +212,10 @@ public final class TableAlterations {
         SqlState.FEATURE_NOT_SUPPORTED,
         "alter the type of column " + set.name());
     if (!column(before, set.name()).type().equals(set.type())) {
+      if (before.indexes().stream()
+          .anyMatch(index -> index.position(before) == position(set.name()))) {
+        throw SqlException.unsupported("changing the type of a column that has an index");
+      }
       String firstId = columnId(set.name());
       alterColumn(
           set.name(),

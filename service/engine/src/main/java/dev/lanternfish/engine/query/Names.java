@@ -18,6 +18,8 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.VectorIndex;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -160,6 +162,16 @@ public final class Names {
   public Optional<RelationEntry> find(QualifiedName name) {
     return resolve(name)
         .map(full -> scope.catalog().relation(full).orElseThrow(() -> builtIn(full.toString())));
+  }
+
+  public Optional<VectorIndex> index(QualifiedName name) {
+    return schemasOf(Use.RELATION, name).stream()
+        .flatMap(
+            schema ->
+                VectorIndex.named(
+                    scope.transaction().tableCatalog(), new TableName(schema, name.name()))
+                    .stream())
+        .findFirst();
   }
 
   public Optional<ScanSource> builtInTable(QualifiedName name) {

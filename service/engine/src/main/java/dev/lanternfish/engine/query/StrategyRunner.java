@@ -43,11 +43,13 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
       scope.remark(refuted.getMessage() + "; starting again without it");
       strategies.all.forEach(Strategy::withdraw);
       pages.clear();
-      // Nothing refutes a sample's rates or a join's depth, and they would be costly to go without.
+      // Nothing refutes a sample's rates, a join's depth or an index, and they would be costly to
+      // go without.
       PlannedQuery sampled =
           new RecallJoin(this, _ -> {})
               .prepare(new StatementEstimates(this, _ -> {}).prepare(plan));
-      executions.start(sampled, inputs, strategies.purpose.get()).forEach(pages::add);
+      PlannedQuery indexed = new IndexStrategy(scope, this, _ -> {}).prepare(sampled);
+      executions.start(indexed, inputs, strategies.purpose.get()).forEach(pages::add);
     }
     return pages;
   }
@@ -164,7 +166,11 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
             scope.caller().settings().timeZone(),
             remarks);
     return new Strategies(
-        List.of(new StatementEstimates(this, remarks), new RecallJoin(this, remarks), proxies),
+        List.of(
+            new StatementEstimates(this, remarks),
+            new RecallJoin(this, remarks),
+            new IndexStrategy(scope, this, remarks),
+            proxies),
         proxies::purpose);
   }
 }

@@ -55,6 +55,7 @@ final class Dispatcher {
       case DataStatement _,
           SchemaStatement.AlterRelation _,
           SchemaStatement.Compact _,
+          SchemaStatement.CreateIndex _,
           JobStatement.WaitForJob _ ->
           true;
       case UtilityStatement utility -> !(utility instanceof UtilityStatement.CancelQuery);

@@ -64,6 +64,7 @@ final class SystemTables {
         nodes(),
         usage(),
         ResourceGroupTable.table(),
+        IndexTable.table(),
         BatchTable.table());
   }
 

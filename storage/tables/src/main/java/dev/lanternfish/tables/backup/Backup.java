@@ -234,7 +234,7 @@ public final class Backup {
       copied.add(copy);
       return Optional.of(copy);
     } catch (SqlException e) {
-      if (source.wasReplaced(file)) {
+      if (file.canBeLeftOut(e) || source.wasReplaced(file)) {
         return Optional.empty();
       }
       throw e;

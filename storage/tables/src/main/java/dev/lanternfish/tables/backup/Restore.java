@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.backup;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.RacingCheck;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -16,6 +17,7 @@ import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,7 +65,11 @@ public final class Restore {
             .toList();
     // A repeat of this run may have finished, and its cluster erased a file since.
     Runnable stillEmpty = () -> Installation.requireNoStore(store);
-    Totals copied = Totals.of(Parallel.map(files, file -> source.copy(file, store, stillEmpty)));
+    Totals copied =
+        Totals.of(
+            Parallel.map(files, file -> copy(source, file, store, stillEmpty)).stream()
+                .flatMap(Optional::stream)
+                .toList());
 
     CatalogSnapshot catalog = source.catalog();
     Locations copies = Locations.within(store, FileNames::key);
@@ -92,6 +98,18 @@ public final class Restore {
 
     store.delete(CLAIM);
     return copied;
+  }
+
+  private static Optional<Inventory.File> copy(
+      Source source, Source.File file, ObjectStore store, Runnable beforeFinish) {
+    try {
+      return Optional.of(source.copy(file, store, beforeFinish));
+    } catch (SqlException e) {
+      if (file.canBeLeftOut(e)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   /** In a job's version, the tables that it does not read were not copied, and are left out. */

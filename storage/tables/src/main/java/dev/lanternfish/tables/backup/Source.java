@@ -14,6 +14,7 @@ import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.StoreFormat;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.TableEntry;
+import dev.lanternfish.tables.derived.DerivedFiles;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
@@ -48,7 +50,18 @@ final class Source {
   record File(String key, long size, Instant modified) {
     /** Whether it names no location in the store, so that a restore copies it as it is. */
     boolean isPortable() {
-      return isData() || key.endsWith(FileNames.LOADED_FILES);
+      return isData() || isDerived() || key.endsWith(FileNames.LOADED_FILES);
+    }
+
+    boolean isDerived() {
+      return DerivedFiles.rootOf(key).isPresent();
+    }
+
+    /** Whether a copy can go on without it, after this failure to read it. */
+    boolean canBeLeftOut(SqlException failure) {
+      return isDerived()
+          && (failure.state() == SqlState.DATA_CORRUPTED
+              || failure.state() == SqlState.UNDEFINED_FILE);
     }
 
     boolean isData() {
@@ -157,7 +170,26 @@ final class Source {
         .forEach(
             segment ->
                 files.put(segment.key(), new File(segment.key(), segment.bytes(), Instant.EPOCH)));
+    derivedFiles()
+        .filter(file -> DerivedFiles.sourceOf(file.key()).map(files::containsKey).orElse(true))
+        .toList()
+        .forEach(file -> files.put(file.key(), file));
     return List.copyOf(files.values());
+  }
+
+  /** Those that are there. The cluster makes the others again. */
+  private Stream<File> derivedFiles() {
+    return inventory
+        .map(
+            listed ->
+                listed.values().stream()
+                    .map(file -> new File(file.key(), file.size(), Instant.EPOCH)))
+        .orElseGet(
+            () ->
+                DerivedFiles.roots(catalog).stream()
+                    .flatMap(root -> store.list(root).stream())
+                    .map(file -> new File(file.key(), file.size(), Instant.EPOCH)))
+        .filter(File::isDerived);
   }
 
   private List<File> filesOf(String metadataLocation, Consumer<SqlException> problems) {
@@ -242,7 +274,7 @@ final class Source {
   /** Whether a failure to read a file means only that the running cluster has replaced it. */
   boolean wasReplaced(File file) {
     return inventory.isEmpty()
-        && !file.key().startsWith(FileNames.ROOT)
+        && (file.isDerived() || !file.key().startsWith(FileNames.ROOT))
         && store.stat(file.key()).filter(now -> now.size() == file.size()).isEmpty();
   }
 
@@ -256,6 +288,12 @@ final class Source {
         throw StoreException.damaged(uri, null);
       }
       parquet.verify(new ScanSource.File(uri, file.size(), 0), summed);
+    } else if (file.isDerived()) {
+      byte[] whole = store.require(file.key(), () -> store.get(file.key()));
+      if (!DerivedFiles.isIntact(file.key(), whole)) {
+        throw StoreException.damaged(uri, null);
+      }
+      summed.accept(whole);
     } else {
       readAsItIs(store, file.key(), file.size(), summed);
     }

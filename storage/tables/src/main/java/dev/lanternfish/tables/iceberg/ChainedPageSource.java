@@ -7,13 +7,13 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads several sources in turn, with one open at a time. */
-final class ChainedPageSource implements PageSource {
+public final class ChainedPageSource implements PageSource {
   private final Iterator<PageSource> rest;
   private @Nullable PageSource current;
   private LongConsumer listener = _ -> {};
 
   /** Takes an iterator that opens each source as it is asked for. */
-  ChainedPageSource(Iterator<PageSource> sources) {
+  public ChainedPageSource(Iterator<PageSource> sources) {
     rest = sources;
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.tables.derived.IndexFiles;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.spi.PageSink;
 import dev.lanternfish.tables.spi.PageSource;
@@ -20,7 +21,8 @@ import org.apache.iceberg.FileScanTask;
 /**
  * Copies the rows of several data files into one, on the calling thread, and keeps their identity.
  */
-public record FileMerger(Locations locations, MetadataFiles metadata, TableScanner scanner) {
+public record FileMerger(
+    Locations locations, MetadataFiles metadata, IndexFiles indexFiles, TableScanner scanner) {
   /**
    * @param target takes the rows' identity too
    */
@@ -35,7 +37,7 @@ public record FileMerger(Locations locations, MetadataFiles metadata, TableScann
             .toList();
     WrittenFile merged;
     try (PageSource rows = scanner.openWhole(new Scan(source, columns, null), inputs);
-        PageSink sink = TableSink.ofMerge(locations, metadata, target)) {
+        PageSink sink = TableSink.ofMerge(locations, metadata, indexFiles, target)) {
       for (SourcePage page = rows.next(); page != null; page = rows.next()) {
         sink.append(page.getPage());
         // Sessions share this virtual thread's carrier, and come first.

@@ -24,7 +24,7 @@ public record FileNames(long catalogVersion, String storeMark, boolean forJob) {
   private static final Pattern NAME =
       Pattern.compile(
           ROOT
-              + "((?:[0-9a-f]{8}\\.)?[0-9a-f]{8}-[0-9a-f-]{27})/(?:data|metadata)/(0|[1-9]\\d{0,17})-[^/]+");
+              + "((?:[0-9a-f]{8}\\.)?[0-9a-f]{8}-[0-9a-f-]{27})/(?:data|metadata|derived)/(0|[1-9]\\d{0,17})-[^/]+");
 
   private static final Pattern JOBS_FOLDER =
       Pattern.compile("(?:.*\\.)?[0-9a-f]{8}-[0-9a-f]{4}-3[0-9a-f-]{21}");
@@ -82,6 +82,11 @@ public record FileNames(long catalogVersion, String storeMark, boolean forJob) {
   /** The key for a list of files that the table has loaded. */
   public String loadedFiles(TableMetadata table) {
     return key(name(table, "metadata", UUID.randomUUID() + LOADED_FILES));
+  }
+
+  /** The key for the root of some derived files. */
+  public String derived(TableMetadata table) {
+    return key(name(table, "derived", UUID.randomUUID().toString()));
   }
 
   String manifest(TableMetadata table, String name) {

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +62,7 @@ import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Scans of Iceberg tables, ours or another engine's. Planning reads manifests and no data file. */
 public final class TableScanner implements Scanner {
@@ -318,7 +320,16 @@ public final class TableScanner implements Scanner {
     return task.deletes().stream().map(TableScanner::deleteFile).toList();
   }
 
+  /** Reads those of a split's rows that are at these positions of its file. */
+  public PageSource openAt(Scan scan, Split split, RoaringBitmap positions) {
+    return openFile(scan, split, rows -> RowSelection.within(rows, positions));
+  }
+
   private PageSource openFile(Scan scan, Split split) {
+    return openFile(scan, split, UnaryOperator.identity());
+  }
+
+  private PageSource openFile(Scan scan, Split split, UnaryOperator<List<RowSelection>> narrow) {
     TableMetadata table = table(scan);
     TableSchema schema = TableSchema.of(table);
     List<FileColumn> columns = locate(table, schema, split.file());
@@ -337,7 +348,7 @@ public final class TableScanner implements Scanner {
     Loss loss = ((ScanSource.Table) scan.source()).lossy() ? Loss.ALLOWED : Loss.REFUSED;
     Expression filter = Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table));
     List<RowSelection> rows =
-        parquet.select(scan, split, schema.iceberg(), columns, filter, channels);
+        narrow.apply(parquet.select(scan, split, schema.iceberg(), columns, filter, channels));
     boolean marked = scan.columns().contains(Scan.MARKED);
     return split.deletes().isEmpty() && !marked
         ? parquet.read(split.file(), rows, channels, loss)

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.tables.derived.IndexFiles;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.parquet.FileColumn;
@@ -60,12 +63,15 @@ public final class TableSink implements PageSink {
    *
    * @param names for a table in the store
    * @param outside for a catalog's table
+   * @param codebooks those of the table's indexes, by the position of their column
    */
   public record Descriptor(
       String metadataLocation,
       @Nullable FileNames names,
       boolean partitioned,
-      @JsonInclude(JsonInclude.Include.NON_NULL) ScanSource.@Nullable Table outside) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) ScanSource.@Nullable Table outside,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          Map<Integer, String> codebooks) {
     public static Descriptor of(WriteTarget target) {
       return Json.read(target.descriptor().getBytes(UTF_8), Descriptor.class);
     }
@@ -78,6 +84,7 @@ public final class TableSink implements PageSink {
   private final boolean keepsIdentity;
   private final boolean merges;
   private final Supplier<String> names;
+  private final Supplier<List<IndexFiles.Writer>> indexes;
   private final Partitioner partitioner;
   private final Map<List<@Nullable Object>, OpenFile> open = new HashMap<>();
   private final List<WrittenFile> written = new ArrayList<>();
@@ -90,21 +97,27 @@ public final class TableSink implements PageSink {
    */
   public TableSink(
       Locations locations, TableMetadata table, List<Column> columns, Supplier<String> names) {
-    this(locations, table, columns, names, false);
+    this(locations, table, columns, names, List::of, false);
   }
 
   /** For a table in the store. */
-  public static TableSink of(Locations locations, MetadataFiles metadata, WriteTarget target) {
-    return inStore(locations, metadata, target, false);
+  public static TableSink of(
+      Locations locations, MetadataFiles metadata, IndexFiles indexFiles, WriteTarget target) {
+    return inStore(locations, metadata, indexFiles, target, false);
   }
 
   /** Writes the rows of one partition to one file, whose name says that it is merged. */
-  static TableSink ofMerge(Locations locations, MetadataFiles metadata, WriteTarget target) {
-    return inStore(locations, metadata, target, true);
+  static TableSink ofMerge(
+      Locations locations, MetadataFiles metadata, IndexFiles indexFiles, WriteTarget target) {
+    return inStore(locations, metadata, indexFiles, target, true);
   }
 
   private static TableSink inStore(
-      Locations locations, MetadataFiles metadata, WriteTarget target, boolean merges) {
+      Locations locations,
+      MetadataFiles metadata,
+      IndexFiles indexFiles,
+      WriteTarget target,
+      boolean merges) {
     Descriptor descriptor = Descriptor.of(target);
     TableMetadata table = metadata.table(descriptor.metadataLocation());
     FileNames names = requireNonNull(descriptor.names());
@@ -113,6 +126,17 @@ public final class TableSink implements PageSink {
         table,
         target.columns(),
         () -> merges ? names.merged(table) : names.data(table),
+        () ->
+            descriptor.codebooks().entrySet().stream()
+                .flatMap(
+                    index ->
+                        indexFiles
+                            .writer(
+                                index.getValue(),
+                                TableSchema.of(table).type(index.getKey()),
+                                index.getKey())
+                            .stream())
+                .toList(),
         merges);
   }
 
@@ -121,7 +145,9 @@ public final class TableSink implements PageSink {
       TableMetadata table,
       List<Column> columns,
       Supplier<String> names,
+      Supplier<List<IndexFiles.Writer>> indexes,
       boolean merges) {
+    this.indexes = indexes;
     this.merges = merges;
     this.locations = locations;
     this.table = table;
@@ -186,6 +212,7 @@ public final class TableSink implements PageSink {
     private final List<@Nullable Object> key;
     private final String uri = names.get();
     private final List<Page> waiting = new ArrayList<>();
+    private final List<IndexFiles.Writer> codes = new ArrayList<>();
     private @Nullable ParquetFileWriter writer;
     private long retainedBytes;
     private long lastPage;
@@ -215,11 +242,15 @@ public final class TableSink implements PageSink {
         Location location = locations.resolve(uri);
         writer = new ParquetFileWriter(location.store().create(location.key()), fileSchema);
         unclaimed.add(location);
+        codes.addAll(indexes.get());
       }
       waiting.forEach(writer::append);
+      codes.forEach(index -> waiting.forEach(index::append));
       waiting.clear();
       // Never less than what opened the writer, which bounds the number of open files.
-      retainedBytes = Math.max(WAITING_BYTES, writer.retainedBytes());
+      retainedBytes =
+          Math.max(WAITING_BYTES, writer.retainedBytes())
+              + codes.stream().mapToLong(IndexFiles.Writer::retainedBytes).sum();
       return writer;
     }
 
@@ -240,6 +271,7 @@ public final class TableSink implements PageSink {
     private void complete() {
       try (ParquetFileWriter file = write()) {
         Footer footer = file.finish();
+        codes.forEach(index -> index.finish(uri));
         PartitionData partition = new PartitionData(table.spec().partitionType());
         for (int i = 0; i < key.size(); i++) {
           partition.set(i, key.get(i));

@@ -17,6 +17,7 @@ import dev.lanternfish.tables.spi.PageSink;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.trino.spi.Page;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
@@ -57,7 +58,11 @@ public final class IcebergTarget {
     byte[] descriptor =
         Json.write(
             new TableSink.Descriptor(
-                source.metadataLocation(), null, metadata.spec().isPartitioned(), source));
+                source.metadataLocation(),
+                null,
+                metadata.spec().isPartitioned(),
+                source,
+                Map.of()));
     return new WriteTarget(source.name(), source.columns(), new String(descriptor, UTF_8));
   }
 

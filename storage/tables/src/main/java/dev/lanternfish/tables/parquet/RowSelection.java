@@ -19,14 +19,19 @@ public record RowSelection(BlockMetadata rowGroup, @Nullable RoaringBitmap rows)
 
   /** The rows at these positions of a file, of which only the pages are then read. */
   public static List<RowSelection> at(List<BlockMetadata> rowGroups, RoaringBitmap positions) {
+    return within(all(rowGroups), positions);
+  }
+
+  /** Those of some rows that are at these positions of their file. */
+  public static List<RowSelection> within(List<RowSelection> selections, RoaringBitmap positions) {
     List<RowSelection> selected = new ArrayList<>();
-    for (RowSelection whole : all(rowGroups)) {
-      long first = whole.rowGroup.fileRowCountOffset();
+    for (RowSelection some : selections) {
+      long first = some.rowGroup.fileRowCountOffset();
       RoaringBitmap rows = new RoaringBitmap();
-      for (int position : positions.selectRange(first, first + whole.count())) {
+      for (int position : positions.selectRange(first, first + some.rowGroup.rowCount())) {
         rows.add((int) (position - first));
       }
-      whole.narrow(rows).ifPresent(selected::add);
+      some.narrow(rows).ifPresent(selected::add);
     }
     return selected;
   }

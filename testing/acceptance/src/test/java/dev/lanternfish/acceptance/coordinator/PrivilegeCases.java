@@ -60,6 +60,9 @@ final class PrivilegeCases {
       CREATE MATERIALIZED VIEW s.m AS SELECT 1 AS id;
       ALTER MATERIALIZED VIEW s.m OWNER TO owns;
       ALTER TABLE s.t OWNER TO owns;
+      CREATE TABLE s.embedded (a real[], b real[]);
+      CREATE INDEX near ON s.embedded USING ivf (a);
+      ALTER TABLE s.embedded OWNER TO owns;
       ALTER VIEW s.v OWNER TO owns;
       GRANT USAGE ON SCHEMA s TO uses_schema;
       GRANT CREATE ON SCHEMA s TO creates_in_schema;
@@ -142,6 +145,8 @@ final class PrivilegeCases {
           inSchema("TRUNCATE s.t", TRUNCATES),
           inSchema("COMMENT ON TABLE s.t IS 'x'", OWNS),
           inSchema("OPTIMIZE s.t", OWNS),
+          inSchema("CREATE INDEX ON s.embedded USING ivf (b)", OWNS),
+          inSchema("DROP INDEX s.near", OWNS),
           inSchema("GRANT SELECT ON s.t TO other", OWNS),
           inSchema("REVOKE SELECT ON s.t FROM selects", OWNS),
           inSchema("EXPLAIN SELECT * FROM s.t", SELECTS),

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -62,6 +63,10 @@ final class GeneratedFiles {
 
   private static void write(
       Path dir, long rows, Column column, Function<SplittableRandom, Object> value) {
+    writeById(dir, rows, column, id -> value.apply(new SplittableRandom(id).split()));
+  }
+
+  static void writeById(Path dir, long rows, Column column, LongFunction<Object> value) {
     List<Column> columns = List.of(new Column("id", SqlType.BIGINT), column);
     IntStream.range(0, FILES)
         .parallel()
@@ -69,7 +74,7 @@ final class GeneratedFiles {
             file -> {
               try (var writer = ParquetFileWriter.create(dir.resolve(file + ".parquet"), columns)) {
                 LongStream.range(rows * file / FILES, rows * (file + 1) / FILES)
-                    .mapToObj(id -> List.of(id, value.apply(new SplittableRandom(id).split())))
+                    .mapToObj(id -> List.of(id, value.apply(id)))
                     .gather(Gatherers.windowFixed(PAGE_ROWS))
                     .forEach(
                         page ->

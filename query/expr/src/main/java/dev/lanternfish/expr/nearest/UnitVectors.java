@@ -1,4 +1,4 @@
-package dev.lanternfish.operators.join;
+package dev.lanternfish.expr.nearest;
 
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.type.SqlType;
@@ -7,13 +7,14 @@ import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.Vector;
 import io.trino.spi.block.Block;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Vectors as floats, scaled to length 1, whose cosines are computed a tile at a time. */
-final class UnitVectors {
+public final class UnitVectors {
   private static final VectorSpecies<Float> LANES = FloatVector.SPECIES_PREFERRED;
 
   /** Twelve sums and four operands fill the 16 registers of AVX2. */
@@ -26,6 +27,7 @@ final class UnitVectors {
 
   private static final double LONGEST = 1e60;
 
+  private final Block vectors;
   private final int dimensions;
   private final float[][] units;
 
@@ -35,7 +37,8 @@ final class UnitVectors {
    */
   private final double[] lengths;
 
-  UnitVectors(SqlType type, Block vectors, int dimensions) {
+  public UnitVectors(SqlType type, Block vectors, int dimensions) {
+    this.vectors = vectors;
     this.dimensions = dimensions;
     int count = vectors.getPositionCount();
     int padded = Math.ceilDiv(dimensions, LANES.length()) * LANES.length();
@@ -63,7 +66,7 @@ final class UnitVectors {
   }
 
   /** With the size of the first vector that has any. */
-  static UnitVectors of(SqlType type, Block vectors) {
+  public static UnitVectors of(SqlType type, Block vectors) {
     return new UnitVectors(
         type,
         vectors,
@@ -75,26 +78,67 @@ final class UnitVectors {
             .orElse(0));
   }
 
-  int dimensions() {
+  public int dimensions() {
     return dimensions;
   }
 
-  double length(int row) {
+  public double length(int row) {
     return lengths[row];
+  }
+
+  public boolean isNull(int row) {
+    return vectors.isNull(row);
+  }
+
+  float[] unit(int row) {
+    return units[row];
+  }
+
+  /** Of one pair, within the same {@link #error}. */
+  public float cosine(int row, UnitVectors other, int otherRow) {
+    return dot(units[row], other.units[otherRow]);
+  }
+
+  /** Of arrays that fill the lanes. */
+  static float dot(float[] a, float[] b) {
+    FloatVector sum = FloatVector.zero(LANES);
+    for (int i = 0; i < a.length; i += LANES.length()) {
+      sum = FloatVector.fromArray(LANES, a, i).fma(FloatVector.fromArray(LANES, b, i), sum);
+    }
+    return sum.reduceLanes(VectorOperators.ADD);
+  }
+
+  /** The dot product of each left array with each right one. The result may have spare cells. */
+  static float[][] products(List<float[]> left, List<float[]> right) {
+    float[][] lefts = inSteps(left, LEFT_STEP);
+    float[][] rights = inSteps(right, RIGHT_STEP);
+    float[][] out = new float[lefts.length][rights.length];
+    for (int r = 0; r < rights.length; r += RIGHT_STEP) {
+      for (int l = 0; l < lefts.length; l += LEFT_STEP) {
+        multiply(lefts, l, rights, r, out, l, r);
+      }
+    }
+    return out;
+  }
+
+  private static float[][] inSteps(List<float[]> rows, int step) {
+    float[][] padded = new float[Math.ceilDiv(rows.size(), step) * step][];
+    Arrays.setAll(padded, row -> rows.get(Math.min(row, rows.size() - 1)));
+    return padded;
   }
 
   /**
    * The most by which a cosine is off: a rounding for each addition in a lane, and a few around
    * them.
    */
-  double error() {
+  public double error() {
     return (dimensions / LANES.length() + LANES.length() + 8) * (double) Math.ulp(1f);
   }
 
   /**
    * Fills {@code out[i][j]} for left row {@code leftFrom + i} and right row {@code rightFrom + j}.
    */
-  static void cosines(
+  public static void cosines(
       UnitVectors left,
       int leftFrom,
       int leftTo,

@@ -1,0 +1,222 @@
+package dev.lanternfish.tables;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.nearest.Codebook;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.derived.IndexFiles;
+import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
+import io.trino.spi.connector.SourcePage;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.iceberg.FileScanTask;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the files of a table's vector indexes on this node, and stages what the catalog must know.
+ */
+public final class IndexBuilder {
+  /** A codebook is learned again once its table has grown so many times. */
+  private static final int GROWTH = 4;
+
+  /** A generous bound on the heap that reading and encoding one file takes. */
+  private static final long THREAD_BYTES = 128 << 20;
+
+  private final Storage storage;
+  private final IndexFiles files;
+  private final Transaction transaction;
+  private final Table table;
+  private final int threads;
+  private final Runnable checkNotCancelled;
+
+  /**
+   * @param checkNotCancelled is called on any thread, and throws to stop the work
+   */
+  public IndexBuilder(
+      Storage storage,
+      Transaction transaction,
+      TableName table,
+      int threads,
+      Runnable checkNotCancelled) {
+    this.storage = storage;
+    this.files = storage.indexFiles();
+    this.transaction = transaction;
+    this.table = transaction.table(table).orElseThrow();
+    this.threads = Math.clamp(Runtime.getRuntime().maxMemory() / THREAD_BYTES, 1, threads);
+    this.checkNotCancelled = checkNotCancelled;
+  }
+
+  /** Conflicts only with a change of the table's columns. */
+  public void create(String name, String column) {
+    int position = table.position(column);
+    SqlType type = table.columns().get(position).type();
+    if (!(type.element() instanceof SqlType element
+        && (element.equals(SqlType.REAL) || element.equals(SqlType.DOUBLE)))) {
+      throw SqlException.unsupported("an index on a column of type " + type);
+    }
+    var index =
+        new VectorIndex(
+            new TableName(table.name().schema(), name),
+            table.entry().folder(),
+            table.id(),
+            table.schema().field(position).fieldId());
+    transaction.relyOnColumns(table.name());
+    transaction.update(index::create);
+    rebuild(index, _ -> true);
+  }
+
+  /**
+   * Learns again each codebook that may be made from rows of files that the table no longer has.
+   */
+  public void forgetRemovedRows() {
+    for (VectorIndex index : table.indexes()) {
+      if (index.codebook(transaction.catalog()).orElse(null) instanceof String root
+          && files
+              .provenance(root)
+              .filter(sample -> dataFiles().containsAll(sample.files()))
+              .isEmpty()) {
+        rebuild(index, _ -> true);
+      }
+    }
+  }
+
+  /**
+   * Makes the files that are missing, and learns again the codebooks that no longer suit the table.
+   *
+   * @return whether there is anything to commit
+   */
+  public boolean keepUp(Instant now) {
+    boolean staged = false;
+    for (VectorIndex index : table.indexes()) {
+      Optional<String> root = index.codebook(transaction.catalog());
+      if (root.isPresent() && isCurrent(root.get(), now)) {
+        encodeMissing(index, root.get());
+      } else {
+        // Whoever replaced it meanwhile may have done so to erase rows that this snapshot has.
+        rebuild(index, newest -> index.codebook(newest).equals(root));
+        staged |= !index.codebook(transaction.catalog()).equals(root);
+      }
+    }
+    return staged;
+  }
+
+  /** A codebook outlasts the files of its sample by no longer than replaced versions are kept. */
+  private boolean isCurrent(String root, Instant now) {
+    IndexFiles.Provenance sample = files.provenance(root).orElse(null);
+    Set<String> present = dataFiles();
+    return sample != null
+        && table.rows() <= GROWTH * sample.rows()
+        && !Collections.disjoint(present, sample.files())
+        && (present.containsAll(sample.files())
+            || storage
+                .store()
+                .stat(root)
+                .filter(file -> file.modified().plus(Retention.PERIOD).isAfter(now))
+                .isPresent());
+  }
+
+  private Set<String> dataFiles() {
+    return table.files().stream().map(FileNames::key).collect(Collectors.toSet());
+  }
+
+  private void rebuild(VectorIndex index, Predicate<CatalogSnapshot> stillWanted) {
+    String root = learn(index);
+    if (root != null) {
+      encodeMissing(index, root);
+    }
+    transaction.update(
+        newest ->
+            index.isIn(newest) && stillWanted.test(newest) ? index.setCodebook(root) : Change.NONE);
+  }
+
+  private @Nullable String learn(VectorIndex index) {
+    if (table.rows() < Codebook.FEWEST_VECTORS) {
+      return null;
+    }
+    VectorSample sample = VectorSample.of(storage, column(index), table.rows(), this::runAll);
+    if (sample.vectors().size() < Codebook.FEWEST_VECTORS) {
+      return null;
+    }
+    String root = table.newDerivedRoot();
+    files.write(
+        root,
+        Codebook.learn(sample.vectors()),
+        new IndexFiles.Provenance(table.rows(), sample.files()));
+    return root;
+  }
+
+  private void encodeMissing(VectorIndex index, String root) {
+
+    runAll(
+        table
+            .tasks()
+            .map(FileScanTask::file)
+            .filter(file -> file.recordCount() >= IndexFiles.FEWEST_ROWS)
+            .filter(VectorIndex.hasCodes(storage, root).negate())
+            // With its deleted rows, which older snapshots still have.
+            .map(
+                file ->
+                    Split.whole(
+                        new ScanSource.File(file.location(), file.fileSizeInBytes(), 0),
+                        file.recordCount()))
+            .<Runnable>map(split -> () -> encode(column(index), root, split))
+            .toList());
+  }
+
+  private void encode(Scan column, String root, Split file) {
+    IndexFiles.Writer codes =
+        files
+            .writer(root, column.types().getFirst(), 0)
+            .orElseThrow(() -> StoreException.missing(storage.store().uri(root)));
+    try (PageSource pages = storage.open(column, file)) {
+      for (SourcePage page = pages.next(); page != null; page = pages.next()) {
+        checkNotCancelled.run();
+        codes.append(page.getPage());
+      }
+    }
+    codes.finish(file.file().uri());
+  }
+
+  private Scan column(VectorIndex index) {
+    return new Scan(table.source(), List.of(index.position(table)), null);
+  }
+
+  /** On platform threads, since busy virtual ones would hold up the sessions. */
+  private void runAll(List<Runnable> steps) {
+    var failure = new AtomicReference<@Nullable Throwable>();
+    try (ExecutorService pool =
+        Executors.newFixedThreadPool(
+            threads, Thread.ofPlatform().name("build-index").daemon().factory())) {
+      for (Runnable step : steps) {
+        pool.execute(
+            () -> {
+              try {
+                if (failure.get() == null) {
+                  checkNotCancelled.run();
+                  step.run();
+                }
+              } catch (RuntimeException | Error e) {
+                failure.compareAndSet(null, e);
+              }
+            });
+      }
+    }
+    if (failure.get() instanceof Throwable first) {
+      throw SqlException.from(first);
+    }
+  }
+}
