@@ -22,3 +22,11 @@ The quarter of each round that ignores the scores takes the oldest rows, where t
 - **A short search waits for a round's answers,** apart from overdue ones, and trains on them in the order of asking. So a repeat chooses the same rows, and finds their answers stored.
 - **A replay begins with the rows that were started,** and not with those that were read. Its pool may differ, and the rows that passed before would otherwise be paid for on top of the allowance.
 - **Features are not kept.** Those of a text take about four times its bytes, so each round computes them again.
+
+## What it gains and costs
+
+[Benchmarks](../docs/internals/benchmarks.md#rare-rows) has the calls: about 280 in place of 10,000. The prototype needed 180, and the trial's 100 rows are the difference. No setting was changed after the first run,
+and the details above were not measured one by one. A repeat made at most 11 calls.
+
+Where nothing can be learned, the calls stay the same and time is lost. On 200,000 made-up tickets of 360 bytes, with 5 ms a call on a busy machine, such a search took 6.6 s against 3.0 s. It was not profiled, but it scores
+its pool about 14 times, on one core of the coordinator. A search that could learn took 1.1 s there.

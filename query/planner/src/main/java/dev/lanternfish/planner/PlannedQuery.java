@@ -5,6 +5,7 @@ import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.KeyRandomAnswers;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
@@ -12,6 +13,7 @@ import dev.lanternfish.planner.explain.CallReport;
 import dev.lanternfish.planner.explain.InputSample;
 import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -119,6 +121,33 @@ public final class PlannedQuery {
             ? report.apply(storedShare).estimated()
             : List.of("Model calls are not estimated, for the same reason.");
     return Stream.concat(text.lines(List.of()).stream(), calls.stream()).toList();
+  }
+
+  /** The same plan, with the estimates of another that makes some of its calls. */
+  public PlannedQuery pricedAs(PlannedQuery part) {
+    return withReport(part.report);
+  }
+
+  /** The same plan, estimated for a share of its rows that has all those without stored answers. */
+  public PlannedQuery pricedForShare(double share) {
+    return withReport(report.andThen(whole -> whole.forShare(Math.min(1, share))));
+  }
+
+  /** As {@link #pricedForShare}, for so many groups of its last aggregate. */
+  public PlannedQuery pricedForGroups(long groups) {
+    Rel aggregate =
+        SharedQueries.nodes(logical.getLast().rel()).stream()
+            .filter(Rel.Aggregate.class::isInstance)
+            .max(Comparator.comparingInt(node -> SharedQueries.nodes(node).size()))
+            .orElse(null);
+    return aggregate == null
+        ? this
+        : pricedForShare(groups / Math.max(1, sampling.get().of(aggregate).rows()));
+  }
+
+  private PlannedQuery withReport(
+      Function<Function<InputSample, OptionalDouble>, CallReport> other) {
+    return new PlannedQuery(plan, text, sites, other, proxySites, logical, parts, sampling, resume);
   }
 
   /**

@@ -40,6 +40,11 @@ public interface BinderCatalog {
   /** Whether the statement's own user, and not a view's owner, may read all rows of a table. */
   boolean isOpenToUser(Relation.Table table);
 
+  /** As {@link #isOpenToUser}, for the files of {@code read_parquet} and its kind. */
+  default boolean areFilesOpenToUser() {
+    return false;
+  }
+
   /** The catalog in which a view's query is bound, which has the privileges of the view's owner. */
   BinderCatalog insideView(Relation.View view);
 

@@ -42,6 +42,7 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
    * @param basis what {@code distinct} rests on
    * @param tableRows the rows of the table that the column comes from
    * @param min NaN if unknown, as is {@code max}
+   * @param elements the mean length of an array, or NaN
    */
   public record Values(
       double distinct,
@@ -51,9 +52,14 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
       double bytes,
       double min,
       double max,
-      Map<String, Double> shares) {
+      Map<String, Double> shares,
+      double elements) {
     static final Values NULLS =
-        new Values(1, Basis.GUESS, 1, 1, 0, Double.NaN, Double.NaN, Map.of());
+        new Values(1, Basis.GUESS, 1, 1, 0, Double.NaN, Double.NaN, Map.of(), Double.NaN);
+
+    Values withElements(double count) {
+      return new Values(distinct, basis, tableRows, nullFraction, bytes, min, max, shares, count);
+    }
 
     public boolean isAlwaysNull() {
       return nullFraction == 1;
@@ -62,7 +68,7 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
     /** Values that no table's statistics describe. */
     static Values derived(double distinct, double tableRows, double bytes) {
       return new Values(
-          distinct, Basis.GUESS, tableRows, 0, bytes, Double.NaN, Double.NaN, Map.of());
+          distinct, Basis.GUESS, tableRows, 0, bytes, Double.NaN, Double.NaN, Map.of(), Double.NaN);
     }
 
     static Values ids(double rows) {
@@ -74,7 +80,8 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
           2 * FIXED_WIDTH_BYTES,
           Double.NaN,
           Double.NaN,
-          Map.of());
+          Map.of(),
+          Double.NaN);
     }
 
     static Values unknown(SqlType type, double rows) {
@@ -95,7 +102,8 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
           literal.value() == null || guess.bytes == FIXED_WIDTH_BYTES
               ? FIXED_WIDTH_BYTES
               : literal.value().toString().length();
-      return Values.derived(1, 1, bytes);
+      return Values.derived(1, 1, bytes)
+          .withElements(literal.value() instanceof List<?> array ? array.size() : Double.NaN);
     }
     List<Values> parts = term.arguments().stream().map(this::of).toList();
     if (parts.isEmpty()) {
@@ -132,7 +140,23 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
         guess.bytes == FIXED_WIDTH_BYTES
             ? FIXED_WIDTH_BYTES
             : parts.stream().mapToDouble(Values::bytes).sum();
-    return Values.derived(distinct, tableRows, bytes);
+    return Values.derived(distinct, tableRows, bytes).withElements(elementsOf(term, parts));
+  }
+
+  /** An array that is made of values and other arrays has at most all their elements. */
+  private static double elementsOf(Term term, List<Values> parts) {
+    boolean joins =
+        Logic.is(term, Expr.Form.ARRAY)
+            || Logic.is(term, Expr.Form.COALESCE)
+            || (term instanceof Term.Call call && call.function().equals("||"));
+    if (term.type().layout() != Layout.ARRAY || !joins) {
+      return Logic.is(term, Expr.Form.CAST) ? parts.getFirst().elements : Double.NaN;
+    }
+    return IntStream.range(0, parts.size())
+        .mapToDouble(
+            i ->
+                term.arguments().get(i).type().layout() == Layout.ARRAY ? parts.get(i).elements : 1)
+        .sum();
   }
 
   public double bytes(Collection<Variable> variables) {

@@ -115,6 +115,11 @@ public final class Estimator {
           of(limit.input())
               .withRows(
                   Math.clamp(of(limit.input()).rows() - limit.offset(), 0, (double) limit.count()));
+      case Rel.Generate generate
+          when sampler != null
+              && new SampledSets(this).generated(generate).orElse(null)
+                  instanceof Estimate sampled ->
+          sampled;
       case Rel.Generate generate ->
           of(generate.input())
               .withRows(
@@ -202,7 +207,8 @@ public final class Estimator {
             : column.averageBytes(),
         column.min(),
         column.max(),
-        column.shares());
+        column.shares(),
+        Double.NaN);
   }
 
   /** A sample of one of a view's tables would count rows that the view as a whole leaves out. */
@@ -269,7 +275,11 @@ public final class Estimator {
     Map<Variable, Estimate.Values> columns = new HashMap<>();
     aggregate.keys().forEach(key -> columns.put(key.variable(), input.of(key.value())));
     for (Rel.AggregateValue call : aggregate.calls()) {
-      if (call.function().endsWith("_agg")) {
+      if (call.function().endsWith("_agg") && sampler != null) {
+        columns.put(
+            call.variable(),
+            new SampledSets(this).collected(call, aggregate.input(), Math.max(groups, 1)));
+      } else if (call.function().endsWith("_agg")) {
         Estimate.Values each = input.of(call.arguments().getFirst());
         double bytes =
             each.bytes() * (1 - each.nullFraction()) * input.rows() / Math.max(groups, 1);

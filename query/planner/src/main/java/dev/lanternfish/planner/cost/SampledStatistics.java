@@ -15,12 +15,14 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import io.trino.spi.Page;
+import io.trino.spi.connector.SourcePage;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -97,68 +99,27 @@ public record SampledStatistics(StatisticsSource source, StatementContext contex
   }
 
   /**
-   * Empty unless the relation only filters, extends or sorts a scan, and the terms need no model.
+   * Empty unless the relation only filters, extends, expands or sorts a scan, and the terms need no
+   * model.
    */
   public Optional<Tally> tally(Rel rel, Term condition, List<Term> values) {
-    return switch (rel) {
-      case Rel.Sort sort -> tally(sort.input(), condition, values);
-      case Rel.Barrier barrier
-          when Terms.cannotFail(condition) && values.stream().allMatch(Terms::cannotFail) ->
-          tally(barrier.input(), condition, values);
-      case Rel.Filter filter ->
-          tally(filter.input(), Logic.and(List.of(filter.condition(), condition)), values);
-      case Rel.Compute compute when Rels.terms(compute).stream().allMatch(Terms::canInline) -> {
-        Map<Variable, Term> definitions = Terms.definitions(compute.assignments());
-        yield tally(
-            compute.input(),
-            Terms.substitute(condition, definitions),
-            values.stream().map(value -> Terms.substitute(value, definitions)).toList());
-      }
-      case Rel.Scan scan when !(scan.source() instanceof ScanSource.Coordinator) ->
-          ofScan(scan, condition, values);
-      default -> Optional.empty();
-    };
-  }
-
-  private static List<Page> slices(Page page) {
-    int rows = page.getPositionCount();
-    return IntStream.iterate(0, start -> start < rows, start -> start + SLICE_ROWS)
-        .mapToObj(start -> page.getRegion(start, Math.min(SLICE_ROWS, rows - start)))
-        .toList();
-  }
-
-  private Optional<Tally> ofScan(Rel.Scan scan, Term condition, List<Term> values) {
-    List<Term> terms = Stream.concat(Stream.of(condition), values.stream()).toList();
-    List<Variable> columns = List.copyOf(Terms.variables(terms));
-    if (!scan.variables().containsAll(columns) || terms.stream().anyMatch(Terms::isVolatile)) {
-      return Optional.empty();
-    }
-    List<Variable> inputs = List.copyOf(Terms.variables(values));
     Multiset<Integer> hashes = HashMultiset.create();
     long[] bytes = {0};
     Examples examples = new Examples();
     try {
-      var filter =
-          new PageProcessor(
-              Terms.toExpr(condition, columns),
-              inputs.stream().map(input -> Terms.toExpr(input, columns)).toList(),
-              context);
-      var compute =
-          new PageProcessor(
-              null, values.stream().map(value -> Terms.toExpr(value, inputs)).toList(), context);
       double weight =
-          source.sample(
-              Rels.toScan(scan, columns, condition),
+          sample(
+              rel,
+              condition,
+              values,
               page -> {
-                for (Page few : slices(filter.process(page))) {
-                  for (List<?> row : Values.rows(Terms.types(values), compute.process(few))) {
-                    if (row.stream().allMatch(Objects::nonNull)) {
-                      int hash = row.hashCode();
-                      long size = row.stream().mapToLong(value -> value.toString().length()).sum();
-                      hashes.add(hash);
-                      bytes[0] += size;
-                      examples.offer(row, hash, size);
-                    }
+                for (List<?> row : Values.rows(Terms.types(values), page)) {
+                  if (row.stream().allMatch(Objects::nonNull)) {
+                    int hash = row.hashCode();
+                    long size = row.stream().mapToLong(value -> value.toString().length()).sum();
+                    hashes.add(hash);
+                    bytes[0] += size;
+                    examples.offer(row, hash, size);
                   }
                 }
               });
@@ -174,5 +135,67 @@ public record SampledStatistics(StatisticsSource source, StatementContext contex
       // The statement itself may never reach the row that failed.
       return Optional.empty();
     }
+  }
+
+  /** Hands over the values of the rows that pass. It returns as {@link StatisticsSource#sample}. */
+  private double sample(Rel rel, Term condition, List<Term> values, Consumer<Page> output) {
+    List<Term> terms = Stream.concat(Stream.of(condition), values.stream()).toList();
+    if (terms.stream().anyMatch(Terms::isVolatile)) {
+      return Double.NaN;
+    }
+    List<Variable> needed = List.copyOf(Terms.variables(terms));
+    return switch (rel) {
+      case Rel.Sort sort -> sample(sort.input(), condition, values, output);
+      case Rel.Barrier barrier when terms.stream().allMatch(Terms::cannotFail) ->
+          sample(barrier.input(), condition, values, output);
+      case Rel.Filter filter ->
+          sample(filter.input(), Logic.and(List.of(filter.condition(), condition)), values, output);
+      case Rel.Compute compute when Rels.terms(compute).stream().allMatch(Terms::canInline) -> {
+        Map<Variable, Term> definitions = Terms.definitions(compute.assignments());
+        yield sample(
+            compute.input(),
+            Terms.substitute(condition, definitions),
+            values.stream().map(value -> Terms.substitute(value, definitions)).toList(),
+            output);
+      }
+      case Rel.Generate generate when generate.functions().size() == 1 -> {
+        var expansion = new SampleExpansion(generate, needed, context);
+        Consumer<SourcePage> onward = select(expansion.outputs(), condition, values, output);
+        double weight =
+            sample(
+                generate.input(),
+                Logic.TRUE,
+                expansion.inputs(),
+                page -> expansion.expand(page, rows -> onward.accept(SourcePage.create(rows))));
+        yield weight * expansion.weight();
+      }
+      case Rel.Scan scan
+          when !(scan.source() instanceof ScanSource.Coordinator)
+              && scan.variables().containsAll(needed) ->
+          source.sample(
+              Rels.toScan(scan, needed, condition), select(needed, condition, values, output));
+      default -> Double.NaN;
+    };
+  }
+
+  private Consumer<SourcePage> select(
+      List<Variable> columns, Term condition, List<Term> values, Consumer<Page> output) {
+    List<Variable> inputs = List.copyOf(Terms.variables(values));
+    var filter =
+        new PageProcessor(
+            Terms.toExpr(condition, columns),
+            inputs.stream().map(input -> Terms.toExpr(input, columns)).toList(),
+            context);
+    var compute =
+        new PageProcessor(
+            null, values.stream().map(value -> Terms.toExpr(value, inputs)).toList(), context);
+    return page -> slices(filter.process(page)).forEach(few -> output.accept(compute.process(few)));
+  }
+
+  private static List<Page> slices(Page page) {
+    int rows = page.getPositionCount();
+    return IntStream.iterate(0, start -> start < rows, start -> start + SLICE_ROWS)
+        .mapToObj(start -> page.getRegion(start, Math.min(SLICE_ROWS, rows - start)))
+        .toList();
   }
 }

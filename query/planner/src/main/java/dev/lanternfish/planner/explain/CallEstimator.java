@@ -1,6 +1,8 @@
 package dev.lanternfish.planner.explain;
 
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
@@ -12,8 +14,10 @@ import dev.lanternfish.planner.cost.Selectivity;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Estimates each call site without making a call. */
 public final class CallEstimator {
@@ -80,6 +84,29 @@ public final class CallEstimator {
     }
   }
 
+  /**
+   * How many different lists of arguments there are. Statistics alone would take two tables of one
+   * size for the same table, and miss their pairs.
+   */
+  private double combinations(Rel rel, List<Term> arguments) {
+    Estimate rows = estimator.of(rel);
+    Rel side =
+        switch (rel) {
+          case Rel.Join join -> join.left();
+          case Rel.Generate generate -> generate.input();
+          default -> rel;
+        };
+    Set<Variable> ofSide = Rels.variables(side);
+    return arguments.stream()
+        .collect(
+            Collectors.partitioningBy(argument -> ofSide.containsAll(Terms.variables(argument))))
+        .values()
+        .stream()
+        .filter(some -> !some.isEmpty())
+        .mapToDouble(rows::distinct)
+        .reduce(1, (a, b) -> a * b);
+  }
+
   /** What a call sends if it is reached by this share of the rows. */
   private SiteEstimate estimate(Rel.CallValue call, Rel rel, double share) {
     boolean shared = call.site().model().reuseAnswers();
@@ -116,7 +143,8 @@ public final class CallEstimator {
     return SiteEstimate.of(
         call.site(),
         Math.max(
-            shared ? Math.min(asked, input.distinct(call.arguments())) : asked, Math.min(rows, 1)),
+            shared ? Math.min(asked, combinations(rel, call.arguments())) : asked,
+            Math.min(rows, 1)),
         call.arguments().stream().mapToDouble(argument -> input.of(argument).bytes()).sum(),
         constantBytes);
   }

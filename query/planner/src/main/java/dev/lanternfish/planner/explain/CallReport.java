@@ -16,6 +16,11 @@ import java.util.stream.Collectors;
  * @param hints lines on how to make fewer calls
  */
 public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes, List<String> hints) {
+  /** See {@link SiteEstimate#forShare}. */
+  public CallReport forShare(double share) {
+    return new CallReport(sites.stream().map(site -> site.forShare(share)).toList(), notes, hints);
+  }
+
   public List<String> estimated() {
     if (sites.isEmpty()) {
       return List.of("Model calls: none");

@@ -103,6 +103,16 @@ public record SiteEstimate(
     return new SiteEstimate(site, calls, requests, inputTokens, cachedTokens, outputTokens, share);
   }
 
+  /** For a share of the inputs, which has as many of those without a stored answer as fit. */
+  SiteEstimate forShare(double share) {
+    return part(site, share)
+        .withStored(
+            storedShare.stream()
+                .filter(_ -> share > 0)
+                .map(stored -> Math.max(0, 1 - (1 - stored) / share))
+                .findAny());
+  }
+
   /** What is left to pay for, as far as that is known. */
   SiteEstimate unstored() {
     return part(site, 1 - storedShare.orElse(0));

@@ -69,6 +69,15 @@ record TracedGroups(
         over(withKeysIn(changed, groups.input(), groups.keyValues())));
   }
 
+  @Override
+  public Preview preview(SourceChanges changes, ScanSource view) {
+    Rel added = source.replaceIn(groups.input(), source.rows(changes.added()).rows());
+    Rel keys = new Rel.Aggregate(added, groups.keys(), List.of());
+    Rel.AggregateValue count = TracedView.bigintAggregate("count");
+    return new Preview.Groups(
+        new Query(new Rel.Aggregate(keys, List.of(), List.of(count)), List.of(count.variable())));
+  }
+
   /**
    * Groups together each key's present members, whose size is NULL, and what its size is said to
    * be.

@@ -52,12 +52,17 @@ record TracedRows(Query query, TracedSource source, List<Integer> answerColumns)
     }
     Optional<ScanSource> stale =
         parts.stream().reduce(TracedRows::union).flatMap(all -> scratch.store("stale rows", all));
-    return new Delta(
-        stale.map(ViewRows::placesIn),
-        over(
-            changes.retries()
-                ? addedOrFailed(changes, view)
-                : source.rows(changes.added()).rows()));
+    return new Delta(stale.map(ViewRows::placesIn), fresh(changes, view));
+  }
+
+  @Override
+  public Preview preview(SourceChanges changes, ScanSource view) {
+    return new Preview.Rows(fresh(changes, view));
+  }
+
+  private Query fresh(SourceChanges changes, ScanSource view) {
+    return over(
+        changes.retries() ? addedOrFailed(changes, view) : source.rows(changes.added()).rows());
   }
 
   /** The places of the view's rows that were made from these of the source. */

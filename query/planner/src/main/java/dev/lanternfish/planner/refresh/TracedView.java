@@ -28,6 +28,16 @@ public sealed interface TracedView permits TracedRows, TracedGroups {
    */
   record Delta(Optional<RowPlaces> stale, Query fresh) {}
 
+  /** What can be told of a {@link Delta} from the changed files alone. */
+  sealed interface Preview {
+    record Rows(Query fresh) implements Preview {}
+
+    /**
+     * @param count gives the number of groups that have gained a row
+     */
+    record Groups(Query count) implements Preview {}
+  }
+
   TracedSource source();
 
   /**
@@ -40,6 +50,9 @@ public sealed interface TracedView permits TracedRows, TracedGroups {
   Query all();
 
   Delta delta(SourceChanges changes, ScanSource view, Scratch scratch);
+
+  /** For EXPLAIN, which stores nothing. */
+  Preview preview(SourceChanges changes, ScanSource view);
 
   /** Whether a row is made from a group. */
   default boolean isGrouped() {

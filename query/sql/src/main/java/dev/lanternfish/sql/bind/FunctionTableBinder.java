@@ -155,10 +155,10 @@ final class FunctionTableBinder {
   private Output files(Call call) {
     Relation.Table table = fileTable(call);
     Output rows = TableBinder.scan(table);
-    if (scope.environment().stored()) {
-      scope.findings().noteHiddenSource();
-    } else {
+    if (!scope.environment().stored()) {
       scope.findings().noteRelation(table.name(), rows.fields());
+    } else if (!scope.environment().catalog().areFilesOpenToUser()) {
+      scope.findings().noteHiddenSource();
     }
     return rows;
   }

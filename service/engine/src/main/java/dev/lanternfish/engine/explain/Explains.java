@@ -33,9 +33,11 @@ public final class Explains {
         explain.analyze() ? analyze(scope, explain.statement()) : plan(scope, explain.statement());
     if (explain.job() instanceof JobStatement.SubmitJob job) {
       Duration deadline = Deadline.parse(job.deadline());
-      if (!plans.isEmpty() && plans.getFirst().estimatedCalls() > 0) {
+      List<PlannedQuery> pricedFirst =
+          explain.statement() instanceof DataStatement.Materializing ? plans.reversed() : plans;
+      if (!plans.isEmpty() && pricedFirst.getFirst().estimatedCalls() > 0) {
         lines = new ArrayList<>(lines);
-        lines.addAll(DeadlinePlan.of(scope, plans.getFirst()).explain(deadline));
+        lines.addAll(DeadlinePlan.of(scope, pricedFirst.getFirst()).explain(deadline));
       }
     }
     return Result.Rows.of(COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");

@@ -10,6 +10,7 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.prepare.ViewDecisions;
 import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.RecallSite;
 import dev.lanternfish.scheduler.Submitter;
@@ -17,12 +18,14 @@ import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLineage;
 import dev.lanternfish.scheduler.piece.PieceLog;
+import dev.lanternfish.scheduler.piece.StageKey;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.spi.WrittenFile;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -188,13 +191,16 @@ public final class Refresh implements Submitter, CarryOver {
         .orElseGet(() -> queries.plan(bound.query(), table.writeTarget(), Long.MAX_VALUE));
   }
 
+  /** The plan that it prices is the last that the statement notes. */
   public List<String> explain() {
     PlannedQuery plan = plan();
     Optional<String> lineage = lineageOf(plan.plan()).filter(_ -> RecallSite.of(plan).isEmpty());
     RowRefresh rows = byRows.get().orElse(null);
+    PlannedQuery priced = plan;
     String how;
     if (rows != null && lastState().filter(rows::continues).isPresent()) {
       how = "incremental: it computes only new and changed " + rows.unit();
+      priced = rows.preview(lastState().orElseThrow());
     } else if (rows == null && lineage.isEmpty()) {
       how = "in full, since its rows do not each come from one row or one group of a table";
     } else if (rows != null || earlier(lineage.orElseThrow()).isEmpty()) {
@@ -202,8 +208,34 @@ public final class Refresh implements Submitter, CarryOver {
     } else {
       how =
           "incremental: it reads only new and changed files, and those that shared a piece with them";
+      priced = plan.pricedForShare(shareOutside(earlier(lineage.orElseThrow()), plan.plan()));
     }
-    return Stream.concat(Stream.of("Refresh: " + how), queries.explain(plan).stream()).toList();
+    List<String> lines = queries.explain(priced);
+    scope.tracked().planned(priced);
+    return Stream.concat(Stream.of("Refresh: " + how), lines.stream()).toList();
+  }
+
+  /** Of the scan that the pieces read, the share of the rows that no unchanged piece has. */
+  private double shareOutside(List<Piece> pieces, DistributedPlan plan) {
+    double share = 1;
+    for (Scan scan : plan.fragments().stream().flatMap(each -> each.scan().stream()).toList()) {
+      Map<Long, Long> rowsByUnit = new HashMap<>();
+      scope
+          .services()
+          .storage()
+          .splits(scan)
+          .forEach(split -> rowsByUnit.put(StageKey.unitId(split), split.rows()));
+      long all = rowsByUnit.values().stream().mapToLong(rows -> rows).sum();
+      for (Piece piece : pieces) {
+        if (rowsByUnit.keySet().containsAll(piece.units())) {
+          piece.units().forEach(rowsByUnit::remove);
+        }
+      }
+      if (all > 0) {
+        share = Math.min(share, rowsByUnit.values().stream().mapToDouble(rows -> rows).sum() / all);
+      }
+    }
+    return share;
   }
 
   ViewDecisions decisions() {

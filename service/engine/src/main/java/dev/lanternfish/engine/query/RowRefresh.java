@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -121,6 +123,32 @@ final class RowRefresh {
         .map(State::census)
         .orElse(SourceCensus.EMPTY)
         .update(view.source(), scope);
+  }
+
+  /**
+   * What EXPLAIN shows and prices. It reads only the changed files, so it takes each lost row to be
+   * of another group.
+   */
+  PlannedQuery preview(State last) {
+    if (wholePlan.estimatedCalls() == 0) {
+      return wholePlan;
+    }
+    SourceCensus census = last.census.update(view.source(), scope).orElse(null);
+    SourceChanges changes =
+        census == null
+            ? null
+            : census.changesSince(last.census, last.redone, last.retried).orElse(null);
+    if (census == null || changes == null) {
+      return wholePlan;
+    }
+    return switch (view.preview(changes, table.source())) {
+      case TracedView.Preview.Rows(Query fresh) ->
+          wholePlan.pricedAs(queries.plan(fresh, target(table), Long.MAX_VALUE));
+      case TracedView.Preview.Groups(Query count) -> {
+        long grown = (Long) requireNonNull(queries.collectAside(count).getFirst().getFirst());
+        yield wholePlan.pricedForGroups(grown + census.rowsLostSince(last.census));
+      }
+    };
   }
 
   /**

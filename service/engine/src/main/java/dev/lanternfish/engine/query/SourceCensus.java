@@ -115,6 +115,13 @@ record SourceCensus(SortedMap<String, Counts> files) {
             select(Sets.intersection(retried, now.keySet()))));
   }
 
+  long rowsLostSince(SourceCensus earlier) {
+    Map<String, Long> now = totals();
+    return earlier.totals().entrySet().stream()
+        .mapToLong(file -> file.getValue() - now.getOrDefault(file.getKey(), 0L))
+        .sum();
+  }
+
   /** Those of the rows that these data files hold. */
   SortedSet<String> firstFilesIn(Set<String> dataFiles) {
     SortedSet<String> firstFiles = new TreeSet<>();

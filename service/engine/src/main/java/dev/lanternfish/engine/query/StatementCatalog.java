@@ -298,6 +298,11 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   @Override
+  public boolean areFilesOpenToUser() {
+    return scope.holder().administrator();
+  }
+
+  @Override
   public BinderCatalog insideView(Relation.View inner) {
     if (scope.system().table(inner.name()).isPresent()) {
       return new OneTableCatalog(this, readOnly(SystemCatalog.RECORDS, records().orElseThrow()));

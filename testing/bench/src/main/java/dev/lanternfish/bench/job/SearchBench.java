@@ -32,7 +32,7 @@ public final class SearchBench implements Callable<Integer> {
   int limit = 100;
 
   @Option(names = "--labels", description = "Search for so many labels of each file.")
-  int labels = 15;
+  int labels = 10;
 
   @Option(names = "--max-share", description = "Search only for labels as rare as this.")
   double maxShare = 0.012;
