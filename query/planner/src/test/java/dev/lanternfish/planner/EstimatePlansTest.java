@@ -2,10 +2,13 @@ package dev.lanternfish.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.expr.key.DrawFilter;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.planner.estimate.EstimateSite;
 import dev.lanternfish.planner.estimate.SampleRates;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,8 +29,7 @@ class EstimatePlansTest {
             Phase.NORMALIZE,
             rel -> EstimateSite.next(rel).orElseThrow().lower(rates, rows -> 3 * rows));
 
-    assertThat(sampled.plan().fragments().stream().flatMap(fragment -> fragment.scan().stream()))
-        .filteredOn(scan -> scan.source().name().equals("tickets"))
+    assertThat(scansOfTexts(sampled))
         .singleElement()
         .satisfies(
             scan ->
@@ -50,6 +52,49 @@ class EstimatePlansTest {
           """)
   void explainSuggestsAnEstimateThatSavesTenTimesTheCalls(String query, String hint) {
     assertThat(Quillfield.explain("SELECT " + query)).contains("Hint: " + hint);
+  }
+
+  @Test
+  void theListOfAJoinsDrawnRowsReadsNoTextAndReachesTheScanOfTheTexts() {
+    PlannedQuery plan =
+        Quillfield.plan(
+            "SELECT topic, estimate_share(ai_filter(body, 'angry?')) FROM teams JOIN tickets ON team = team_id GROUP BY 1",
+            false,
+            Long.MAX_VALUE);
+    EstimateSite site = EstimateSite.next(plan.after(Phase.NORMALIZE).rel()).orElseThrow();
+    var rates = new SampleRates(new TreeMap<>(), 0.001);
+
+    PlannedQuery list =
+        new Planner(new Quillfield())
+            .plan(site.sourceRows(rates).orElseThrow(), Quillfield.CONTEXT, null, Long.MAX_VALUE);
+    PlannedQuery sampled =
+        plan.resume(
+            Phase.NORMALIZE,
+            _ -> site.lower(rates.among(DrawFilter.of(new double[] {0.5})), rows -> rows));
+
+    assertThat(scansOfTexts(list)).isEmpty();
+    assertThat(scansOfTexts(sampled)).singleElement().asString().contains("sample_listed");
+  }
+
+  private static Stream<Scan> scansOfTexts(PlannedQuery plan) {
+    return plan.plan().fragments().stream()
+        .flatMap(fragment -> fragment.scan().stream())
+        .filter(scan -> scan.source().name().equals("tickets") && scan.columns().contains(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "estimate_share(ai_filter(body, 'angry?')) FROM tickets",
+        "estimate_share(ai_sentiment(body) = 'negative'), count(*) FROM tickets",
+        "estimate_count() FROM tickets WHERE ai_filter(body, 'angry?')",
+        "estimate_count() FILTER (WHERE ai_filter(body, 'angry?')) FROM tickets",
+        "ai_sentiment(body), estimate_count(), estimate_high(estimate_count()) FROM tickets GROUP BY 1"
+      })
+  void explainPricesOneSample(String query) {
+    assertThat(Quillfield.explain("SELECT " + query))
+        .contains("total: calls 9704,")
+        .doesNotContain("every qualifying row");
   }
 
   @ParameterizedTest

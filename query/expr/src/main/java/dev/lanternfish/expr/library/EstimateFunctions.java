@@ -11,8 +11,10 @@ import dev.lanternfish.expr.function.FunctionKind;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.key.DrawFilter;
 import dev.lanternfish.expr.key.Hashing;
 import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import java.util.Collections;
@@ -40,6 +42,7 @@ final class EstimateFunctions {
     // Takes a group, the sorted groups that have rates of their own, those, and the others' rate.
     library.addKernel(
         "sample_rate(bigint, int8[], float8[], float8) float8", EstimateFunctions::rates);
+    library.addKernel("sample_listed(float8, bytea) bool", EstimateFunctions::listed);
     // The other arguments tell the planner how many rows pass.
     library.addKernel("expect_rows(bool, float8, bigint?) bool", batch -> batch.argument(0));
     library.add("within_bounds(float8, float8, float8) float8", EstimateFunctions::withinBounds);
@@ -90,6 +93,16 @@ final class EstimateFunctions {
       }
     }
     return batch.result(rates);
+  }
+
+  private static Vector listed(Kernel.Batch batch) {
+    long[] draws = batch.argument(0).longs();
+    long[] passed = new long[batch.size()];
+    for (int row = 0; row < passed.length; row++) {
+      Slice filter = (Slice) requireNonNull(batch.argument(1).get(row));
+      passed[row] = DrawFilter.mayHold(filter, Double.longBitsToDouble(draws[row])) ? 1 : 0;
+    }
+    return batch.result(passed);
   }
 
   private static double withinBounds(Row row) {

@@ -34,6 +34,27 @@ public final class OriginDraws {
     return draw;
   }
 
+  /**
+   * The same for the rows of one scan. For a longer origin it gives other draws, which hash no name
+   * for each row. Keys of paid answers hold those of {@link #draw}, which therefore cannot change.
+   */
+  public static Term quickDraw(List<Variable> origin, long salt) {
+    if (origin.isEmpty() || (origin.size() == 2 && RowOrigins.isFile(origin.getFirst()))) {
+      return draw(origin, salt);
+    }
+    Term seed = new Term.Literal(SqlType.DOUBLE, (double) salt);
+    List<Term> parts =
+        origin.stream()
+            .<Term>map(
+                key ->
+                    RowOrigins.isFile(key)
+                        ? new Term.Call("sample_stream", List.of(key, seed), SqlType.BIGINT)
+                        : key)
+            .toList();
+    Term hash = new Term.Call("sample_group", parts, SqlType.BIGINT);
+    return new Term.Call("sample_draw", List.of(hash, Terms.bigint(salt)), SqlType.DOUBLE);
+  }
+
   private static boolean isPosition(@Nullable Variable key) {
     return key != null && key.type().equals(SqlType.BIGINT);
   }

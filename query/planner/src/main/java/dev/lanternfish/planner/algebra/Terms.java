@@ -44,7 +44,8 @@ public final class Terms {
           "sample_stream",
           "sample_draw",
           "sample_group",
-          "sample_rate");
+          "sample_rate",
+          "sample_listed");
   private static final List<SqlType> WIDER_NUMBERS =
       List.of(
           SqlType.SMALLINT,

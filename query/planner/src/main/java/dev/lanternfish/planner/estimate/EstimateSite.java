@@ -150,7 +150,19 @@ public final class EstimateSite {
         strata.groupBy(List.of(hash, size)), List.of(hash.variable(), size.variable(), alike));
   }
 
-  /** See {@link SamplePlan#progress}. */
+  /**
+   * A joined row's draw is known only above the join, where the texts would have been read. This
+   * reads none, and lists the tables' rows that are in drawn ones. Empty if that would spare
+   * nothing.
+   */
+  public Optional<Query> sourceRows(SampleRates rates) {
+    return new Drawing(population, population.traced(origins)).sourceRows(rates);
+  }
+
+  /**
+   * Gives a stratum's hash, the least part of its sample that any estimate of its groups has, and
+   * whether all its drawn rows serve.
+   */
   public Query progress(SampleRates rates, LongUnaryOperator sampledRows) {
     return new SamplePlan(population, origins, rates, sampledRows).progress();
   }

@@ -3,6 +3,7 @@ package dev.lanternfish.planner.estimate;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.library.FileFunctions;
 import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Logic;
@@ -46,11 +47,15 @@ final class Outcomes {
 
   private static Term hasText(Term.ModelAnswer call) {
     Term text = call.arguments().getFirst();
-    boolean onlyText = call.arguments().size() == call.function().parameterTypes().size();
+    if (call.hasAttachments()) {
+      // Its input joins the text to the files, which need not be read for this.
+      return text instanceof Term.Call input && input.function().equals(FileFunctions.INPUT)
+          ? mayHaveValue(input.arguments().getFirst())
+          : Logic.TRUE;
+    }
     if (Terms.hasCalls(text)
         || !text.type().equals(SqlType.TEXT)
-        || !call.function().skipsBlankText()
-        || !onlyText) {
+        || !call.function().skipsBlankText()) {
       return mayHaveValue(text);
     }
     return Logic.isTrue(Logic.compare(text, "~", new Term.Literal(SqlType.TEXT, "[^ \\t\\r\\n]")));

@@ -20,7 +20,6 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.planner.algebra.OriginDraws;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.planner.algebra.Sharing;
@@ -52,11 +51,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class SamplePlan {
-  /**
-   * The same for every statement, so that a repeat, or a like question, finds its answers stored.
-   */
-  private static final long SALT = 0x5A3B1E_0E57L;
-
   /** A stratum's sample grows no further in search of rare rows. */
   private static final long MOST_ROWS = 1_000_000;
 
@@ -103,11 +97,8 @@ final class SamplePlan {
     steps = new Steps(rows);
 
     List<Term> strata = population.stratumKeys();
-    draw = steps.compute("draw", OriginDraws.draw(traced.keys(), SALT));
+    draw = new Drawing(population, traced).keepDrawn(steps, rates);
     rate = rates.of(Population.hash(strata));
-    // A scan applies the first test before it reads any column.
-    steps.filter(rates.highest() < 1 ? compare(draw, "<", real(rates.highest())) : Logic.TRUE);
-    steps.filter(rate instanceof Term.Literal ? Logic.TRUE : compare(draw, "<", rate));
     rank = steps.countOver("rank", Logic.TRUE, strata, draw, Steps.SO_FAR);
     drawn = steps.countOver("drawn", Logic.TRUE, strata, draw, Steps.ALL_ROWS);
     steps.filter(
@@ -177,29 +168,35 @@ final class SamplePlan {
     return new Tally(value, serves, steps.countOver("served", serves, group, draw, Steps.SO_FAR));
   }
 
-  /**
-   * For each stratum's hash, the least part of its sample that any estimate of any group has. A
-   * NULL label is left out, or one failed row would make the sample grow to its limit.
-   */
+  /** See {@link EstimateSite#progress}. */
   Query progress() {
     List<Term> parts = new ArrayList<>(List.of(real(1)));
+    List<Term> allServe = new ArrayList<>();
     tallies.forEach(
         (measure, tally) -> {
           if (!measure.isFixed()) {
-            Term served =
-                new Term.Special(
-                    Expr.Form.CAST, List.of(steps.count("served", tally.serves)), SqlType.DOUBLE);
-            parts.add(call("/", served, real((double) measure.size())));
+            Term served = steps.count("served", tally.serves);
+            parts.add(call("/", asReal(served), real((double) measure.size())));
+            allServe.add(compare(served, "=", steps.count("drawn", Logic.TRUE)));
           }
         });
     Steps groups = new Steps(steps.groupBy(keys));
+    // Otherwise one failed row would make the sample grow to its limit.
     population.labels().forEach(label -> groups.filter(Logic.not(Logic.isNull(label.variable()))));
     Assignment stratum =
         Assignment.of(
             "stratum",
             Population.hash(population.strata().stream().<Term>map(Assignment::variable).toList()));
-    Variable least = groups.total("min", call("least", parts.toArray(Term[]::new)));
-    return new Query(groups.groupBy(List.of(stratum)), List.of(stratum.variable(), least));
+    List<Term> outputs =
+        List.of(
+            stratum.variable(),
+            groups.total("min", call("least", parts.toArray(Term[]::new))),
+            groups.total("bool_and", Logic.and(allServe)));
+    return new Query(groups.groupBy(List.of(stratum)), outputs);
+  }
+
+  private static Term asReal(Term count) {
+    return new Term.Special(Expr.Form.CAST, List.of(count), SqlType.DOUBLE);
   }
 
   /** Defines the variables of the aggregate that it replaces. */
@@ -225,7 +222,7 @@ final class SamplePlan {
   /** The unplaced rows of the stratum up to each row, and all that the estimate could take. */
   private List<Term> countUnplaced(Measure measure) {
     Term inReach =
-        and(unplaced, measure.isFixed() ? compare(rank, "<=", bigint(measure.size())) : Logic.TRUE);
+        measure.isFixed() ? when(unplaced, compare(rank, "<=", bigint(measure.size()))) : unplaced;
     return Stream.of(Steps.SO_FAR, Steps.ALL_ROWS)
         .map(
             frame ->
@@ -284,7 +281,7 @@ final class SamplePlan {
                 highest(Logic.TRUE, unplacedRows.getLast())));
     if (measure.kind() == EstimateCall.Kind.COUNT) {
       if (!population.modelPicksRows() && tally.value.equals(Logic.TRUE)) {
-        return _ -> new Term.Special(Expr.Form.CAST, List.of(stratumSize), SqlType.DOUBLE);
+        return _ -> asReal(stratumSize);
       }
       Term hits = steps.total("count", when(value, Logic.TRUE), known);
       Term trials =
@@ -363,8 +360,9 @@ final class SamplePlan {
               population.strata().get(i).variable(),
               Terms.substitute(strata.get(i).variable(), copies)));
     }
+    // Every group has a partner. For an inner join, the planner would read the rows again to check.
     return new Rel.Compute(
-        new Rel.Join(JoinKind.INNER, groups, totals, Logic.and(sameStratum)),
+        new Rel.Join(JoinKind.LEFT, groups, totals, Logic.and(sameStratum)),
         calls.stream()
             .map(call -> new Assignment(call.variable(), Terms.substitute(call.variable(), copies)))
             .toList());

@@ -2,18 +2,31 @@ package dev.lanternfish.planner.estimate;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Term;
+import io.airlift.slice.Slice;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The share of each stratum's rows that is drawn.
  *
  * @param byStratum by the hash of a stratum's keys
  * @param otherwise for the strata that are not listed
+ * @param sourceRows a filter that passes all that {@link EstimateSite#sourceRows} gave for these
+ *     rates or higher ones
  */
-public record SampleRates(SortedMap<Long, Double> byStratum, double otherwise) {
+public record SampleRates(
+    SortedMap<Long, Double> byStratum, double otherwise, @Nullable Slice sourceRows) {
   static final SampleRates ALL_ROWS = new SampleRates(new TreeMap<>(), 1);
+
+  public SampleRates(SortedMap<Long, Double> byStratum, double otherwise) {
+    this(byStratum, otherwise, null);
+  }
+
+  public SampleRates among(@Nullable Slice filter) {
+    return new SampleRates(byStratum, otherwise, filter);
+  }
 
   double highest() {
     return byStratum.values().stream().reduce(otherwise, Math::max);

@@ -105,6 +105,10 @@ final class Steps {
         .variable();
   }
 
+  Rel rows() {
+    return rel;
+  }
+
   Rel.Aggregate groupBy(List<Assignment> keys) {
     return new Rel.Aggregate(rel, keys, List.copyOf(totals.values()));
   }

@@ -3,11 +3,13 @@ package dev.lanternfish.planner.explain;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.SharedQuery;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.Demand;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.cost.Selectivity;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -34,6 +36,12 @@ public final class UnstoppedSites {
     return sites.notes;
   }
 
+  private static boolean isSampled(Rel.Calls calls) {
+    return Rels.anyTerm(
+        calls,
+        term -> term instanceof Term.Call call && call.function().equals(Selectivity.EXPECT_ROWS));
+  }
+
   /**
    * @param otherwise the reason to give if the demand has none
    */
@@ -45,7 +53,7 @@ public final class UnstoppedSites {
     GatedCalls gated = GatedCalls.of(rel).orElse(null);
     Demand onCalls = gated == null ? demand : demand.on(rel, gated.calls(), estimator);
     Rel node = gated == null ? rel : gated.calls();
-    if (node instanceof Rel.Calls calls && !Rels.isLimited(calls)) {
+    if (node instanceof Rel.Calls calls && !Rels.isLimited(calls) && !isSampled(calls)) {
       Demand reached = gated == null ? demand.on(calls, calls.input(), estimator) : onCalls;
       String reason =
           reached.isPaced() || reached.reason().isEmpty() ? otherwise : reached.reason();

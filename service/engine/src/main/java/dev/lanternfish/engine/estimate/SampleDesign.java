@@ -3,8 +3,6 @@ package dev.lanternfish.engine.estimate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.planner.estimate.EstimateSite;
 import dev.lanternfish.planner.estimate.SampleRates;
 import java.util.Collections;
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How many rows to draw of each stratum. It follows only from their sizes and from the answers. */
 final class SampleDesign {
-  private static final int MOST_SAMPLED_STRATA = 100_000;
   private static final double MOST_GROWTH = 4;
   private static final double HEADROOM = 1.05;
 
@@ -40,7 +37,7 @@ final class SampleDesign {
     this.mostRows = mostRows;
   }
 
-  /** Drawing this many on average gives fewer than those rows once in over 10 billion times. */
+  /** Drawing this many on average gives fewer than those rows about once in a billion times. */
   private static double withMargin(long rows) {
     return rows + 6.5 * Math.sqrt((double) rows) + 20;
   }
@@ -59,16 +56,32 @@ final class SampleDesign {
     }
     rates.put(hash, withMargin(fewestRows) / sizes.merge(hash, size, Math::min));
     growing.add(hash);
-    if (sizes.size() > MOST_SAMPLED_STRATA) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "an estimate can sample at most " + MOST_SAMPLED_STRATA + " groups");
-    }
   }
 
   SampleRates rates() {
     return new SampleRates(
-        rates, anySmall || rates.isEmpty() ? 1 : Collections.max(rates.values()));
+        new TreeMap<>(rates), anySmall || rates.isEmpty() ? 1 : Collections.max(rates.values()));
+  }
+
+  /**
+   * Draws as many rows as a sample's margin has. If all of them serve, it is as unlikely as ever
+   * that the whole sample falls short.
+   */
+  SampleRates pilotRates() {
+    double rows = withMargin(fewestRows) - fewestRows;
+    return new SampleRates(new TreeMap<>(Maps.transformValues(sizes, size -> rows / size)), 0);
+  }
+
+  void settle(long hash) {
+    growing.remove(hash);
+  }
+
+  /** About how many rows {@link #rates} draws. */
+  double drawnRows() {
+    return rows(Long.MAX_VALUE)
+        - rates.entrySet().stream()
+            .mapToDouble(rate -> (1 - rate.getValue()) * requireNonNull(sizes.get(rate.getKey())))
+            .sum();
   }
 
   /** Empty once every sample is large enough. It draws nothing of those that are. */

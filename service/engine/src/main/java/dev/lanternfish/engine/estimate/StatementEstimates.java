@@ -1,15 +1,9 @@
 package dev.lanternfish.engine.estimate;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.errorprone.annotations.FormatMethod;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.core.type.Values;
-import dev.lanternfish.engine.activity.Purpose;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.engine.prepare.Strategy;
 import dev.lanternfish.engine.prepare.Subplans;
-import dev.lanternfish.plan.logical.Query;
-import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.Phase;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.estimate.EstimateSite;
@@ -17,13 +11,8 @@ import dev.lanternfish.planner.estimate.SampleRates;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds how many rows each estimate must draw of each group: it counts the groups, and then raises
@@ -31,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * snapshot and its stored answers lead each run to the same rates.
  */
 public record StatementEstimates(Subplans subplans, Consumer<String> remarks) implements Strategy {
-  private static final Purpose SAMPLE = new Purpose(Purpose.Kind.SAMPLE, Map.of());
-
   @Override
   public PlannedQuery prepare(PlannedQuery plan) {
     return sample(plan, true);
@@ -56,43 +43,17 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks) im
     PlannedQuery plan = first;
     while (EstimateSite.next(plan.after(Phase.NORMALIZE).rel()).orElse(null)
         instanceof EstimateSite site) {
-      var design = new SampleDesign(site.fewestRows(), site.mostRows());
-      for (List<@Nullable Object> row : rows(site.sizes(design.smallStratum()))) {
-        design.add(
-            (Long) row.get(0),
-            (Long) requireNonNull(row.get(1)),
-            (Long) requireNonNull(row.get(2)));
-      }
+      var rounds = new SampleRounds(site, subplans);
+      SampleDesign design = rounds.design();
       // The planner may have found that the statement needs no answer, as under WHERE false.
-      if (toRun
-          && site.mayGrow()
-          && !(site.growsByAnswers() && first.plan().callSites().isEmpty())) {
-        grow(site, design);
-      }
+      boolean needless = site.growsByAnswers() && first.plan().callSites().isEmpty();
+      SampleRates rates = toRun && !needless ? rounds.finalRates() : design.rates();
       remark(site, design, toRun);
-      plan = plan.resume(Phase.NORMALIZE, _ -> site.lower(design.rates(), design::rows));
+      plan = plan.resume(Phase.NORMALIZE, _ -> site.lower(rates, design::rows));
     }
-    return plan;
-  }
-
-  private void grow(EstimateSite site, SampleDesign design) {
-    while (design.ratesToTry().orElse(null) instanceof SampleRates rates) {
-      Map<Long, Double> progress = new HashMap<>();
-      rows(site.progress(rates, design::rows))
-          .forEach(
-              row ->
-                  progress.put(
-                      (Long) requireNonNull(row.get(0)), (Double) requireNonNull(row.get(1))));
-      design.grow(progress);
-    }
-  }
-
-  private List<List<@Nullable Object>> rows(Query query) {
-    List<SqlType> types = query.outputs().stream().map(Term::type).toList();
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    subplans.runWithReplay(
-        subplans.plan(query), SAMPLE, rows::clear, page -> rows.addAll(Values.rows(types, page)));
-    return rows;
+    // Resuming has undone this.
+    boolean keyed = first.plan().callSites().stream().anyMatch(CallSite::keyedByRow);
+    return keyed ? plan.withRandomAnswersKeyedByRow() : plan;
   }
 
   private void remark(EstimateSite site, SampleDesign design, boolean toRun) {
@@ -104,7 +65,9 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks) im
     }
     remark(
         "from a sample of %s %,d of the %,d rows; estimate_low and estimate_high give each 95%% interval",
-        site.growsByAnswers() ? "at least" : "about", sampled, all);
+        site.growsByAnswers() && !toRun ? "at least" : "about",
+        site.growsByAnswers() && toRun ? Math.round(design.drawnRows()) : sampled,
+        all);
     if (site.growsByAnswers() && !toRun) {
       remark(
           "the price is a minimum: the sample grows until enough rows have the answers that it needs, up to %,d rows a group",

@@ -28,7 +28,8 @@ final class DrawnRows {
   private static final String DRAW = "sample_draw";
 
   /** None of these can fail, or depends on the session. */
-  private static final Set<String> FUNCTIONS = Set.of(DRAW, "sample_stream", "<", "<=", ">", ">=");
+  private static final Set<String> FUNCTIONS =
+      Set.of(DRAW, "sample_stream", "sample_listed", "<", "<=", ">", ">=");
 
   private static final Set<Expr.Form> FORMS =
       Set.of(Expr.Form.AND, Expr.Form.OR, Expr.Form.COALESCE);

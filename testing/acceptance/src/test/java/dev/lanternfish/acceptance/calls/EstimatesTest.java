@@ -202,6 +202,19 @@ class EstimatesTest {
     assertThat(runs.getLast()).isCloseTo(truth, within(0.006));
   }
 
+  /** A volatile condition keeps the drawn rows from being listed beforehand. */
+  @Test
+  void listingTheDrawnRowsOfAJoinChangesNoEstimate() throws Exception {
+    String query =
+        "SELECT team, %s, count(*) FROM tickets LEFT JOIN teams ON k = id %% 8 WHERE @ GROUP BY 1 ORDER BY 1"
+            .formatted(
+                interval(
+                    "estimate_avg(id + length(body), error => 6000, bounds => ARRAY[0, 40000])"));
+    assertThat(sql.rows(query.replace("@", "true")))
+        .hasSize(3)
+        .isEqualTo(sql.rows(query.replace("@", "random() < 2")));
+  }
+
   @Test
   void smallGroupsAndPlainAggregatesAreExact() throws Exception {
     assertThat(

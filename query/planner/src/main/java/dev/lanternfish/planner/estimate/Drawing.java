@@ -1,0 +1,81 @@
+package dev.lanternfish.planner.estimate;
+
+import dev.lanternfish.core.type.Layout;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.OriginDraws;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.RowOrigins;
+import dev.lanternfish.planner.algebra.Sharing;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Drops the rows whose draws are above their stratum's rate, as near the scans as can be. */
+record Drawing(Population population, RowOrigins.Traced traced) {
+  /**
+   * The same for every statement, so that a repeat, or a like question, finds its answers stored.
+   */
+  private static final long SALT = 0x5A3B1E_0E57L;
+
+  /** Adds that to steps over the traced rows, and gives the draw. */
+  Term keepDrawn(Steps steps, SampleRates rates) {
+    if (rates.sourceRows() != null) {
+      Term filter = new Term.Literal(SqlType.BYTEA, rates.sourceRows());
+      sourceDraws()
+          .forEach(
+              draw ->
+                  steps.filter(
+                      new Term.Call("sample_listed", List.of(draw, filter), SqlType.BOOLEAN)));
+    }
+    Term draw = steps.compute("draw", OriginDraws.quickDraw(traced.keys(), SALT));
+    Term rate = rates.of(Population.hash(population.stratumKeys()));
+    if (rates.highest() < 1) {
+      // A scan applies this test before it reads any column.
+      steps.filter(Logic.compare(draw, "<", Steps.real(rates.highest())));
+    }
+    if (!(rate instanceof Term.Literal)) {
+      steps.filter(Logic.compare(draw, "<", rate));
+    }
+    return draw;
+  }
+
+  /** See {@link EstimateSite#sourceRows}. */
+  Optional<Query> sourceRows(SampleRates rates) {
+    Steps steps = new Steps(traced.rel());
+    keepDrawn(steps, rates);
+    // Rows that a volatile condition picks would be others in the next run.
+    boolean repeats = EstimateSite.nodes(traced.rel()).allMatch(Sharing::isDetermined);
+    return Optional.of(new Query(steps.rows(), sourceDraws()))
+        .filter(query -> repeats && !query.outputs().isEmpty());
+  }
+
+  /** For each scan below a join that has texts for the sample, a draw of its row alone. */
+  private List<Term> sourceDraws() {
+    Set<Variable> used = new HashSet<>(Terms.variables(population.sampledTerms()));
+    List<Term> draws = new ArrayList<>();
+    for (Rel node : Rels.nodes(traced.rel())) {
+      if (node instanceof Rel.Compute compute) {
+        compute.assignments().stream()
+            .filter(one -> used.contains(one.variable()))
+            .forEach(one -> used.addAll(Terms.variables(one.value())));
+      } else if (node instanceof Rel.Scan scan
+          && scan.variables().stream()
+              .anyMatch(
+                  column -> used.contains(column) && column.type().layout() == Layout.BYTES)) {
+        List<Variable> own = traced.keys().stream().filter(scan.variables()::contains).toList();
+        if (!own.isEmpty() && own.size() < traced.keys().size()) {
+          draws.add(OriginDraws.draw(own, SALT));
+        }
+      }
+    }
+    return draws;
+  }
+}
