@@ -43,6 +43,7 @@ final class EstimateFunctions {
     library.addKernel(
         "sample_rate(bigint, int8[], float8[], float8) float8", EstimateFunctions::rates);
     library.addKernel("sample_listed(float8, bytea) bool", EstimateFunctions::listed);
+    library.addKernel("sample_takes(float8, float8) bool", EstimateFunctions::belowRate);
     // The other arguments tell the planner how many rows pass.
     library.addKernel("expect_rows(bool, float8, bigint?) bool", batch -> batch.argument(0));
     library.add("within_bounds(float8, float8, float8) float8", EstimateFunctions::withinBounds);
@@ -93,6 +94,17 @@ final class EstimateFunctions {
       }
     }
     return batch.result(rates);
+  }
+
+  /** Neither is negative, so their bits compare as they do. */
+  private static Vector belowRate(Kernel.Batch batch) {
+    long[] draws = batch.argument(0).longs();
+    long[] rates = batch.argument(1).longs();
+    long[] passed = new long[batch.size()];
+    for (int row = 0; row < passed.length; row++) {
+      passed[row] = draws[row] < rates[row] ? 1 : 0;
+    }
+    return batch.result(passed);
   }
 
   private static Vector listed(Kernel.Batch batch) {

@@ -1,15 +1,20 @@
 package dev.lanternfish.planner.algebra;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes a salt and a row's {@link RowOrigins origin} to a number from 0 to 1. */
 public final class OriginDraws {
+  private static final Variable SCANNED = new Variable("draw", SqlType.DOUBLE);
+
   private OriginDraws() {}
 
   /**
@@ -35,23 +40,44 @@ public final class OriginDraws {
   }
 
   /**
-   * The same for the rows of one scan. For a longer origin it gives other draws, which hash no name
-   * for each row. Keys of paid answers hold those of {@link #draw}, which therefore cannot change.
+   * The same rows, whose origin has one draw in place of each scan's file and position. A join then
+   * copies and hashes no file's name.
    */
-  public static Term quickDraw(List<Variable> origin, long salt) {
-    if (origin.isEmpty() || (origin.size() == 2 && RowOrigins.isFile(origin.getFirst()))) {
+  public static RowOrigins.Traced drawnAtScans(RowOrigins.Traced rows, long salt) {
+    List<Variable> keys = new ArrayList<>(rows.keys());
+    Rel rel =
+        Rels.rewrite(
+            rows.rel(),
+            node -> {
+              List<Variable> own =
+                  node instanceof Rel.Scan scan
+                      ? keys.stream().filter(scan.variables()::contains).toList()
+                      : List.of();
+              if (own.isEmpty()) {
+                return node;
+              }
+              Assignment draw = new Assignment(SCANNED.fresh(), draw(own, salt));
+              keys.set(keys.indexOf(own.getFirst()), draw.variable());
+              keys.removeAll(own);
+              return new Rel.Compute(node, List.of(draw));
+            });
+    return new RowOrigins.Traced(rel, List.copyOf(keys));
+  }
+
+  /** Whether {@link #drawnAtScans} made this key. */
+  public static boolean isDrawOfScan(Variable key) {
+    return key.origin() == SCANNED;
+  }
+
+  /** The draw of such an origin. For one scan's rows it equals {@link #draw}. */
+  public static Term combine(List<Variable> origin, long salt) {
+    if (origin.size() == 1 && isDrawOfScan(origin.getFirst())) {
+      return origin.getFirst();
+    }
+    if (origin.isEmpty() || origin.stream().anyMatch(RowOrigins::isFile)) {
       return draw(origin, salt);
     }
-    Term seed = new Term.Literal(SqlType.DOUBLE, (double) salt);
-    List<Term> parts =
-        origin.stream()
-            .<Term>map(
-                key ->
-                    RowOrigins.isFile(key)
-                        ? new Term.Call("sample_stream", List.of(key, seed), SqlType.BIGINT)
-                        : key)
-            .toList();
-    Term hash = new Term.Call("sample_group", parts, SqlType.BIGINT);
+    Term hash = new Term.Call("sample_group", List.copyOf(origin), SqlType.BIGINT);
     return new Term.Call("sample_draw", List.of(hash, Terms.bigint(salt)), SqlType.DOUBLE);
   }
 

@@ -45,6 +45,7 @@ public final class Terms {
           "sample_draw",
           "sample_group",
           "sample_rate",
+          "sample_takes",
           "sample_listed");
   private static final List<SqlType> WIDER_NUMBERS =
       List.of(

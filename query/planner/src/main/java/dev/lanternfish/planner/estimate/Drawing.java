@@ -2,11 +2,11 @@ package dev.lanternfish.planner.estimate;
 
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.OriginDraws;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowOrigins;
@@ -25,6 +25,10 @@ record Drawing(Population population, RowOrigins.Traced traced) {
    */
   private static final long SALT = 0x5A3B1E_0E57L;
 
+  static Drawing of(Population population, RowOrigins origins) {
+    return new Drawing(population, OriginDraws.drawnAtScans(population.traced(origins), SALT));
+  }
+
   /** Adds that to steps over the traced rows, and gives the draw. */
   Term keepDrawn(Steps steps, SampleRates rates) {
     if (rates.sourceRows() != null) {
@@ -35,16 +39,20 @@ record Drawing(Population population, RowOrigins.Traced traced) {
                   steps.filter(
                       new Term.Call("sample_listed", List.of(draw, filter), SqlType.BOOLEAN)));
     }
-    Term draw = steps.compute("draw", OriginDraws.quickDraw(traced.keys(), SALT));
+    Term draw = steps.compute("draw", OriginDraws.combine(traced.keys(), SALT));
     Term rate = rates.of(Population.hash(population.stratumKeys()));
     if (rates.highest() < 1) {
       // A scan applies this test before it reads any column.
-      steps.filter(Logic.compare(draw, "<", Steps.real(rates.highest())));
+      steps.filter(isDrawn(draw, Steps.real(rates.highest())));
     }
     if (!(rate instanceof Term.Literal)) {
-      steps.filter(Logic.compare(draw, "<", rate));
+      steps.filter(isDrawn(draw, rate));
     }
     return draw;
+  }
+
+  private static Term isDrawn(Term draw, Term rate) {
+    return new Term.Call("sample_takes", List.of(draw, rate), SqlType.BOOLEAN);
   }
 
   /** See {@link EstimateSite#sourceRows}. */
@@ -62,20 +70,20 @@ record Drawing(Population population, RowOrigins.Traced traced) {
     Set<Variable> used = new HashSet<>(Terms.variables(population.sampledTerms()));
     List<Term> draws = new ArrayList<>();
     for (Rel node : Rels.nodes(traced.rel())) {
-      if (node instanceof Rel.Compute compute) {
-        compute.assignments().stream()
-            .filter(one -> used.contains(one.variable()))
-            .forEach(one -> used.addAll(Terms.variables(one.value())));
-      } else if (node instanceof Rel.Scan scan
+      if (node instanceof Rel.Compute(Rel.Scan scan, List<Assignment> drawn)
+          && drawn.size() == 1
+          && OriginDraws.isDrawOfScan(drawn.getFirst().variable())
+          && traced.keys().contains(drawn.getFirst().variable())
           && scan.variables().stream()
               .anyMatch(
                   column -> used.contains(column) && column.type().layout() == Layout.BYTES)) {
-        List<Variable> own = traced.keys().stream().filter(scan.variables()::contains).toList();
-        if (!own.isEmpty() && own.size() < traced.keys().size()) {
-          draws.add(OriginDraws.draw(own, SALT));
-        }
+        draws.add(drawn.getFirst().variable());
+      } else if (node instanceof Rel.Compute compute) {
+        compute.assignments().stream()
+            .filter(one -> used.contains(one.variable()))
+            .forEach(one -> used.addAll(Terms.variables(one.value())));
       }
     }
-    return draws;
+    return traced.keys().size() > 1 ? draws : List.of();
   }
 }

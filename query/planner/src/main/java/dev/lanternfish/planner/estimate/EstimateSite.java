@@ -67,9 +67,7 @@ public final class EstimateSite {
     Map<Rel, Rel> lowered = new HashMap<>();
     UnaryOperator<Rel> rule =
         node ->
-            node instanceof Rel.Aggregate found
-                    && EstimateCall.isIn(found)
-                    && idOf(found).equals(id)
+            node instanceof Rel.Aggregate found && isOwn(found)
                 ? lowered.computeIfAbsent(
                     found,
                     _ -> new SamplePlan(Population.of(found), origins, rates, sampledRows).result())
@@ -103,6 +101,18 @@ public final class EstimateSite {
                         measure.relative()
                             ? measure.value()
                             : Outcomes.mayHaveValue(measure.value())));
+  }
+
+  /** Whether the aggregate is in a view whose tables the user may not read. */
+  public boolean isHidden() {
+    return nodes(plan)
+        .filter(node -> node instanceof Rel.Barrier view && view.secret())
+        .flatMap(EstimateSite::nodes)
+        .anyMatch(this::isOwn);
+  }
+
+  private boolean isOwn(Rel node) {
+    return EstimateCall.isIn(node) && idOf((Rel.Aggregate) node).equals(id);
   }
 
   /** Whether a group has a row only if the sample meets its answers. */
@@ -156,7 +166,7 @@ public final class EstimateSite {
    * nothing.
    */
   public Optional<Query> sourceRows(SampleRates rates) {
-    return new Drawing(population, population.traced(origins)).sourceRows(rates);
+    return Drawing.of(population, origins).sourceRows(rates);
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.lanternfish.plan.logical.EstimateCall;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.CostlyConditions;
 import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
@@ -58,7 +59,8 @@ record Population(
   static Population split(Rel.Aggregate aggregate) {
     Set<Variable> inSubqueries = Terms.variables(Rels.subqueries(aggregate));
     Deferred input =
-        Sharing.withoutCalls(Rels.rewrite(aggregate.input(), Population::liftCondition))
+        Sharing.withoutCalls(
+                Rels.rewrite(aggregate.input(), node -> partSubqueries(liftCondition(node))))
             .readyFor(Rels.terms(aggregate))
             .defining(one -> inSubqueries.contains(one.variable()));
     var inlined = (Rel.Aggregate) Rels.mapTerms(aggregate, input::inline);
@@ -90,6 +92,29 @@ record Population(
         : node;
   }
 
+  /** Puts a node's plain subqueries below its calls, which they would keep from being deferred. */
+  private static Rel partSubqueries(Rel node) {
+    List<Term> terms = Rels.terms(node);
+    if (terms.stream().noneMatch(term -> Terms.hasCalls(term) && Terms.hasSubquery(term))) {
+      return node;
+    }
+    if (node instanceof Rel.Filter filter) {
+      Steps below = new Steps(filter.input());
+      CostlyConditions conditions = CostlyConditions.of(filter.condition());
+      below.filter(Logic.and(conditions.cheap()));
+      Term costly = below.withoutSubqueries(Logic.and(conditions.costly()));
+      return new Rel.Filter(below.rows(), costly);
+    }
+    if (node instanceof Rel.Compute compute) {
+      Steps below = new Steps(compute.input());
+      Rel parted =
+          Rels.mapTerms(
+              compute, term -> Terms.hasCalls(term) ? below.withoutSubqueries(term) : term);
+      return Rels.withInput(parted, below.rows());
+    }
+    return node;
+  }
+
   /** Why the aggregate's rows cannot be sampled, if they cannot. */
   @Nullable String obstacle(Rel.Aggregate aggregate) {
     if (aggregate.input() instanceof Rel.Expand) {
@@ -109,7 +134,7 @@ record Population(
     }
     if (anyPart(part -> Terms.opensScope(part) && Terms.hasCalls(part))
         || SharedQueries.relations(rows).stream().anyMatch(Rels::hasCalls)) {
-      return "over a subquery, view or outer join that needs a model's answers for all its rows";
+      return "over rows that cannot be counted without a model's answers";
     }
     return null;
   }

@@ -66,12 +66,11 @@ final class SamplePlan {
   private final @Nullable LongUnaryOperator sampledRows;
   private final Rel rows;
   private final Steps steps;
-  private final Map<Term, Term> subqueries = new HashMap<>();
   private final Map<Measure, Tally> tallies = new LinkedHashMap<>();
   private final List<Assignment> keys;
   private final Variable stratumSize = new Variable("size", SqlType.BIGINT);
   private final Term draw;
-  private final Term rate;
+  private final Term fullRate;
   private final Term rank;
   private final Term drawn;
 
@@ -92,24 +91,25 @@ final class SamplePlan {
       @Nullable LongUnaryOperator sampledRows) {
     this.population = population;
     this.sampledRows = sampledRows;
-    RowOrigins.Traced traced = population.traced(origins);
+    Drawing drawing = Drawing.of(population, origins);
+    RowOrigins.Traced traced = drawing.traced();
     rows = needsTotals() ? Sharing.rereadable(traced.rel()) : traced.rel();
     steps = new Steps(rows);
 
     List<Term> strata = population.stratumKeys();
-    draw = new Drawing(population, traced).keepDrawn(steps, rates);
-    rate = rates.of(Population.hash(strata));
+    draw = drawing.keepDrawn(steps, rates);
+    fullRate = rates.isFull(Population.hash(strata));
     rank = steps.countOver("rank", Logic.TRUE, strata, draw, Steps.SO_FAR);
     drawn = steps.countOver("drawn", Logic.TRUE, strata, draw, Steps.ALL_ROWS);
     steps.filter(
         expecting(largestSize(population), compare(rank, "<=", bigint(mostRows(population)))));
 
-    Term condition = withoutSubqueries(population.condition());
+    Term condition = steps.withoutSubqueries(population.condition());
     member = steps.compute("member", Logic.isTrue(condition));
     keys = new ArrayList<>(population.strata());
     List<Term> failures = new ArrayList<>(List.of(Outcomes.failed(condition)));
     for (Assignment label : population.labels()) {
-      Term value = withoutSubqueries(label.value());
+      Term value = steps.withoutSubqueries(label.value());
       keys.add(new Assignment(label.variable(), steps.compute("label", guarded(member, value))));
       failures.add(and(member, Outcomes.failed(value)));
     }
@@ -134,13 +134,6 @@ final class SamplePlan {
             .anyMatch(measure -> measure.kind() == EstimateCall.Kind.COUNT);
   }
 
-  /** Computes them once, since the term will be copied into several nodes. */
-  private Term withoutSubqueries(Term term) {
-    return Terms.opensScope(term)
-        ? subqueries.computeIfAbsent(term, _ -> steps.compute("value", term))
-        : term.mapArguments(this::withoutSubqueries);
-  }
-
   private static Term guarded(Term condition, Term value) {
     return condition.equals(Logic.TRUE) ? value : when(condition, value);
   }
@@ -158,7 +151,7 @@ final class SamplePlan {
   }
 
   private Tally tally(Measure measure) {
-    Term value = withoutSubqueries(measure.value());
+    Term value = steps.withoutSubqueries(measure.value());
     if (measure.isFixed()) {
       return new Tally(value, member, rank);
     }
@@ -237,7 +230,7 @@ final class SamplePlan {
     List<Term> unplacedRows = countUnplaced(measure);
     Term size = bigint(measure.size());
     Term reach = measure.isFixed() ? size : bigint(mostRows(population));
-    Term allDrawn = and(compare(rate, ">=", real(1)), compare(drawn, "<=", reach));
+    Term allDrawn = and(fullRate, compare(drawn, "<=", reach));
     Term taken =
         measure.relative()
             // Up to the last hit that is needed, unless the whole stratum has been asked about.

@@ -2,6 +2,7 @@ package dev.lanternfish.planner.estimate;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.Logic;
 import io.airlift.slice.Slice;
 import java.util.List;
 import java.util.SortedMap;
@@ -30,6 +31,16 @@ public record SampleRates(
 
   double highest() {
     return byStratum.values().stream().reduce(otherwise, Math::max);
+  }
+
+  /** Whether all of a stratum's rows are drawn. */
+  Term isFull(Term stratum) {
+    if (highest() < 1) {
+      return Logic.FALSE;
+    }
+    return of(stratum) instanceof Term.Call rate
+        ? Logic.compare(rate, ">=", Steps.real(1))
+        : Logic.TRUE;
   }
 
   Term of(Term stratum) {

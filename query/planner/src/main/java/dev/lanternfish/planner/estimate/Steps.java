@@ -12,6 +12,7 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class Steps {
   static final Rel.Frame SO_FAR = frame(Window.BoundKind.CURRENT_ROW);
 
   private final Map<List<Object>, Rel.AggregateValue> totals = new LinkedHashMap<>();
+  private final Map<Term, Term> subqueries = new HashMap<>();
   private Rel rel;
 
   Steps(Rel rows) {
@@ -57,6 +59,16 @@ final class Steps {
     Assignment computed = Assignment.of(name, value);
     rel = new Rel.Compute(rel, List.of(computed));
     return computed.variable();
+  }
+
+  /** Computes a term's subqueries that make no call, so that it can be moved and copied. */
+  Term withoutSubqueries(Term term) {
+    if (!Terms.opensScope(term)) {
+      return term.mapArguments(this::withoutSubqueries);
+    }
+    return Terms.hasCalls(term)
+        ? term
+        : subqueries.computeIfAbsent(term, _ -> compute("value", term));
   }
 
   void filter(Term condition) {

@@ -9,10 +9,15 @@ import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.SortKey;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Prints expressions over a row with these column names, much as SQL would. */
 record ExprText(List<String> names, ZoneId zone, int maxConstantLength) {
+  /** Their constants would tell how many rows a view hides. */
+  private static final Set<String> HIDE_CONSTANTS =
+      Set.of("sample_rate", "sample_takes", "sample_listed", "expect_rows");
+
   ExprText(List<String> names, ZoneId zone) {
     this(names, zone, 60);
   }
@@ -22,6 +27,11 @@ record ExprText(List<String> names, ZoneId zone, int maxConstantLength) {
     return switch (expr) {
       case Expr.ColumnRef column -> names.get(column.index());
       case Expr.Constant constant -> constant(constant);
+      case Expr.Call call when HIDE_CONSTANTS.contains(call.function()) ->
+          call.function()
+              + "("
+              + list(arguments.stream().filter(each -> !(each instanceof Expr.Constant)).toList())
+              + ")";
       case Expr.Call call when Character.isLetter(call.function().charAt(0)) ->
           call.function() + "(" + list(arguments) + ")";
       case Expr.Call call ->

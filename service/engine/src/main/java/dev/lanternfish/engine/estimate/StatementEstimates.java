@@ -57,6 +57,10 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks) im
   }
 
   private void remark(EstimateSite site, SampleDesign design, boolean toRun) {
+    if (site.isHidden()) {
+      remark("a view estimates its figures from a sample");
+      return;
+    }
     long all = design.rows(Long.MAX_VALUE);
     long sampled = design.rows(site.fewestRows());
     if (sampled == all) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -146,6 +147,7 @@ class EstimatesTest {
           LABEL | estimate_count(error => 0.05) | count(*) | 3000 | (TABLE tickets UNION ALL TABLE tickets) t
           LABEL | estimate_count(error => 0.05) | count(*) | 250 | (SELECT * FROM tickets ORDER BY id LIMIT 5000) t
           LABEL | estimate_count(error => 0.05) | count(*) | 1050 | tickets WHERE id % 10 IN (SELECT k FROM teams)
+          region | estimate_count(error => 0.05) | count(*) | 525 | tickets WHERE SCORE > (SELECT max(k) FROM teams) AND id % 10 IN (SELECT k FROM teams)
           """)
   void eachGroupIsNearItsTrueValueAndWithinItsError(
       String key, String estimate, String exact, String error, String rows) throws Exception {
@@ -213,6 +215,20 @@ class EstimatesTest {
     assertThat(sql.rows(query.replace("@", "true")))
         .hasSize(3)
         .isEqualTo(sql.rows(query.replace("@", "random() < 2")));
+  }
+
+  @Test
+  void aViewOfEstimatesDoesNotTellHowManyRowsItHides() throws Exception {
+    sql.run("CREATE VIEW anger AS SELECT %s FROM tickets".formatted(SHARE));
+    sql.run(
+        "CREATE USER ana PASSWORD 'a-long-password'; GRANT SELECT ON anger TO ana; GRANT USAGE ON MODEL small TO ana");
+    String url = sql.connection().getMetaData().getURL();
+    sql.close();
+    sql = new Sql(DriverManager.getConnection(url, "ana", "a-long-password"));
+    assertThat(notices("TABLE anger")).contains("from a sample").doesNotContain("30,000");
+    assertThat(sql.rows("EXPLAIN TABLE anger"))
+        .asString()
+        .doesNotContain("30,000", "30000", "0.0185");
   }
 
   @Test
