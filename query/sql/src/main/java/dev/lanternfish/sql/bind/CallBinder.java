@@ -109,6 +109,9 @@ final class CallBinder {
 
   private Term builtin(Call call) {
     checkSchema(call);
+    if (call.named().get(Call.VARIADIC) instanceof Expression array) {
+      return new VariadicBinder(scope).bind(call, array);
+    }
     if (ModelCallBinder.isModelFunction(call.name())) {
       return new ModelCallBinder(scope).bind(call);
     }

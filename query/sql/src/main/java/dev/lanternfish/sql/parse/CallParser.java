@@ -83,9 +83,14 @@ final class CallParser {
 
   /** Returns where its value stands. */
   private CallPlaces.Span argument(List<Expression> arguments, Map<String, Expression> named) {
-    tokens.refuse("variadic");
+    boolean variadic = tokens.accept("variadic");
     int start = tokens.peek().start();
-    if (tokens.peek(1).is("=>") || tokens.peek(1).is(":=")) {
+    if (variadic) {
+      named.put(Call.VARIADIC, expressions.expression());
+      if (tokens.at(",")) {
+        throw tokens.syntaxError();
+      }
+    } else if (tokens.peek(1).is("=>") || tokens.peek(1).is(":=")) {
       String name = tokens.label();
       tokens.next();
       start = tokens.peek().start();

@@ -117,6 +117,9 @@ public sealed interface Expression {
       Aggregation aggregation,
       @Nullable WindowSpecification over)
       implements Expression {
+    /** The name of the argument that follows this word. */
+    public static final String VARIADIC = "VARIADIC";
+
     public static Call of(String function, List<Expression> arguments) {
       return new Call(
           new QualifiedName(null, function), arguments, Map.of(), Aggregation.NONE, null);
