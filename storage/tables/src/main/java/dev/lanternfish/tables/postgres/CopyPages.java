@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.format.BinaryFormat;
@@ -126,7 +127,10 @@ final class CopyPages implements PageSource {
   @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
   private Block decode(Column column, List<ByteBuffer> rows) {
     SqlType type = column.type();
-    BlockBuilder out = type.blockType().createBlockBuilder(null, rows.size());
+    BlockBuilder out =
+        type.layout() == Layout.BYTES
+            ? new VariableWidthBlockBuilder(null, rows.size(), bytesOfNextValues(rows))
+            : type.blockType().createBlockBuilder(null, rows.size());
     try {
       for (ByteBuffer row : rows) {
         int length = row.getInt();
@@ -157,6 +161,14 @@ final class CopyPages implements PageSource {
           e);
     }
     return out.build();
+  }
+
+  private static int bytesOfNextValues(List<ByteBuffer> rows) {
+    int bytes = 0;
+    for (ByteBuffer row : rows) {
+      bytes += Math.max(0, row.getInt(row.position()));
+    }
+    return bytes;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
 import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -104,7 +105,9 @@ public record PostgresRead(
         .formatted(
             source.name(),
             columns.isEmpty() ? "no column" : selected().map(Column::name).collect(joining(", ")),
-            condition.equals("true") ? "" : " WHERE " + condition.replace("::pg_catalog.", "::"),
+            condition.equals("true")
+                ? ""
+                : " WHERE " + Ascii.truncate(condition.replace("::pg_catalog.", "::"), 1000, "..."),
             limitClause());
   }
 

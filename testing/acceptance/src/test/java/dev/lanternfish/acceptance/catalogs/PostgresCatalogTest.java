@@ -1,10 +1,12 @@
 package dev.lanternfish.acceptance.catalogs;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import dev.lanternfish.acceptance.Postgres;
@@ -214,16 +216,15 @@ class PostgresCatalogTest {
         .endsWith("WHERE (\"t\"::text COLLATE pg_catalog.\"C\" < E'a'::text)");
     try (Sql berlin = cluster.connect()) {
       berlin.run("SET timezone = 'Europe/Berlin'; CREATE TABLE mixed AS TABLE ops.public.mixed");
-      var copied = berlin.rows("SELECT id, %s FROM mixed".formatted(String.join(", ", tests)));
-      for (int i = 0; i < tests.size(); i++) {
-        int column = i + 1;
-        assertThat(berlin.rows("SELECT id FROM ops.public.mixed WHERE " + tests.get(i)))
-            .as(tests.get(i))
-            .containsExactlyInAnyOrderElementsOf(
-                copied.stream()
-                    .filter(row -> "t".equals(row.get(column)))
-                    .map(row -> row.subList(0, 1))
-                    .toList());
+      for (List<String> some : Lists.partition(tests, 8)) {
+        String query =
+            Streams.mapWithIndex(
+                    some.stream(),
+                    (test, i) -> "SELECT %d, id FROM public.mixed WHERE %s".formatted(i, test))
+                .collect(joining(" UNION ALL ", "", " ORDER BY 1, 2"));
+        assertThat(berlin.rows(query.replace("public.", "ops.public.")))
+            .as(query)
+            .isEqualTo(berlin.rows(query));
       }
     }
   }
