@@ -17,6 +17,7 @@ import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.StatementCatalog;
@@ -29,6 +30,7 @@ import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.schema.IcebergTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,13 +137,32 @@ public final class RelationCommands {
       List<ColumnDefinition> columns,
       Map<String, String> options) {
     requireDistinct(columns.stream().map(ColumnDefinition::name).toList());
+    RelationEntry entry = register(name, body.withOptions(options));
+    if (!entry.temporary()) {
+      remarkOnNumbersAsStrings(columns);
+    }
     return scope
         .transaction()
         .changeTables()
         .create(
-            register(name, body.withOptions(options)).tableName(),
+            entry.tableName(),
             columns.stream().map(TableAlterations::stored).toList(),
             Maps.filterKeys(options, option -> !option.equals(RelationEntry.Stored.AUTO_OPTIMIZE)));
+  }
+
+  private void remarkOnNumbersAsStrings(List<ColumnDefinition> columns) {
+    String names =
+        columns.stream()
+            .filter(
+                column ->
+                    column.type().kind() == Kind.NUMERIC && !IcebergTypes.isDecimal(column.type()))
+            .map(column -> '"' + column.name() + '"')
+            .collect(Collectors.joining(", "));
+    if (!names.isEmpty()) {
+      scope.remark(
+          "other engines that read this table's files will see %s as text: for a number, use double precision or a numeric with a scale, such as numeric(38, 6)"
+              .formatted(names));
+    }
   }
 
   RelationEntry register(QualifiedName name, RelationEntry.Body body) {

@@ -21,6 +21,7 @@ import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.query.SystemCatalog;
 import dev.lanternfish.engine.query.Viewer;
 import dev.lanternfish.engine.write.Writes;
+import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -227,8 +228,16 @@ public record JobDefinition(
     var tracked = new TrackedStatement(user, sql);
     statement.tracked().passCancelTo(tracked);
     tracked.onPlan(plan -> Deadline.warning(plan, deadline).ifPresent(statement.caller()::notice));
-    return check(
-        statement.services(), name, user, trial, tracked, statement.services().catalog()::cached);
+    ResolvedNames names =
+        check(
+            statement.services(),
+            name,
+            user,
+            trial,
+            tracked,
+            statement.services().catalog()::cached);
+    tracked.remarks().stream().map(Notice::of).forEach(statement.caller()::notice);
+    return names;
   }
 
   private ResolvedNames check(

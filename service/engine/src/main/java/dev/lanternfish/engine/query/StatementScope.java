@@ -170,7 +170,7 @@ public record StatementScope(
   }
 
   /** Tells the client how the statement runs, and keeps that with its plan. */
-  void remark(String remark) {
+  public void remark(String remark) {
     tracked.remark(remark);
     caller.notice(Notice.of(remark));
   }

@@ -24,6 +24,7 @@ import java.util.StringJoiner;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
@@ -205,6 +206,40 @@ class ClientsTest {
                     Program.resource("office_clients.py"))
                 .finish(0))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ibis", "superset"})
+  void analyticsToolsPassTheirScripts(String tool, @TempDir Path home) throws Exception {
+    var _ =
+        Program.start(
+                cluster.dir(),
+                cluster.nodes().clientEnvironment(0),
+                TestCluster.tool(tool, "python"),
+                Program.resource(tool + "_client.py"),
+                home.toString())
+            .finish(0);
+  }
+
+  @Test
+  void aTableWhoseNumbersOtherEnginesReadAsStringsSaysSo() throws Exception {
+    try (Sql sql = cluster.connect();
+        var statement = sql.connection().createStatement()) {
+      for (String create :
+          List.of(
+              "CREATE TABLE mean1",
+              "CREATE MATERIALIZED VIEW mean2",
+              "SUBMIT JOB mean AS CREATE TABLE mean3")) {
+        statement.execute(create + " AS SELECT avg(1) AS mean, avg(1)::numeric(9, 2) AS fixed");
+        assertThat(statement.getWarnings().getMessage())
+            .contains("\"mean\"", "numeric(38, 6)")
+            .doesNotContain("fixed");
+      }
+      sql.run("WAIT FOR JOB mean");
+      statement.execute("CREATE TABLE mean4 AS SELECT avg(1)::float8 AS mean");
+      assertThat((Throwable) statement.getWarnings()).isNull();
+      sql.run("DROP MATERIALIZED VIEW mean2; DROP TABLE mean1, mean3, mean4");
+    }
   }
 
   @Test
