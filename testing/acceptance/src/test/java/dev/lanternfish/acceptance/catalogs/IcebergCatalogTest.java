@@ -1,7 +1,8 @@
 package dev.lanternfish.acceptance.catalogs;
 
+import static dev.lanternfish.acceptance.catalogs.CatalogChecks.assertNotKept;
+import static dev.lanternfish.acceptance.catalogs.CatalogChecks.rows;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,7 +17,6 @@ import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.store.Minio;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -415,15 +415,7 @@ class IcebergCatalogTest {
                 + rows(admin, "SELECT * FROM system.queries"))
         .contains("LAKE_TOKEN")
         .doesNotContain(secrets);
-    assertNotKept(secrets);
-  }
-
-  private static void assertNotKept(String... secrets) throws IOException {
-    for (Path file : MoreFiles.fileTraverser().breadthFirst(cluster.dir())) {
-      if (file.toString().endsWith(".json") || file.toString().endsWith(".log")) {
-        assertThat(Files.readString(file, ISO_8859_1)).as("%s", file).doesNotContain(secrets);
-      }
-    }
+    assertNotKept(cluster, secrets);
   }
 
   @Test
@@ -528,7 +520,7 @@ class IcebergCatalogTest {
     admin.run("INSERT INTO lake.support.uploaded VALUES (-1)");
     assertThat(rows(admin, "SELECT count(DISTINCT id) FROM lake.support.uploaded"))
         .isEqualTo("300001");
-    assertNotKept(secret);
+    assertNotKept(cluster, secret);
     createCatalog("own_keys", "token_env = 'LAKE_TOKEN', vended_credentials = 'off'");
     assertFails(admin, "SELECT sum(id) FROM own_keys.support.remote", "58030")
         .hasMessageContaining("403");
