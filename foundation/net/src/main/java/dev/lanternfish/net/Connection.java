@@ -3,7 +3,6 @@ package dev.lanternfish.net;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -134,15 +133,8 @@ final class Connection implements Link {
 
   @Override
   public void send(ByteBuf message) {
-    int length = message.readableBytes();
-    if (length > MAX_MESSAGE_BYTES) {
-      message.release();
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a message of %d bytes between nodes exceeds the limit of %d"
-              .formatted(length, MAX_MESSAGE_BYTES));
-    }
-    unsentBytes.addAndGet(Integer.BYTES + length);
+    Link.checkLength(message);
+    unsentBytes.addAndGet(Integer.BYTES + message.readableBytes());
     queue.add(message);
     if (drainScheduled.compareAndSet(false, true)) {
       onThread(this::drain);

@@ -1,6 +1,7 @@
 package dev.lanternfish.net;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,18 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Link {
   int MAX_MESSAGE_BYTES = 256 << 20;
+
+  /** Releases a message that is too long, and throws. */
+  static void checkLength(ByteBuf message) {
+    int length = message.readableBytes();
+    if (length > MAX_MESSAGE_BYTES) {
+      message.release();
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a message of %d bytes between nodes exceeds the limit of %d"
+              .formatted(length, MAX_MESSAGE_BYTES));
+    }
+  }
 
   Peer peer();
 

@@ -42,6 +42,7 @@ final class Requests implements Rpc.Receiver {
   private final Map<String, BiFunction<Peer, byte[], CompletableFuture<?>>> handlers =
       new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+  private final Map<Link, SendQueue> queues = new ConcurrentHashMap<>();
   private final AtomicLong lastId = new AtomicLong();
   private final ScheduledExecutorService timers;
 
@@ -74,7 +75,10 @@ final class Requests implements Rpc.Receiver {
                       link.peer(), "no response to %s in %d ms".formatted(method.name(), millis)));
       var timer = timers.schedule(expire, millis, TimeUnit.MILLISECONDS);
       response.whenComplete((_, _) -> timer.cancel(false));
-      send(link, Kind.REQUEST, id, method.name(), method.encodeRequest(request));
+      SendQueue queue = queueOf(link);
+      queue.send(response, frame(Kind.REQUEST, id, method.name(), method.encodeRequest(request)));
+      // Callers try again, so expired requests would otherwise pile up for a slow peer.
+      response.whenComplete((_, _) -> queue.withdraw(response));
     } catch (RuntimeException e) {
       response.completeExceptionally(e);
     }
@@ -97,7 +101,7 @@ final class Requests implements Rpc.Receiver {
       SqlException error = SqlException.from(e);
       json = Json.write(new Failure(error.state(), requireNonNullElse(error.getMessage(), "")));
       if (kind == Kind.REQUEST) {
-        send(link, Kind.FAILURE, id, method, json);
+        reply(link, Kind.FAILURE, id, method, json);
         return;
       }
       kind = Kind.FAILURE;
@@ -131,7 +135,7 @@ final class Requests implements Rpc.Receiver {
     handlers
         .getOrDefault(method, (_, _) -> unknown(method))
         .apply(link.peer(), json)
-        .thenAccept(result -> send(link, Kind.RESPONSE, id, method, Json.write(result)))
+        .thenAccept(result -> reply(link, Kind.RESPONSE, id, method, Json.write(result)))
         .exceptionally(
             thrown -> {
               SqlException error = errorOf(thrown);
@@ -139,7 +143,7 @@ final class Requests implements Rpc.Receiver {
                 LOG.error("{} from {} failed", method, link.peer(), error);
               }
               var failure = new Failure(error.state(), requireNonNullElse(error.getMessage(), ""));
-              send(link, Kind.FAILURE, id, method, Json.write(failure));
+              reply(link, Kind.FAILURE, id, method, Json.write(failure));
               return null;
             });
   }
@@ -156,10 +160,23 @@ final class Requests implements Rpc.Receiver {
         new SqlException(SqlState.PROTOCOL_VIOLATION, "this node does not serve " + method));
   }
 
-  private static void send(Link link, Kind kind, long id, String method, byte[] json) {
+  private SendQueue queueOf(Link link) {
+    SendQueue queue = queues.get(link);
+    if (queue == null) {
+      queue = queues.computeIfAbsent(link, SendQueue::new);
+      link.closed().thenRun(() -> queues.remove(link));
+    }
+    return queue;
+  }
+
+  private void reply(Link link, Kind kind, long id, String method, byte[] json) {
+    queueOf(link).send(new Object(), frame(kind, id, method, json));
+  }
+
+  private static ByteBuf frame(Kind kind, long id, String method, byte[] json) {
     byte[] name = method.getBytes(UTF_8);
-    ByteBuf frame = link.allocator().buffer(16 + name.length);
-    frame.writeByte(kind.ordinal()).writeLong(id).writeShort(name.length);
-    link.send(Unpooled.wrappedBuffer(frame.writeBytes(name), Unpooled.wrappedBuffer(json)));
+    ByteBuf header = Unpooled.buffer(16 + name.length);
+    header.writeByte(kind.ordinal()).writeLong(id).writeShort(name.length).writeBytes(name);
+    return Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(json));
   }
 }

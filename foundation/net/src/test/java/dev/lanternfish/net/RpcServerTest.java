@@ -132,6 +132,32 @@ class RpcServerTest {
   }
 
   @Test
+  void requestsThatExpireDoNotPileUpForAPeerThatHasStoppedReading() {
+    RpcServer asker = node("asker", "secret", false);
+    RpcServer server = node("server", "secret", false);
+    var impatient = new Method<>("impatient", String.class, Integer.class, Duration.ofMillis(100));
+    var arrived = new AtomicInteger();
+    var woken = new CompletableFuture<String>();
+    server.handle(
+        impatient, (_, _) -> CompletableFuture.completedFuture(arrived.incrementAndGet()));
+    server.handle(GREET, (_, _) -> CompletableFuture.completedFuture(woken.join()));
+
+    var first = asker.call(server.self(), GREET, "this holds the network thread");
+    String text = "x".repeat(250_000);
+    List<CompletableFuture<Integer>> calls = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      calls.add(asker.call(server.self(), impatient, text));
+    }
+    calls.forEach(call -> assertThat(failure(call)).hasMessageContaining("no response"));
+    var last = asker.call(server.self(), GREET, "this waits behind them");
+    woken.complete("awake");
+
+    assertThat(List.of(first.join(), last.join())).containsOnly("awake");
+    // Only those that the sockets' buffers had taken.
+    assertThat(arrived).hasValueLessThan(200);
+  }
+
+  @Test
   void aHandlerWhoseThreadHasStoppedIsNoInternalError() {
     RpcServer server = node("server", "secret", false);
     Transport stopped = transport();
