@@ -21,6 +21,18 @@ since 30 loaded owners must not be judged by 50 idle workers. A cumulative sum t
 `slow` is a member's state, like `draining`, so stand-ins, the hand-over of homes and the choice of replicas needed nothing new. The worker keeps answering,
 so its permits come back without waiting for a lease, and its open calls are not paid for twice. Dropping it as if dead would also fail the queries that stream from it.
 
+### Where the others stall too
+A worker could first stall for 20% of the time and three times its peers' share. Beside large scans that passed 100%, and [a whole night](working-night.md) ran at the slow one's pace.
+It must now also run for half as long as its peers do. In the simulation, one of six workers that runs 50 ms in 500 was found within these times, tried in steps up to 120 s:
+
+| the others stall | before | with that bound | and 15 s more lag for their whole share, not 30 | and 8 s (chosen) |
+|---|---|---|---|---|
+| 20% | never | 40 s | 25 s | 15 s |
+| 35% | never | 50 s | 30 s | 20 s |
+| 50% | never | 120 s | 60 s | 40 s |
+
+None of these blamed a worker where all twelve suffer alike, in 20 seeds of each of five ailments. The quickest won, since a wrong verdict costs one worker for a minute, and a missed one most of the quota.
+
 ## Not pacing the others
 Hashing sends every task's rows to all owners, so the others get rows only if the slow one's may pile up. Each holds a row's memory, so the pile is bounded, at four backlogs.
 A query gets none: its client may stop reading, and the pile would then be bought for nothing.

@@ -22,10 +22,13 @@ final class StallRecord {
   private static final double TOLERATED_SHARE = 0.2;
   private static final double TIMES_PEERS = 3;
 
+  /** But however much they stall, it must run for this part of the time that they do. */
+  private static final double LEAST_OF_PEERS_RUNNING = 0.5;
+
   private static final double SLOW_AT_LAG = 2.5 * SECOND;
 
   /** Where all workers stall, some have runs of bad luck, so it takes this much more lag. */
-  private static final double LAG_PER_PEERS_SHARE = 30.0 * SECOND;
+  private static final double LAG_PER_PEERS_SHARE = 8.0 * SECOND;
 
   /** One pause, however long, is over by the time that it is reported. */
   private static final double MOST_LAG_AT_ONCE = 1.5 * SECOND;
@@ -112,7 +115,11 @@ final class StallRecord {
     if (elapsed == 0 || now < judgedFrom) {
       return slowedBy != null;
     }
-    double tolerated = elapsed * (TOLERATED_SHARE + TIMES_PEERS * peersShare);
+    double tolerated =
+        elapsed
+            * Math.min(
+                TOLERATED_SHARE + TIMES_PEERS * peersShare,
+                1 - LEAST_OF_PEERS_RUNNING * (1 - peersShare));
     double limit =
         slowedBy == null ? SLOW_AT_LAG + LAG_PER_PEERS_SHARE * peersShare : RELAPSE_AT_LAG;
     lag = Math.clamp(lag + Math.min(stalled - tolerated, MOST_LAG_AT_ONCE), 0, limit);

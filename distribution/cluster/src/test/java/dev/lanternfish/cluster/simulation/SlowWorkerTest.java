@@ -66,6 +66,24 @@ class SlowWorkerTest extends Scenario {
     assertThat(slowDuring(220)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 20", "35, 35", "50, 60"})
+  void aStarvedWorkerIsLeftOutAndKeptOutWhereTheOthersStallToo(int percent, int foundWithin) {
+    startWarm(100, 6);
+    for (Machine other : workers().subList(1, 6)) {
+      other.stutter(
+          () -> (100 - percent) * 5 * MILLISECOND, () -> percent * 5 * MILLISECOND, in(300));
+    }
+    world.time.runFor(20 * SECOND);
+    Machine victim = workers().getFirst();
+    afflict(victim, Ailment.STARVED, 280);
+
+    assertThat(slowDuring(foundWithin)).containsOnlyKeys(victim.name);
+    for (int second = 0; second < 150; second++) {
+      assertThat(slowDuring(1)).containsOnlyKeys(victim.name);
+    }
+  }
+
   @Test
   void overloadedOwnersAreNotComparedWithIdleWorkers() {
     startWarm(QUOTA, 20);
