@@ -2,6 +2,8 @@ package dev.lanternfish.calls.request;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import dev.lanternfish.calls.request.RouteQueue.Role;
 import dev.lanternfish.calls.spending.Bottleneck;
@@ -10,6 +12,7 @@ import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.model.Route;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +30,10 @@ import org.slf4j.LoggerFactory;
  */
 final class RouteChoice implements Siblings<RouteQueue> {
   private static final Logger LOG = LoggerFactory.getLogger(RouteChoice.class);
+
+  /** Every statement passes over a gateway that is down, and one warning a minute is enough. */
+  private static final Cache<String, Boolean> LOGGED =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
 
   /** Permits are paced, so a call waits this long for a cheaper route that is out of them. */
   private static final long WAIT_FOR_PERMIT = MILLISECONDS.toNanos(100);
@@ -101,7 +108,8 @@ final class RouteChoice implements Siblings<RouteQueue> {
   }
 
   private void passOver(RouteQueue route, long now) {
-    if (tally.passedOver(route.gateway())) {
+    if (tally.passedOver(route.gateway())
+        && LOGGED.asMap().putIfAbsent(route.gateway(), true) == null) {
       String cause =
           route.trouble(now) instanceof Health.Trouble trouble
               ? trouble.cause()
