@@ -13,6 +13,11 @@ import java.util.concurrent.ThreadLocalRandom;
 record AnalystQuestion(OvernightJob job, long from, String prompt) {
   static final String TAG = "analyst";
 
+  /** The mean accuracy that estimates and searches of an index promise. */
+  static final double PROMISED = 0.95;
+
+  private static final int ESTIMATED_ROWS = 1_000_000;
+  private static final double ERROR = 0.05;
   private static final int ROWS = 100;
   private static final int EXAMPLES = 10;
   private static final int TRUE_PERCENT = 20;
@@ -21,7 +26,11 @@ record AnalystQuestion(OvernightJob job, long from, String prompt) {
     /** Asks about each of 100 tickets. */
     SMALL(ROWS),
     /** Looks for ten tickets that pass a model predicate. */
-    SEARCH(EXAMPLES * 100 / TRUE_PERCENT);
+    SEARCH(EXAMPLES * 100 / TRUE_PERCENT),
+    /** Estimates the share of up to a million tickets that pass one, within five points. */
+    ESTIMATE(405),
+    /** Looks for the ten nearest of the {@link TicketVectors}. */
+    NEAREST(1);
 
     /** On average. */
     final int neededCalls;
@@ -40,12 +49,17 @@ record AnalystQuestion(OvernightJob job, long from, String prompt) {
         "[tag:%s] Question %x about ticket ".formatted(TAG, random.nextLong()));
   }
 
-  /** Asks it, and checks each row of the result. */
-  void ask(Sql sql, Kind kind) throws SQLException {
-    switch (kind) {
+  /**
+   * Asks it, checks each row of the result, and returns its accuracy. That is a search's recall, 0
+   * for an interval that misses the true share, and otherwise 1.
+   */
+  double ask(Sql sql, Kind kind) throws SQLException {
+    return switch (kind) {
       case SMALL -> askAboutEach(sql);
       case SEARCH -> findExamples(sql);
-    }
+      case ESTIMATE -> estimateShare(sql);
+      case NEAREST -> TicketVectors.search(sql, prompt + from, PROMISED);
+    };
   }
 
   private String input() {
@@ -56,7 +70,7 @@ record AnalystQuestion(OvernightJob job, long from, String prompt) {
     return Answers.to(prompt + id + ": " + job.tickets().get(id).body());
   }
 
-  private void askAboutEach(Sql sql) throws SQLException {
+  private double askAboutEach(Sql sql) throws SQLException {
     var rows =
         sql.rows(
             "SELECT id, ai_complete(%s) FROM tickets WHERE id >= %d LIMIT %d"
@@ -70,9 +84,10 @@ record AnalystQuestion(OvernightJob job, long from, String prompt) {
           "ticket %s has a wrong answer",
           id);
     }
+    return 1;
   }
 
-  private void findExamples(Sql sql) throws SQLException {
+  private double findExamples(Sql sql) throws SQLException {
     var rows =
         sql.rows(
             "SELECT id FROM tickets WHERE id >= %d AND ai_filter(%s, 'Late?') LIMIT %d"
@@ -82,5 +97,30 @@ record AnalystQuestion(OvernightJob job, long from, String prompt) {
       long id = Long.parseLong(row.get(0));
       checkState(id >= from && answersTo(id).yes(TRUE_PERCENT), "ticket %s does not pass", id);
     }
+    return 1;
+  }
+
+  private double estimateShare(Sql sql) throws SQLException {
+    long first = Math.clamp(job.tickets().rows() - ESTIMATED_ROWS, 0, from);
+    long count = Math.min(ESTIMATED_ROWS, job.tickets().rows());
+    String share = "estimate_share(ai_filter(%s, 'Late?'), error => %s)".formatted(input(), ERROR);
+    var row =
+        sql.rows(
+                "SELECT count(*), estimate_low(%1$s), %1$s, estimate_high(%1$s) FROM tickets WHERE id >= %2$d AND id < %3$d"
+                    .formatted(share, first, first + count))
+            .getFirst();
+    double low = Double.parseDouble(row.get(1));
+    double estimate = Double.parseDouble(row.get(2));
+    double high = Double.parseDouble(row.get(3));
+    double truth = TRUE_PERCENT / 100.0;
+    checkState(
+        Long.parseLong(row.getFirst()) == count
+            && low <= estimate
+            && estimate <= high
+            && high - low <= 2 * ERROR
+            && Math.abs(estimate - truth) < 3 * ERROR,
+        "the count, low end, estimate and high end are %s",
+        row);
+    return low <= truth && truth <= high ? 1 : 0;
   }
 }

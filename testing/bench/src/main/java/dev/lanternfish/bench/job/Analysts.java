@@ -34,8 +34,9 @@ final class Analysts {
 
   /**
    * @param seconds retries included
+   * @param accuracy see {@link AnalystQuestion#ask}
    */
-  record Query(Instant start, double seconds, Kind kind) {}
+  record Query(Instant start, double seconds, Kind kind, double accuracy) {}
 
   /** The queries, and the SQLSTATEs that were retried. */
   record Waits(List<Query> queries, Multiset<String> retried) {
@@ -154,8 +155,8 @@ final class Analysts {
         queries.add(
             session.call(
                 sql -> {
-                  question.ask(sql, kind);
-                  return new Query(begun, (System.nanoTime() - start) / 1e9, kind);
+                  double accuracy = question.ask(sql, kind);
+                  return new Query(begun, (System.nanoTime() - start) / 1e9, kind, accuracy);
                 }));
       }
     }

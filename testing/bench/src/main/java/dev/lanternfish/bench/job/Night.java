@@ -22,7 +22,8 @@ import java.util.concurrent.FutureTask;
  * faults last from the main job's submission to its commit.
  */
 final class Night {
-  private static final Map<Kind, Double> OTHER_QUESTIONS = Map.of(Kind.SEARCH, 0.2);
+  private static final Map<Kind, Double> OTHER_QUESTIONS =
+      Map.of(Kind.SEARCH, 0.15, Kind.NEAREST, 0.1, Kind.ESTIMATE, 0.05);
   private static final Duration ANALYSTS_PAUSE = Duration.ofSeconds(20);
   private static final Duration FEED_PERIOD = Duration.ofSeconds(1);
   private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
@@ -51,6 +52,10 @@ final class Night {
     removeFedRows();
     settings.announce("Running the night before");
     long stored = EarlierNights.askAboutOldestTickets(rig, name + "_before");
+    settings.announce("Indexing vectors");
+    try (Sql sql = rig.connect()) {
+      TicketVectors.create(sql);
+    }
     settings.announce("Connecting the analysts");
     try {
       pool.members().forEach(member -> watches.add(new GatewayWatch(member)));

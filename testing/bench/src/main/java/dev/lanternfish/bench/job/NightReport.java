@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.job;
 
+import static dev.lanternfish.bench.job.AnalystQuestion.PROMISED;
+
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
@@ -98,12 +100,26 @@ final class NightReport {
   void addAnalysts(Analysts.Waits waits, int scans, int scansEnded) {
     add("analysts", "%s", waits);
     for (Kind kind : Kind.values()) {
-      add(
-          " " + Ascii.toLowerCase(kind.name()),
-          "%s",
-          waits.of(query -> query.kind() == kind).times());
+      Analysts.Waits own = waits.of(query -> query.kind() == kind);
+      String label = " " + Ascii.toLowerCase(kind.name());
+      switch (kind) {
+        case SMALL, SEARCH -> add(label, "%s", own.times());
+        case ESTIMATE ->
+            add(label, "%s; %.1f%% of intervals hold", own.times(), percentRight(kind, own));
+        case NEAREST -> add(label, "%s; recall %.1f%%", own.times(), percentRight(kind, own));
+      }
     }
     add("scans", "%,d ended, with %d open at a time", scansEnded, scans);
+  }
+
+  /** Adds a failure if it is four standard errors short of the promise. */
+  private double percentRight(Kind kind, Analysts.Waits waits) {
+    double mean =
+        waits.queries().stream().mapToDouble(Analysts.Query::accuracy).average().orElse(1);
+    if (mean < PROMISED - 4 * Math.sqrt(PROMISED * (1 - PROMISED) / waits.queries().size())) {
+      addFailure(kind + " queries are less accurate than promised");
+    }
+    return 100 * mean;
   }
 
   void addFeed(Feeder feeder, Duration elapsed) {

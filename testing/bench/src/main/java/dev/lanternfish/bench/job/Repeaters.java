@@ -80,7 +80,10 @@ final class Repeaters implements AutoCloseable {
 
   private static Analysts.Query since(Instant start) {
     return new Analysts.Query(
-        start, Duration.between(start, Instant.now()).toNanos() / 1e9, AnalystQuestion.Kind.SMALL);
+        start,
+        Duration.between(start, Instant.now()).toNanos() / 1e9,
+        AnalystQuestion.Kind.SMALL,
+        1);
   }
 
   int answers() {
