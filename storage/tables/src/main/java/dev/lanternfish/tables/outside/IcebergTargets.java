@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionSpec;
 
 /** A node's way to write catalogs' Iceberg tables. Thread-safe. */
@@ -23,6 +24,9 @@ public final class IcebergTargets {
   interface Clients {
     <T> CompletableFuture<T> ask(CatalogConfig catalog, Function<OutsideCatalog, T> request);
   }
+
+  /** Catalogs make a table's folder from its name, so these could lead out of the warehouse. */
+  private static final Pattern PATH_LIKE = Pattern.compile("[/\\\\]|^\\.+$");
 
   private final Clients clients;
   private final Function<IcebergSnapshot, Locations> files;
@@ -45,6 +49,11 @@ public final class IcebergTargets {
     if (!Set.of(TableEditor.PARTITIONING).containsAll(options.keySet())) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "a catalog's table takes no option but partitioning");
+    }
+    if (PATH_LIKE.matcher(name.table()).find()) {
+      throw new SqlException(
+          SqlState.RESERVED_NAME,
+          "the name of a catalog's table may not have a slash, or be only dots");
     }
     TableSchema schema = TableSchema.ofColumns(columns);
     PartitionSpec spec =

@@ -268,6 +268,12 @@ class OutsideWritesTest {
     assertThat(node.resolve("astray")).doesNotExist();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"../../outside", "..", "tickets/data"})
+  void aNewTablesNameCannotChooseItsFolder(String name) {
+    assertFails(admin, "CREATE TABLE lake.support.\"%s\" AS SELECT 1".formatted(name), "42939");
+  }
+
   @Test
   void aJobCommitsOnceThroughALostReplyARacingWriterAndAKilledCoordinator() throws Exception {
     createEmpty("night");

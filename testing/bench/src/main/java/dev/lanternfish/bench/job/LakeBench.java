@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.job;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lanternfish.cli.demo.OvernightJob;
@@ -18,6 +20,7 @@ import org.apache.iceberg.rest.RESTCatalogAdapter;
 import org.apache.iceberg.rest.RESTCatalogServlet;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.server.Server;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,6 +64,8 @@ public final class LakeBench implements Callable<Integer> {
   }
 
   private static void serve(Server server, Path warehouse) throws Exception {
+    // It logs a stack trace for each table that is not found.
+    ((Logger) LoggerFactory.getLogger(RESTCatalogServlet.class)).setLevel(Level.OFF);
     var catalog = new InMemoryCatalog();
     catalog.initialize("lake", Map.of("warehouse", "file://" + warehouse));
     catalog.createNamespace(Namespace.of("support"));
