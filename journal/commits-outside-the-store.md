@@ -19,7 +19,8 @@ reached that number, the attempt is open, and a new one competes for the same nu
 manifest has it any more, nobody can know, and that is 08007. Format 1 has no such numbers, and is refused.
 
 The first sketch judged an attempt and then loaded the table again to prepare the next. The old request could land and expire in between, so both now use one load.
-It also took 409 for proof. Iceberg's HTTP client repeats a POST after a 503 with `Retry-After`, so even a refusal is checked against the table.
+It also took 409 for proof. Iceberg's HTTP client repeats a POST after a 503 with `Retry-After`, so even a refusal is checked against the table. The code then still believed a refusal when the evidence
+was gone, which the simulation found at seed 396 ([Z1371](bugs/Z1371-repeated-commit-is-taken-for-refused.md)). It now passes 1,500 seeds. Of five planted faults its first 40 seeds caught three, so it got cases for the other two.
 
 A cancel cannot recall a request. Every way of stopping a job goes through `JobEntry.stop`, so that is where a stored attempt turns the error into 08007.
 

@@ -18,11 +18,13 @@ public sealed interface CommitAttempt {
   /**
    * Adds a snapshot to a catalog's table.
    *
+   * @param tableUuid for a new table, it differs between attempts
    * @param id the same in all attempts of one write
    * @param sequenceNumber only one of a table's snapshots can ever get it
    * @param manifestList that of the earliest attempt that may still land
    */
-  record Snapshot(ScanSource.Table table, long id, long sequenceNumber, String manifestList)
+  record Snapshot(
+      ScanSource.Table table, String tableUuid, long id, long sequenceNumber, String manifestList)
       implements CommitAttempt {
     @Override
     public String targetName() {

@@ -141,13 +141,14 @@ public final class OutsideCommit {
     if (landed || open == null) {
       return;
     }
+    if (outcome == Outcome.UNKNOWN) {
+      throw unknownOutcome(open, "it was not confirmed, and the evidence has since been removed");
+    }
     if (refused || outcome == Outcome.LOST) {
       // A run that has lost its job fails here, and so cannot deny what its successor sends.
       host.clear();
       open = null;
       refused = false;
-    } else if (outcome == Outcome.UNKNOWN) {
-      throw unknownOutcome(open, "no reply was seen, and the evidence has since been removed");
     }
   }
 

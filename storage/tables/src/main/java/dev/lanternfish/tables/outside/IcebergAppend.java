@@ -86,6 +86,7 @@ public final class IcebergAppend implements OutsideWrite {
       public CommitAttempt attempt() {
         return new CommitAttempt.Snapshot(
             target.source(),
+            next.uuid(),
             snapshotId,
             added.sequenceNumber(),
             open == null ? added.manifestListLocation() : open.manifestList());

@@ -32,18 +32,24 @@ record SnapshotEvidence(IcebergTarget target, long id) {
     if (table == null) {
       return target.isNew() && !mayHaveExisted(open) ? Outcome.OPEN : Outcome.UNKNOWN;
     }
-    boolean same = !target.isNew() && table.uuid().equals(target.metadata().uuid());
-    if (same && table.lastSequenceNumber() < open.sequenceNumber()) {
-      return Outcome.OPEN;
+    boolean same = table.uuid().equals(open.tableUuid());
+    if (target.isNew()) {
+      // No attempt can be prepared for as long as another table has the name.
+      return same || holderOf(open.sequenceNumber(), table).equals(Optional.of(id))
+          ? Outcome.LANDED
+          : Outcome.OPEN;
     }
-    if (!(holderOf(open.sequenceNumber(), table).orElse(null) instanceof Long holder)) {
+    if (!same) {
       return Outcome.UNKNOWN;
     }
-    if (holder == id) {
-      return Outcome.LANDED;
+    if (table.lastSequenceNumber() < open.sequenceNumber()) {
+      return Outcome.OPEN;
     }
     // Catalogs do not check the number of a first snapshot, so another branch cannot shut it out.
-    return same && table.currentSnapshot() != null ? Outcome.LOST : Outcome.UNKNOWN;
+    return holderOf(open.sequenceNumber(), table)
+        .filter(_ -> table.currentSnapshot() != null)
+        .map(holder -> holder == id ? Outcome.LANDED : Outcome.LOST)
+        .orElse(Outcome.UNKNOWN);
   }
 
   /** The snapshot that got a sequence number. Its manifests may outlive it. */

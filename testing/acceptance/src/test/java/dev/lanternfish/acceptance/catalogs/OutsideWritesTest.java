@@ -363,6 +363,19 @@ class OutsideWritesTest {
   }
 
   @Test
+  void aCreationThatLosesARaceIs42P07() {
+    nextCommit(
+        request -> {
+          lake.catalog.createTable(
+              TableIdentifier.of("support", "raced"),
+              new Schema(NestedField.optional(1, "id", Types.LongType.get())));
+          return request.getAsInt();
+        });
+
+    assertFails(admin, "CREATE TABLE lake.support.raced AS SELECT 1", "42P07");
+  }
+
+  @Test
   void aJobWhoseTargetWasReplacedWritesNothing() throws Exception {
     createEmpty("replaced");
     cluster.gateway().configure(Map.of("stalled", true));

@@ -36,16 +36,20 @@ import io.trino.spi.block.LongArrayBlock;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -81,7 +85,12 @@ class OutsideCommitSimulationTest {
                 RangeCache.NONE,
                 node)) {
       lake.catalog.createNamespace(Namespace.of("sim"));
-      for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
+      assertThat(new Night(-1, lake, storage).only("delay", "refuse", "refuse").play())
+          .isEqualTo("08007");
+      assertThat(new Night(-2, lake, storage).only("refuse", "refuse").play()).isEqualTo("28000");
+      IntStream seeds = IntStream.range(0, Integer.getInteger("seeds", 40));
+      // A cancel just before an attempt is stored, and a creation that is sent twice.
+      for (int seed : IntStream.concat(seeds, IntStream.of(50, 396)).distinct().toArray()) {
         endings.merge(new Night(seed, lake, storage).play(), 1, Integer::sum);
       }
     }
@@ -99,6 +108,7 @@ class OutsideCommitSimulationTest {
     private final List<WrittenFile> files;
     private final List<Runnable> delayed = new ArrayList<>();
     private final List<String> history = new ArrayList<>();
+    private final Queue<String> scripted = new ArrayDeque<>();
     private int faultsLeft;
     private int landings;
     private boolean evidenceRemoved;
@@ -136,6 +146,13 @@ class OutsideCommitSimulationTest {
         race();
       }
       return storage.catalogs().table(config, name).join();
+    }
+
+    /** With these fates for its first requests, and no other fault. */
+    Night only(String... fates) {
+      faultsLeft = 0;
+      scripted.addAll(List.of(fates));
+      return this;
     }
 
     /** Returns how the job ended while there were faults. */
@@ -274,7 +291,10 @@ class OutsideCommitSimulationTest {
     }
 
     private String draw(String... events) {
-      history.add(faultsLeft-- > 0 ? events[random.nextInt(events.length)] : "none");
+      history.add(
+          faultsLeft-- > 0
+              ? events[random.nextInt(events.length)]
+              : Objects.requireNonNullElse(scripted.poll(), "none"));
       return history.getLast();
     }
 
