@@ -40,9 +40,15 @@ public sealed interface RecallSite {
   record Eligible(Term.ModelAnswer call, Rel whole, ModelJoin join) implements RecallSite {
     /** The same plan, with these rows in place of the join's. */
     public PlannedQuery replace(PlannedQuery plan, Rel rows) {
-      return plan.resume(
-          PHASE,
-          _ -> Rels.rewrite(whole, node -> ModelJoin.filters(node).contains(call) ? rows : node));
+      PlannedQuery ranked =
+          plan.resume(
+              PHASE,
+              _ ->
+                  Rels.rewrite(
+                      whole, node -> ModelJoin.filters(node).contains(call) ? rows : node));
+      return plan.plan().callSites().stream().anyMatch(CallSite::keyedByRow)
+          ? ranked.withRandomAnswersKeyedByRow()
+          : ranked;
     }
 
     /** Whether other calls make the rows or their texts. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.planner.algebra.Rels;
 import java.util.OptionalDouble;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +89,31 @@ class RecallSiteTest {
                         site.replace(plan, site.join().downTo(7))
                             .explain(_ -> OptionalDouble.empty()))
                     .asString()
-                    .contains("likeness_between", "<= 7"));
+                    .contains("likeness_between", "nth_largest(likeness, 7)"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE id NOT IN (SELECT customer_id FROM customers)",
+        "WHERE NOT EXISTS (SELECT FROM customers WHERE customer_id = id)",
+        "WHERE id = 1 OR EXISTS (SELECT FROM customers WHERE customer_id = id)",
+        "WHERE team_id IN (SELECT country FROM customers)",
+        "WHERE id > (SELECT max(customer_id) FROM customers)",
+        "WHERE id > (SELECT country FROM customers WHERE name = 'last')",
+        "WHERE (SELECT count(*) FROM customers WHERE customer_id = customer) = 0",
+        "LEFT JOIN customers ON customer_id = customer WHERE name IS DISTINCT FROM 'test'",
+        "JOIN customers ON customer_id = customer WHERE country = 1"
+      })
+  void thePromiseIsAboutTheRowsThatPlainConditionsLeave(String condition) {
+    var site =
+        (RecallSite.Eligible)
+            RecallSite.of(plan("SELECT id FROM tickets JOIN teams ON @ " + condition))
+                .orElseThrow();
+
+    assertThat(Rels.nodes(site.whole()))
+        .filteredOn(node -> !(node instanceof Rel.Compute))
+        .first()
+        .isEqualTo(site.join().join());
   }
 }

@@ -71,6 +71,7 @@ public final class Aggregates {
   }
 
   private void reductions() {
+    add("nth_largest(float8, int8) float8", BYTES, IGNORED, _ -> new Folds(_ -> new NthLargest()));
     add("any_value(T) T", RESULT, INCIDENTAL, _ -> new Reduction((first, _) -> first));
     for (String type :
         List.of(

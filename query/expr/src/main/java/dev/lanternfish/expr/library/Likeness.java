@@ -1,5 +1,9 @@
 package dev.lanternfish.expr.library;
 
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.function.Library;
@@ -14,6 +18,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * How alike two texts are: the cosine of their embeddings, plus that of their runs of three and
@@ -39,6 +47,7 @@ public final class Likeness {
   private static final int EMBEDDING_SCALE = RUNS_SCALE + Float.BYTES;
   private static final int RUNS = EMBEDDING_SCALE + Float.BYTES;
   private static final int EMBEDDING = RUNS + SLOTS;
+  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
   private static final double TIE_BREAK = 1e-9;
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\p{N}]+");
 
@@ -116,8 +125,21 @@ public final class Likeness {
     byte[] second = b.byteArray();
     int firstStart = a.byteArrayOffset() + offset;
     int secondStart = b.byteArrayOffset() + offset;
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
+    IntVector sums = IntVector.zero(IntVector.SPECIES_PREFERRED);
+    int i = 0;
+    for (; i < BYTES.loopBound(count); i += BYTES.length()) {
+      // Shifts take each lane apart into its halves. Two products of bytes fit in a short.
+      ShortVector x = ByteVector.fromArray(BYTES, first, firstStart + i).reinterpretAsShorts();
+      ShortVector y = ByteVector.fromArray(BYTES, second, secondStart + i).reinterpretAsShorts();
+      ShortVector low =
+          x.lanewise(LSHL, 8).lanewise(ASHR, 8).mul(y.lanewise(LSHL, 8).lanewise(ASHR, 8));
+      IntVector products =
+          x.lanewise(ASHR, 8).mul(y.lanewise(ASHR, 8)).add(low).reinterpretAsInts();
+      sums =
+          sums.add(products.lanewise(ASHR, 16)).add(products.lanewise(LSHL, 16).lanewise(ASHR, 16));
+    }
+    int sum = sums.reduceLanes(ADD);
+    for (; i < count; i++) {
       sum += first[firstStart + i] * second[secondStart + i];
     }
     return (double) a.getFloat(scale) * b.getFloat(scale) * sum;

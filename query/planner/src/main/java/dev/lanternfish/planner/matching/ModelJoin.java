@@ -8,7 +8,6 @@ import dev.lanternfish.expr.library.Likeness;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
-import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -27,22 +26,10 @@ import java.util.stream.Stream;
 /**
  * An inner or semi join on {@code ai_filter}, in which each left row can rank its partners by
  * {@link Likeness}.
- *
- * <pre>
- * Join on plain AND ai(a, b)    Filter ai(a, b)
- *   tickets                       Filter rank &lt;= depth
- *   issues                          Window rank by ticket, order by likeness
- *                                     Join on plain
- *                                       Compute sketch(a) of tickets
- *                                       Compute sketch(b) of issues
- * </pre>
  */
 public final class ModelJoin {
   /** The depth at which no pair is left out. */
   public static final long ALL = Long.MAX_VALUE;
-
-  /** Pairs that pass the plain conditions. Partners with equal texts have one rank. */
-  record Ranked(Rel pairs, Variable leftRow, Variable rank) {}
 
   private final Rel.Join join;
   private final Term.ModelAnswer call;
@@ -122,21 +109,15 @@ public final class ModelJoin {
    * order.
    */
   public Rel downTo(long depth) {
-    Ranked ranked = ranked();
-    Rel matches =
-        matching(
-            depth == ALL
-                ? ranked.pairs
-                : new Rel.Filter(
-                    ranked.pairs, Logic.compare(ranked.rank, "<=", Terms.bigint(depth))));
+    SketchedPairs pairs = sketched();
+    Rel matches = matching(depth == ALL ? pairs.all() : pairs.downTo(depth));
     if (!isExists()) {
       return matches;
     }
     // FirstOfEachGroup stops a row's calls at its first match.
     Variable number = new Variable("match", SqlType.BIGINT);
     return new Rel.Filter(
-        RowNumbers.add(
-            matches, List.of(ranked.leftRow), List.of(Ordering.ascending(ranked.rank)), number),
+        RowNumbers.add(matches, List.of(pairs.leftRow()), pairs.order(), number),
         Logic.compare(number, "=", Terms.bigint(1)));
   }
 
@@ -150,30 +131,19 @@ public final class ModelJoin {
     return Rels.filter(pairs, CostlyConditions.of(join.condition()).costly());
   }
 
-  Ranked ranked() {
+  SketchedPairs sketched() {
     Variable row = new Variable("row", SqlType.BYTEA);
-    Variable rank = new Variable("rank", SqlType.BIGINT);
     Assignment left = sketch(texts.left());
     Assignment right = sketch(texts.right());
-    Rel pairs =
-        between(
-                new Rel.Numbered(
-                    new Rel.Compute(partnered(join.left(), join.right()), List.of(left)), row),
-                new Rel.Compute(partnered(join.right(), join.left()), List.of(right)))
-            .pairs();
-    Assignment likeness =
+    return new SketchedPairs(
+        new Rel.Numbered(new Rel.Compute(partnered(join.left(), join.right()), List.of(left)), row),
+        new Rel.Compute(partnered(join.right(), join.left()), List.of(right)),
+        plain(),
+        row,
         Assignment.of(
             "likeness",
             new Term.Call(
-                Likeness.BETWEEN, List.of(left.variable(), right.variable()), SqlType.DOUBLE));
-    return new Ranked(
-        new Rel.Window(
-            new Rel.Compute(pairs, List.of(likeness)),
-            List.of(row),
-            List.of(new Ordering(likeness.variable(), true, false)),
-            List.of(new Rel.WindowValue(rank, "rank", List.of(), null, Rel.Frame.DEFAULT))),
-        row,
-        rank);
+                Likeness.BETWEEN, List.of(left.variable(), right.variable()), SqlType.DOUBLE)));
   }
 
   private Term plain() {

@@ -30,6 +30,7 @@ public final class PairSampler {
 
   private final ModelJoin keyed;
   private final Variable leftKey = new Variable("key", SqlType.BIGINT);
+  private final Variable rank = new Variable("rank", SqlType.BIGINT);
   private final Assignment draw;
 
   public PairSampler(ModelJoin pairs) {
@@ -98,12 +99,10 @@ public final class PairSampler {
    * rows alone.
    */
   public Query ranks(List<Double> draws, List<Long> leftKeys) {
-    ModelJoin.Ranked ranked =
-        rankedFor(new Rel.Filter(keyed.join().left(), isIn(leftKey, leftKeys)));
+    Rel ranked = rankedFor(new Rel.Filter(keyed.join().left(), isIn(leftKey, leftKeys)));
     return new Query(
-        new Rel.Filter(
-            new Rel.Compute(ranked.pairs(), List.of(draw)), isIn(draw.variable(), draws)),
-        List.of(draw.variable(), ranked.rank()));
+        new Rel.Filter(new Rel.Compute(ranked, List.of(draw)), isIn(draw.variable(), draws)),
+        List.of(draw.variable(), rank));
   }
 
   /**
@@ -111,21 +110,19 @@ public final class PairSampler {
    * match.
    */
   public Query matchingRows(double from, double to) {
-    ModelJoin.Ranked ranked = rankedFor(drawn(keyed.join().left(), from, to));
+    Rel ranked = rankedFor(drawn(keyed.join().left(), from, to));
     Assignment row = Assignment.of("draw", draw.variable());
-    Variable first = ranked.rank().fresh();
+    Variable first = rank.fresh();
     return new Query(
         new Rel.Aggregate(
-            keyed.matching(ranked.pairs()),
+            keyed.matching(ranked),
             List.of(row),
-            List.of(
-                new Rel.AggregateValue(
-                    first, "min", List.of(ranked.rank()), false, null, List.of()))),
+            List.of(new Rel.AggregateValue(first, "min", List.of(rank), false, null, List.of()))),
         List.of(row.variable(), first));
   }
 
-  private ModelJoin.Ranked rankedFor(Rel left) {
-    return keyed.between(left, keyed.join().right()).ranked();
+  private Rel rankedFor(Rel left) {
+    return keyed.between(left, keyed.join().right()).sketched().ranked(rank);
   }
 
   private Rel drawn(Rel rows, double from, double to) {

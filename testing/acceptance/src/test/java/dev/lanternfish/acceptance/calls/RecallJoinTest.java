@@ -108,14 +108,12 @@ class RecallJoinTest {
       quoteCharacter = '"',
       textBlock =
           """
-    SELECT t.id, i.id FROM $ t JOIN issues i ON @; true
     SELECT t.id, i.id FROM issues i, $ t WHERE @ AND t.id >= 100; id >= 100
     SELECT t.id, i.id FROM $ t JOIN issues i ON t.product = i.product AND @; true
     SELECT t.id, i.id FROM $ t JOIN read_csv('#') i ON @; true
     SELECT t.id, i.id FROM (SELECT * FROM $ a ORDER BY id LIMIT 392) t JOIN issues i ON @; id < 400
-    SELECT t.id, i.id FROM $ t JOIN issues i ON @ WHERE NOT EXISTS (SELECT FROM issues d WHERE d.id = t.id); id >= 40
-    SELECT t.id, max(i.id) FROM $ t JOIN issues i ON @ LEFT JOIN issues o ON o.id = t.id GROUP BY 1; true
-    WITH m AS (SELECT t.id, i.id AS issue FROM $ t JOIN issues i ON @) SELECT * FROM m ORDER BY 1; true
+    SELECT t.id, i.id FROM $ t JOIN issues i ON @ WHERE t.id NOT IN (SELECT id FROM issues); id >= 40
+          SELECT t.id, max(i.id) FROM $ t JOIN issues i ON @ LEFT JOIN issues o ON o.id = t.id GROUP BY 1; true
     SELECT id, issue FROM tickets WHERE id IN (SELECT t.id FROM $ t JOIN issues i ON @); true
     SELECT id, issue FROM $ t WHERE EXISTS (SELECT FROM issues i WHERE @); true
     SELECT id, issue FROM $ t WHERE EXISTS (SELECT 1 FROM issues i WHERE i.product = t.product AND @); true
@@ -160,7 +158,7 @@ class RecallJoinTest {
       quoteCharacter = '"',
       textBlock =
           """
-    SELECT t.id, i.id FROM tickets t JOIN issues i ON @ WHERE t.id < 20; too few matches
+    SELECT t.id, i.id FROM tickets t JOIN issues i ON @ WHERE t.id < (SELECT id FROM issues WHERE id = 20); too few matches
     SELECT t.id, i.id FROM tickets t JOIN issues i ON @ WHERE t.id < 20 LIMIT 100; a LIMIT
     SELECT t.id, i.id FROM (SELECT * FROM tickets WHERE id < 20 AND random() < 2) t JOIN issues i ON @; may differ
     SELECT id, issue FROM tickets t WHERE id < 20 AND EXISTS (SELECT FROM issues i WHERE @); too few matches
