@@ -32,12 +32,24 @@ Cells are calls as a percent of all pairs, for BANKING77's 13,071 questions agai
 
 A sketch is bytes, and its product is in integers, so that all machines rank alike. The blocked multiplication of [similarity joins](similarity-join.md) does not serve joins with an equality, or the ranks of a sample.
 
+## The cost of ranking
+
+These are single runs of 10,000 by 2,000 texts of 370 and 32 bytes, with all answers stored, on one new worker of a busy machine. They include the calibration, and gave the same pairs.
+
+| Plan | CPU seconds |
+|---|--:|
+| `rank()` over all pairs, which moves and sorts them with their texts | 208 |
+| **One pass for each row's kth likeness, and a second that keeps what reaches it** | 58 |
+
+The second also has a vectorized product. The JIT had left the plain loop scalar, against expectation: it was 2,196 of the profile's 8,300 samples, and is now 204 for twice as many products.
+The largest cost left is that the join copies a sketch for each pair. Each round of the calibration also goes over all pairs, to draw them.
+
 ## Where it is planned
 
 The join is rewritten after `ORDER_JOINS`, when the plain conditions have reached it, so the promise is about the pairs that they leave. Whether a miss can make a false row is judged earlier, after `NORMALIZE`, by a list of the nodes that may stand above.
 A correlated subquery can copy the join, and two copies with different filters would rank differently. Such a plan stays exact.
 
-Rows with no origin, as from CSV, are numbered among those that are equal in all that the join reads. That takes a shuffle, which is small beside the pairs.
+Rows with no origin, as from CSV, or with an unsteady one, as from `unnest`, are numbered among those that are equal in all that the join reads. That takes a shuffle, which is small beside the pairs.
 
 ## EXISTS
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * What EXPLAIN expects of a join on {@code ai_filter} that has a {@code recall}, or could have one.
  *
  * @param rows those that would rank their partners
- * @param calls those of the exact join
+ * @param calls those that asking about every pair takes
  * @param costPerCall of the filter
  */
 public record JoinPrice(
@@ -58,7 +58,7 @@ public record JoinPrice(
     return new JoinPrice(
         site,
         join.isExists() ? left.rows() : Math.max(left.rows(), right.rows()),
-        calls,
+        join.isExists() ? plan.sizeOf(join.pairs()).rows() : calls,
         exact.stream().mapToDouble(SiteEstimate::cost).sum() / Math.max(1, calls),
         join.embedding().isPresent() ? left.rows() + right.rows() : 0,
         join.embedding()

@@ -40,15 +40,9 @@ public sealed interface RecallSite {
   record Eligible(Term.ModelAnswer call, Rel whole, ModelJoin join) implements RecallSite {
     /** The same plan, with these rows in place of the join's. */
     public PlannedQuery replace(PlannedQuery plan, Rel rows) {
-      PlannedQuery ranked =
-          plan.resume(
-              PHASE,
-              _ ->
-                  Rels.rewrite(
-                      whole, node -> ModelJoin.filters(node).contains(call) ? rows : node));
-      return plan.plan().callSites().stream().anyMatch(CallSite::keyedByRow)
-          ? ranked.withRandomAnswersKeyedByRow()
-          : ranked;
+      return plan.resume(
+          PHASE,
+          _ -> Rels.rewrite(whole, node -> ModelJoin.filters(node).contains(call) ? rows : node));
     }
 
     /** Whether other calls make the rows or their texts. */

@@ -89,7 +89,7 @@ class RecallSiteTest {
                         site.replace(plan, site.join().downTo(7))
                             .explain(_ -> OptionalDouble.empty()))
                     .asString()
-                    .contains("likeness_between", "nth_largest(likeness, 7)"));
+                    .contains("likeness_between", "nth_largest", ":= 7"));
   }
 
   @ParameterizedTest

@@ -50,8 +50,13 @@ public final class PairSampler {
   }
 
   private static Rel withKey(Rel side, Term condition, Variable key, long salt) {
+    // An array that was collected in no order gives its elements other positions in each run.
+    boolean unnests = Rels.nodes(side).stream().anyMatch(Rel.Generate.class::isInstance);
     RowOrigins.Traced rows =
-        RowOrigins.acrossRuns().of(side).orElseGet(() -> numberCopies(side, condition));
+        RowOrigins.acrossRuns()
+            .of(side)
+            .filter(_ -> !unnests)
+            .orElseGet(() -> numberCopies(side, condition));
     Term value =
         new Term.Call(
             "sample_stream",

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan between the preliminary steps and the checks of its {@link Strategy strategies}. */
@@ -43,13 +44,11 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
       scope.remark(refuted.getMessage() + "; starting again without it");
       strategies.all.forEach(Strategy::withdraw);
       pages.clear();
-      // Nothing refutes a sample's rates, a join's depth or an index, and they would be costly to
-      // go without.
-      PlannedQuery sampled =
-          new RecallJoin(this, _ -> {})
-              .prepare(new StatementEstimates(this, _ -> {}).prepare(plan));
-      PlannedQuery indexed = new IndexStrategy(scope, this, _ -> {}).prepare(sampled);
-      executions.start(indexed, inputs, strategies.purpose.get()).forEach(pages::add);
+      PlannedQuery again = plan;
+      for (Strategy strategy : neverRefuted(_ -> {})) {
+        again = strategy.prepare(again);
+      }
+      executions.start(again, inputs, strategies.purpose.get()).forEach(pages::add);
     }
     return pages;
   }
@@ -166,11 +165,15 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
             scope.caller().settings().timeZone(),
             remarks);
     return new Strategies(
-        List.of(
-            new StatementEstimates(this, remarks),
-            new RecallJoin(this, remarks),
-            new IndexStrategy(scope, this, remarks),
-            proxies),
+        Stream.concat(neverRefuted(remarks).stream(), Stream.of(proxies)).toList(),
         proxies::purpose);
+  }
+
+  /** A second run keeps these, since it would be costly to go without them. */
+  private List<Strategy> neverRefuted(Consumer<String> remarks) {
+    return List.of(
+        new StatementEstimates(this, remarks),
+        new IndexStrategy(scope, this, remarks),
+        new RecallJoin(this, remarks));
   }
 }

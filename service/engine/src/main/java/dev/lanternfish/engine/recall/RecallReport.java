@@ -7,8 +7,8 @@ import java.util.Locale;
 import java.util.Optional;
 
 /**
- * What EXPLAIN says about {@code recall}. It cannot know how many pairs match, and assumes one for
- * each row.
+ * What EXPLAIN says about {@code recall}. It cannot know how many pairs match, so it says what it
+ * assumes.
  */
 final class RecallReport {
   private static final double SUGGESTED_RECALL = 0.95;
@@ -23,8 +23,12 @@ final class RecallReport {
     double recall = join.site().recall();
     double calls = total(join, recall);
     return List.of(
-        "The calls above are those of the exact join. With recall %s, if each row has one match:"
-            .formatted(recall),
+        "The calls above are those of the exact join. With recall %s, if %s:"
+            .formatted(
+                recall,
+                join.site().join().isExists()
+                    ? "half of the rows have a match"
+                    : "each row has one match"),
         "  embedding: " + usage(join.embeddings(), join.embeddingCost()),
         "  calibration: " + usage(calibration(join, recall), join),
         "  each partner that a row is asked about with: " + usage(join.rows(), join),
@@ -37,12 +41,12 @@ final class RecallReport {
 
   static Optional<String> suggestion(JoinPrice join) {
     double calls = total(join, SUGGESTED_RECALL);
-    return calls * SAVING_WORTH_SUGGESTING >= join.calls()
+    return join.site().join().isExists() || calls * SAVING_WORTH_SUGGESTING >= join.calls()
         ? Optional.empty()
         : Optional.of(
             String.format(
                 Locale.ROOT,
-                "If some matches may be missed, ai_filter(..., recall => %s) would take about %.0f calls for the join, in place of %.0f.",
+                "Hint: ai_filter(..., recall => %s) would ask about roughly %,.0f pairs instead of %,.0f, and miss a few matches",
                 SUGGESTED_RECALL,
                 calls,
                 join.calls()));

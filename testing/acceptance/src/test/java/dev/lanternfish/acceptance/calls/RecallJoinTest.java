@@ -222,6 +222,15 @@ class RecallJoinTest {
     sql.run("INSERT INTO fed SELECT * FROM tickets WHERE id >= 300; DELETE FROM fed WHERE id < 9");
     sql.run("REFRESH MATERIALIZED VIEW matched");
     assertFinds("TABLE matched", "id >= 9");
+
+    sql.run(
+        "CREATE MODEL warm WITH (gateway = 'main', kind = 'chat', name = 'quill', temperature = 0.7)");
+    assertThatThrownBy(
+            () ->
+                sql.run(
+                    "CREATE MATERIALIZED VIEW replies AS "
+                        + JOIN.replace("t.id", "ai_complete(body, model => 'warm')")))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000");
   }
 
   @Test
