@@ -1,5 +1,6 @@
 package dev.lanternfish.fakemodel;
 
+import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,9 +20,10 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2ResetFrame;
 import io.netty.util.ReferenceCountUtil;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -92,7 +94,7 @@ final class Http2Handler extends ChannelInboundHandlerAdapter {
     private final ChannelHandlerContext context;
     private final Http2FrameStream id;
     private final Http2Headers requestHeaders;
-    private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+    private final List<byte[]> parts = new ArrayList<>();
 
     Stream(ChannelHandlerContext context, Http2HeadersFrame frame) {
       super(String.valueOf(frame.headers().path()), System.nanoTime(), true, context.executor());
@@ -113,13 +115,11 @@ final class Http2Handler extends ChannelInboundHandlerAdapter {
     }
 
     void receive(byte[] bytes, boolean last) {
-      if (last && body.size() == 0) {
-        service.handle(this, bytes);
-        return;
-      }
-      body.writeBytes(bytes);
+      parts.add(bytes);
       if (last) {
-        service.handle(this, body.toByteArray());
+        byte[] body = Bytes.concat(parts.toArray(byte[][]::new));
+        parts.clear();
+        service.handle(this, body);
       }
     }
 

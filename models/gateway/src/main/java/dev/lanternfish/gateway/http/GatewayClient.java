@@ -41,6 +41,8 @@ public final class GatewayClient implements AutoCloseable {
   private static final long MAX_UNDELIVERED_BYTES = 32 << 20;
 
   private static final int MAX_SPARE_SLOTS = 64;
+  private static final int LARGE_BODY_BYTES = 64 << 10;
+  private static final int MAX_CONNECTIONS_FOR_WINDOWS = 64;
   private static final long MAX_CONNECTIONS =
       ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
           ? unix.getMaxFileDescriptorCount() * 3 / 4
@@ -73,6 +75,7 @@ public final class GatewayClient implements AutoCloseable {
   private final Set<Connection> unacknowledged = new LinkedHashSet<>();
   private final SequencedSet<Exchange> open = new LinkedHashSet<>();
   private long undeliveredBytes;
+  private int latestBodyBytes;
   private int connecting;
   private int slotsPerConnection = MAX_SPARE_SLOTS;
 
@@ -122,7 +125,23 @@ public final class GatewayClient implements AutoCloseable {
     connectAhead(Math.min(waiting, MAX_SPARE_SLOTS));
     chosen = undeliveredBytes < MAX_UNDELIVERED_BYTES ? writable() : null;
     awaited = chosen == null;
+    if (awaited && isShortOfWindows()) {
+      connect();
+    }
     return !awaited;
+  }
+
+  /**
+   * An HTTP/2 connection carries one flow-control window in each round trip, so large bodies may
+   * need several.
+   */
+  private boolean isShortOfWindows() {
+    return latestBodyBytes > LARGE_BODY_BYTES
+        && undeliveredBytes < MAX_UNDELIVERED_BYTES
+        && connecting == 0
+        && !available.isEmpty()
+        && available.size() < MAX_CONNECTIONS_FOR_WINDOWS
+        && mayConnect();
   }
 
   /** Only straight after {@link #ready} said yes. */
@@ -168,6 +187,7 @@ public final class GatewayClient implements AutoCloseable {
       Connection connection, Target target, Post post, Exchange.Listener listener) {
     int bytes = post.body().length;
     undeliveredBytes += bytes;
+    latestBodyBytes = bytes;
     Runnable delivered =
         () -> {
           if (undeliveredBytes >= MAX_UNDELIVERED_BYTES) {

@@ -51,6 +51,16 @@ class GatewayClientTest extends ClientFixture {
     assertThat(call.arrivals).hasValue(1);
   }
 
+  @Test
+  void largeBodiesThatOverflowOneConnectionsWindowKeepTheirReplies() {
+    model.client().configure(Map.of("round_trip", "20ms"));
+    connect(model.url(), Gateway.Http.HTTP_2, Duration.ofSeconds(60));
+
+    List<Call> calls = IntStream.range(0, 60).mapToObj(i -> call(i + "x".repeat(300_000))).toList();
+
+    calls.forEach(call -> assertThat(call.ending()).contains(Answers.to(call.text).text()));
+  }
+
   @ParameterizedTest
   @CsvSource({"HTTP_1_1,false", "HTTP_2,false", "HTTP_2,true"})
   void aResetFailsTheRequestAndIsNeverResent(Gateway.Http http, boolean wholeConnection) {

@@ -28,6 +28,10 @@ public record JobReport(DigestCheck digest, Stats gateway, long quota, Duration 
 
   /** The mean of one of the gateway's counts by second, while the job had calls to send. */
   public double steadyMean(List<Long> perSecond) {
+    return steadyMean(gateway, perSecond);
+  }
+
+  public static double steadyMean(Stats gateway, List<Long> perSecond) {
     int end = gateway.arrivalsPerSecond.size();
     // Slow answers draw out the wait, in which only hedges are sent.
     for (long last = 0; end > 0 && last < gateway.arrivals / 100; ) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.outside;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import dev.lanternfish.core.SqlException;
@@ -52,14 +53,16 @@ public final class ConfinedFiles implements LocationFiles {
   }
 
   private static boolean isBucket(String url) {
-    return url.matches("s3://[^/].*");
+    return url.startsWith("s3://");
   }
 
   @Override
   public Found find(AttachmentSource.File file) {
     // Some S3 services resolve dots, and backslashes, as a file system does.
     if (file.path().startsWith("/")
-        || Splitter.onPattern("[/\\\\]").splitToStream(file.path()).anyMatch(".."::equals)) {
+        || Splitter.on(CharMatcher.anyOf("/\\"))
+            .splitToStream(file.path())
+            .anyMatch(".."::equals)) {
       throw outside(file);
     }
     if (Utf8.encodedLength(file.url() + file.path()) > MAX_PATH_BYTES

@@ -3,6 +3,7 @@ package dev.lanternfish.bench.job;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lanternfish.cli.demo.JobReport;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member;
@@ -80,6 +81,7 @@ public final class AttachmentsBench implements Callable<Integer> {
       double seconds = (System.nanoTime() - start) / 1e9;
       double cpuMillis = (double) rig.cpu().minus(cpu).toMillis() / images;
       Stats stats = rig.gateway.reset();
+
       check(sql);
       System.out.printf(
           "images          %,d in %.1f s, each checked; %.2f ms of CPU each%n",
@@ -90,8 +92,10 @@ public final class AttachmentsBench implements Callable<Integer> {
 
       List<Double> heaps = stall(rig, sql);
       System.out.printf(
-          "quota use       %.1f%% useful from submit to commit; live heap %+.0f MB during the stall%n",
-          100 * images / seconds / options.quota, heaps.getLast() - heaps.getFirst());
+          "quota use       %.1f%% in steady state, %.1f%% useful from submit to commit; live heap %+.0f MB in the stall%n",
+          100 * JobReport.steadyMean(stats, stats.arrivalsPerSecond) / options.quota,
+          100 * images / seconds / options.quota,
+          heaps.getLast() - heaps.getFirst());
     }
     return 0;
   }
