@@ -6,7 +6,15 @@ import java.util.Set;
 /** Which expressions can make values far larger than their inputs. */
 public final class Inflation {
   private static final Set<String> FUNCTIONS =
-      Set.of("repeat", "lpad", "rpad", "format", "array_fill", "replace", "regexp_replace");
+      Set.of(
+          "repeat",
+          "lpad",
+          "rpad",
+          "format",
+          "array_fill",
+          "replace",
+          "regexp_replace",
+          "read_file");
   private static final int LONG_TEXT = 512;
 
   private Inflation() {}

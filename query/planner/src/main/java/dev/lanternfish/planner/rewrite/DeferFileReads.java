@@ -13,6 +13,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +37,9 @@ public final class DeferFileReads {
   private static final Set<String> JOINS_ARRAYS =
       Set.of("||", "array_cat", "array_append", "array_prepend");
 
+  /** For an array_agg, the value that it collects. */
   private final Map<Variable, Term> definitions = new HashMap<>();
+
   private final Set<Variable> holders = new HashSet<>();
   private final Map<Variable, Assignment> twins = new HashMap<>();
 
@@ -50,6 +53,13 @@ public final class DeferFileReads {
     nodes.stream()
         .filter(node -> !(node instanceof Rel.Compute))
         .forEach(node -> Rels.defined(node).forEach(definitions::remove));
+    for (Rel node : nodes) {
+      if (node instanceof Rel.Aggregate aggregate) {
+        aggregate.calls().stream()
+            .filter(DeferFileReads::collectsValues)
+            .forEach(call -> definitions.put(call.variable(), call.arguments().getFirst()));
+      }
+    }
     for (boolean grew = true; grew; ) {
       grew =
           holders.addAll(
@@ -71,6 +81,10 @@ public final class DeferFileReads {
     var rule = new DeferFileReads(nodes);
     Rel deferred = Rels.rewrite(rel, node -> Rels.mapTerms(node, rule::defer));
     return Rels.rewrite(deferred, rule::addTwins);
+  }
+
+  private static boolean collectsValues(Rel.AggregateValue call) {
+    return call.function().equals("array_agg") && !call.distinct();
   }
 
   static boolean isRead(Term term) {
@@ -130,13 +144,29 @@ public final class DeferFileReads {
   private Variable twin(Variable variable) {
     Assignment twin = twins.get(variable);
     if (twin == null) {
-      twin = Assignment.of(variable.name(), source(requireNonNull(definitions.get(variable))));
+      twin = new Assignment(variable.fresh(), source(requireNonNull(definitions.get(variable))));
       twins.put(variable, twin);
     }
     return twin.variable();
   }
 
   private Rel addTwins(Rel node) {
+    if (node instanceof Rel.Aggregate aggregate) {
+      List<Rel.AggregateValue> calls = new ArrayList<>(aggregate.calls());
+      for (Rel.AggregateValue call : aggregate.calls()) {
+        if (twins.get(call.variable()) instanceof Assignment twin) {
+          calls.add(
+              new Rel.AggregateValue(
+                  twin.variable(),
+                  call.function(),
+                  List.of(twin.value()),
+                  false,
+                  call.filter(),
+                  call.orderBy()));
+        }
+      }
+      return new Rel.Aggregate(aggregate.input(), aggregate.keys(), calls);
+    }
     if (!(node instanceof Rel.Compute compute)) {
       return node;
     }

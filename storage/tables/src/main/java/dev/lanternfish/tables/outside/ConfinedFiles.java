@@ -72,11 +72,19 @@ public final class ConfinedFiles implements LocationFiles {
       throw new UnusableFile(SqlState.UNDEFINED_FILE, file, "has too long a name");
     }
     Location place = isBucket(file.url()) ? inBucket(file) : inFolder(file);
-    long size = place.store().stat(place.key()).orElseThrow(() -> missing(file)).size();
+    long size = place.store().stat(place.key()).orElseThrow(() -> notFound(file, place)).size();
     if (size > Attachment.MAX_BYTES) {
       throw new UnusableFile(SqlState.PROGRAM_LIMIT_EXCEEDED, file, "is larger than 25 MB");
     }
     return new Found((int) size, () -> read(file, place, (int) size));
+  }
+
+  /** Only a read tells a missing bucket, which fails the statement, from a missing object. */
+  private static UnusableFile notFound(AttachmentSource.File file, Location place) {
+    if (place.isRemote()) {
+      var _ = read(file, place, 1);
+    }
+    return missing(file);
   }
 
   /** Services differ over an empty or dotted segment, and some refuse the request. */

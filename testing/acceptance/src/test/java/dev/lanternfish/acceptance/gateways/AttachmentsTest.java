@@ -171,6 +171,7 @@ class AttachmentsTest {
         "SELECT count(CALL) FROM (SELECT ARRAY[read_file('uploads', 'f1')] || read_file('uploads', path) AS file FROM paths ORDER BY path LIMIT 5) t",
         "SELECT count(CALL) FROM (SELECT ARRAY(SELECT read_file('uploads', q.path) FROM paths q WHERE q.path = p.path) AS file FROM paths p) t",
         "SELECT count(CALL) FROM (SELECT read_file('uploads', array_agg(path)) AS file FROM paths GROUP BY path) t",
+        "SELECT count(CALL) FROM (SELECT array_agg(read_file('uploads', path) ORDER BY path) AS file FROM paths GROUP BY path) t",
         "SELECT count(CALL) FROM paths LEFT JOIN (SELECT path, read_file('uploads', path) AS file FROM paths) t USING (path)"
       })
   void aMissingFileFailsOnlyItsRowInAnyShapeOfQuery(String query) throws SQLException {

@@ -9,6 +9,7 @@ import dev.lanternfish.core.attachment.UnusableFile;
 import dev.lanternfish.store.Minio;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.outside.ConfinedFiles;
 import dev.lanternfish.tables.outside.NodeEnvironment;
@@ -57,6 +58,8 @@ class BucketLocationTest {
       }
       assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", BUCKET, "store/head")))
           .hasMessageContaining("leads out");
+      assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", "s3://no-bucket", "a")))
+          .isInstanceOf(StoreException.class);
       assertThatThrownBy(() -> files.checkUrl(BUCKET + "/store"))
           .hasMessageContaining("may not lie in the store");
     }
