@@ -24,3 +24,23 @@ The attachments are part of the call's first argument. As a further argument the
 - **Sizes and pages are read from headers by hand.** ImageIO has no WebP. PDFBox would parse a stranger's whole file on a worker, with no bound on its memory that we could prove. It was not tried.
 - **No packing,** since the check of packs compares texts. **No proxy,** since it reads only text. **No batches:** 200 MB holds 750 images, and the survey would copy every byte to the store. The flex tier needed nothing.
 - **A view with files refreshes in full.** No snapshot says that a file has changed.
+
+## Measurements
+
+`bench attachments`, with 4 workers of 2 GB and the fake model on 8 cores that other work kept full. One run each.
+
+| | result |
+|---|---|
+| 100,000 images of 200 kB at 1,000 requests/s, before the two changes below | 123.7 s, or 81% of the quota; 2.7 ms of CPU each |
+| A stall of 60 s in that run | 59,000 open requests with 11.9 GB of images. The largest live heap went from 72 to 114 MB |
+| 30,000 images, after them | 79% in steady state: 15 s to warm up, and then 90 to 96% in most seconds. Images of 100 bytes gave 98% |
+| A gateway 80 ms away, with one HTTP/2 connection for each worker | 380 requests/s |
+| The same, with more connections while large bodies wait for a window (kept) | 870 requests/s. On loopback it showed no gain |
+
+**The aim of 95% was not shown.** The cores were 98% busy, and SHA-256 was the largest item in a worker's profile, at about a tenth.
+
+## Wrong guesses
+
+- The memory that grew in a stall was the fake model's, which kept each open request's body.
+- `sum(length(read_file(...)))` ran out of memory, since a page of paths is small. It is now among the functions that get a few rows at a time.
+- S3 answers a HEAD in a missing bucket as it does for a missing object, so a missing object is confirmed by a read.
