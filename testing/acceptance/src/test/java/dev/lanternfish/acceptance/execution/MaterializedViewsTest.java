@@ -269,7 +269,7 @@ class MaterializedViewsTest {
   @Test
   void aRefreshThatFailsLeavesNoStagedRows() throws Exception {
     assertFails(
-        "CREATE MATERIALIZED VIEW broken AS SELECT region, ai_summarize('REFUSEDROW' || body) FROM tickets JOIN regions ON n = id % 3",
+        "CREATE MATERIALIZED VIEW broken AS SELECT region, ai_summarize(CASE id WHEN 7 THEN 'REFUSEDROW' ELSE body END) FROM tickets JOIN regions ON n = id % 3",
         "38000");
     try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"))) {
       assertThat(store.list("views/")).noneMatch(file -> file.key().contains("/rows-"));
