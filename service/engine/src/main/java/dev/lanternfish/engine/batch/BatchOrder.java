@@ -23,7 +23,8 @@ import java.util.Optional;
  * @param job its name
  * @param models by call site, as seen by the routes that the requests are worded for
  * @param surveyedAt when the search for stored answers began
- * @param due when the round must have all its answers, also those that it buys live
+ * @param due when the round must have ended, with the calls that it buys live
+ * @param passSeconds how long the job is allowed for reading the answers, if the batches give all
  * @param rescuable whether there was then time to wait, cancel and buy them all live
  */
 public record BatchOrder(
@@ -33,6 +34,7 @@ public record BatchOrder(
     Map<Integer, Model> models,
     Instant surveyedAt,
     Instant due,
+    double passSeconds,
     boolean rescuable) {
   static final Keyspace<BatchOrder> KEYSPACE = Keyspace.of("batch-order", BatchOrder.class);
 

@@ -110,6 +110,7 @@ final class BatchRounds {
                       .filter(batch -> batch.order(catalog).job().equals(job.name()))
                       .toList(),
               due,
+              0,
               false);
       if (isWorthWaiting(plan.liveSeconds(round), BatchWait.secondsUntil(due))) {
         place(round, key, due);
@@ -119,7 +120,9 @@ final class BatchRounds {
     }
     stragglerSeconds =
         order(key)
-            .map(order -> wait.await(order::batches, order.due(), order.rescuable()))
+            .map(
+                order ->
+                    wait.await(order::batches, order.due(), order.passSeconds(), order.rescuable()))
             .orElseGet(() -> stragglerSeconds + plan.liveSeconds(round));
   }
 
@@ -141,8 +144,7 @@ final class BatchRounds {
   private void place(Round round, String key, Instant roundEnd) {
     Instant began = Instant.now();
     List<BatchFile> files = survey(round, in(BatchWait.secondsUntil(roundEnd) / 4));
-    Instant due =
-        roundEnd.minus(Duration.between(began, Instant.now()).multipliedBy(SURVEYS_PER_PASS));
+    double pass = SURVEYS_PER_PASS * -BatchWait.secondsUntil(began);
     var order =
         new BatchOrder(
             key,
@@ -150,12 +152,13 @@ final class BatchRounds {
             scope.context(),
             round.models(),
             began,
-            due,
+            roundEnd,
+            pass,
             wait.isSafe(
                 plan.liveSeconds(round), Deadline.seconds(Duration.between(began, roundEnd))));
     if (order.rescuable()
         && !files.isEmpty()
-        && !wait.isSafe(plan.liveSeconds(round), BatchWait.secondsUntil(due))) {
+        && !wait.isSafe(plan.liveSeconds(round), BatchWait.secondsUntil(roundEnd))) {
       remark("may have bought its calls live, since listing them left no time to wait for batches");
     }
     commit(catalog -> order.place(catalog, files));

@@ -11,6 +11,7 @@ import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchEntry.Demand;
+import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.batch.DeadlinePlan;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
@@ -38,10 +39,15 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
    * long. If no moment is safe, they are the only way to be on time, and run for as long as they
    * can.
    *
+   * @param passSeconds see {@link BatchOrder}
    * @param wasSafe whether there has been a safe moment
    * @return how long the inputs that are still unanswered take at the live quota
    */
-  double await(Function<CatalogView, List<BatchEntry>> batches, Instant due, boolean wasSafe) {
+  double await(
+      Function<CatalogView, List<BatchEntry>> batches,
+      Instant due,
+      double passSeconds,
+      boolean wasSafe) {
     boolean rescuable = wasSafe;
     Instant lastWanted = Instant.now();
     while (true) {
@@ -56,13 +62,14 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
         return live;
       }
       tracked.waitFor(describe(all, open));
-      double left = secondsUntil(due);
+      // A row that is bought live is read and written in the time of its call.
+      double left = secondsUntil(due) - passSeconds * answeredShare(all);
       rescuable |= isSafe(live, left);
-      double needed = rescuable ? live : 0;
+      boolean safe = rescuable ? isSafe(live, left) : isSafe(0, secondsUntil(due) - passSeconds);
       if (open.stream()
           .anyMatch(batch -> batch.demand() == Demand.WANTED && batch.receipt() == null)) {
         lastWanted = Instant.now();
-        if (!isSafe(needed, left)) {
+        if (!safe) {
           lower(batches, Demand.WITHDRAWN);
         } else if (!clogging(all).isEmpty()) {
           lower(batches.andThen(this::clogging), Demand.WITHDRAWN);
@@ -74,6 +81,13 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
       }
       tracked.pause(POLL);
     }
+  }
+
+  private static double answeredShare(List<BatchEntry> all) {
+    return all.stream()
+            .mapToDouble(batch -> batch.receipt() == null ? 0 : batch.receipt().answers())
+            .sum()
+        / all.stream().mapToDouble(batch -> batch.file().inputs()).sum();
   }
 
   /**

@@ -316,7 +316,7 @@ class BatchSimulationTest {
       edit(
           view -> {
             view.put(Job.KEYSPACE, job, entry);
-            new BatchOrder("round", job, statement, Map.of(0, model), now, now, true)
+            new BatchOrder("round", job, statement, Map.of(0, model), now, now, 0, true)
                 .place(view, files);
           });
     }

@@ -50,12 +50,14 @@ final class DeadlineRun {
     Duration elapsed;
     try (var faults = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<?> crash = faults.submit(() -> badNight ? killLeader(rig) : null);
+      Future<?> timeline = faults.submit(() -> printTimeline(rig));
       try {
         elapsed =
             rig.runJob(
                 "digest", " DEADLINE '%d seconds'".formatted(seconds), rig.job.statement("digest"));
       } finally {
         crash.cancel(true);
+        timeline.cancel(true);
       }
       printNotices(rig, "digest");
       checkState(rig.gateway.stats().batches.created > 0, "the job sent no batch");
@@ -68,6 +70,23 @@ final class DeadlineRun {
       double live = liveBill(rig);
       System.out.printf(
           "live and exact  $%.4f, of which the bill is %.1f%%%n", live, 100 * stats.bill / live);
+    }
+  }
+
+  /** Says what the job is doing after each tenth of its deadline, until it is interrupted. */
+  private Void printTimeline(Rig rig) throws InterruptedException {
+    for (int tenths = 1; ; tenths++) {
+      Thread.sleep(Duration.ofSeconds(seconds).dividedBy(10));
+      try (Sql sql = rig.connect()) {
+        String state =
+            sql.rows(
+                    "SELECT concat(calls, ' calls, ', batched_calls, ' in batches; ', left(waiting_for, 40)) FROM system.jobs WHERE name = 'digest'")
+                .getFirst()
+                .getFirst();
+        System.out.printf("%d s: %s%n", seconds * tenths / 10, state);
+      } catch (SQLException e) {
+        System.out.println(e.getMessage());
+      }
     }
   }
 
