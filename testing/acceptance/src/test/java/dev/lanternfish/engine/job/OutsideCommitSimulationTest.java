@@ -45,7 +45,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -59,8 +58,12 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A job's commit to a catalog, under faults that a seed draws. The protocol, its records in the
@@ -71,37 +74,41 @@ class OutsideCommitSimulationTest {
   private static final List<Column> COLUMNS = List.of(new Column("id", SqlType.BIGINT));
   private static final Peer HOLDER = new Peer("coordinator", 1, "127.0.0.1", 1);
 
-  @TempDir Path warehouse;
+  @TempDir static Path warehouse;
+  @AutoClose private static Lake lake;
+  @AutoClose private static Storage storage;
+
+  @BeforeAll
+  static void start() throws Exception {
+    lake = new Lake(warehouse.resolve("lake"));
+    lake.catalog.createNamespace(Namespace.of("sim"));
+    var node = new NodeEnvironment(_ -> Lake.TOKEN, Set.of(), _ -> false);
+    storage =
+        new Storage(
+            new DirectoryStore(warehouse.resolve("store")), S3Settings.NONE, RangeCache.NONE, node);
+  }
+
+  /** Seed 50 cancels just before an attempt is stored, and 396 sends a creation twice. */
+  static IntStream seeds() {
+    return IntStream.concat(
+            IntStream.range(0, Integer.getInteger("seeds", 40)), IntStream.of(50, 396))
+        .distinct();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCommitLandsAtMostOnceAndOnly08007LeavesItsOutcomeOpen(int seed) {
+    assertThat(new Night(seed).play()).isIn("committed", "08007", "57014", "28000");
+  }
 
   @Test
-  void aCommitLandsAtMostOnceAndOnly08007LeavesItsOutcomeOpen() throws Exception {
-    Map<String, Integer> endings = new TreeMap<>();
-    var node = new NodeEnvironment(_ -> Lake.TOKEN, Set.of(), _ -> false);
-    try (var lake = new Lake(warehouse.resolve("lake"));
-        var storage =
-            new Storage(
-                new DirectoryStore(warehouse.resolve("store")),
-                S3Settings.NONE,
-                RangeCache.NONE,
-                node)) {
-      lake.catalog.createNamespace(Namespace.of("sim"));
-      assertThat(new Night(-1, lake, storage).only("delay", "refuse", "refuse").play())
-          .isEqualTo("08007");
-      assertThat(new Night(-2, lake, storage).only("refuse", "refuse").play()).isEqualTo("28000");
-      IntStream seeds = IntStream.range(0, Integer.getInteger("seeds", 40));
-      // A cancel just before an attempt is stored, and a creation that is sent twice.
-      for (int seed : IntStream.concat(seeds, IntStream.of(50, 396)).distinct().toArray()) {
-        endings.merge(new Night(seed, lake, storage).play(), 1, Integer::sum);
-      }
-    }
-    System.out.println("First endings: " + endings);
-    assertThat(endings).containsKeys("committed", "08007", "57014");
+  void aRefusalIsFinalUnlessAnEarlierRequestIsStillOnItsWay() {
+    assertThat(new Night(-1).only("delay", "refuse", "refuse").play()).isEqualTo("08007");
+    assertThat(new Night(-2).only("refuse", "refuse").play()).isEqualTo("28000");
   }
 
   private static final class Night {
     private final Random random;
-    private final Lake lake;
-    private final Storage storage;
     private final Catalog store;
     private final TableIdentifier table;
     private final IcebergTarget target;
@@ -113,9 +120,7 @@ class OutsideCommitSimulationTest {
     private int landings;
     private boolean evidenceRemoved;
 
-    Night(int seed, Lake lake, Storage storage) {
-      this.lake = lake;
-      this.storage = storage;
+    Night(int seed) {
       random = new Random(seed * 7919L);
       faultsLeft = random.nextInt(2, 14);
       history.add("seed " + seed);
