@@ -53,7 +53,8 @@ public final class TestTask implements AutoCloseable {
     this.drivers = drivers;
     this.pagesByDriver = pagesByDriver;
     context =
-        new TaskContext(statement("q", settings), memory.account("q", true), Path.of("unused"));
+        new TaskContext(
+            statement("q", settings), memory.account("q", true), Path.of("target", "spill"));
     result = new PageQueue(context.memory().reserve(), 1 << 16, 1);
   }
 

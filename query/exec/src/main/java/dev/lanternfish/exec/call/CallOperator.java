@@ -131,7 +131,7 @@ final class CallOperator implements Operator {
     ready.whenComplete((_, _) -> inbox.wake());
     trialRows =
         route.order().hasChoice() ? (long) TRIAL_SUB_BATCHES * settings.subBatch() : Limit.ALL;
-    intake = intakes.create(route, context.task().memory());
+    intake = intakes.create(route, context.task());
     exit = node.keepOrder() ? new Exit.InOrder(node) : new Exit.AsAnswered(node);
     caller = environment.callers().get();
     spool = new Spool(context.task().spillDirectory());

@@ -89,7 +89,7 @@ public final class CallOperators implements OperatorPlanner {
         context ->
             new SameRowsFirst(attempt.get(), !learns, call.input().types(), context.memory()));
     return learns
-        ? (route, memory) -> new LearnedOrder(call, order, attempt.get(), route::firstTexts, memory)
+        ? (route, task) -> new LearnedOrder(call, order, attempt.get(), route::firstTexts, task)
         : Intake.PLAIN;
   }
 

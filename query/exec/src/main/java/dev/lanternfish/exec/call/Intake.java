@@ -2,7 +2,7 @@ package dev.lanternfish.exec.call;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.exec.memory.TaskMemory;
+import dev.lanternfish.exec.TaskContext;
 import io.trino.spi.Page;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ sealed interface Intake permits Intake.Plain, LearnedOrder {
 
   @FunctionalInterface
   interface Factory {
-    Intake create(Route route, TaskMemory memory);
+    Intake create(Route route, TaskContext task);
   }
 
   boolean needsInput();

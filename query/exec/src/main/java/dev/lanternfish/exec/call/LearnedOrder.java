@@ -4,8 +4,8 @@ import static dev.lanternfish.exec.call.SearchOrder.TRIAL_PASSES;
 import static dev.lanternfish.exec.call.SearchOrder.TRIAL_ROWS;
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.memory.Reservation;
-import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.proxy.Ranker;
@@ -13,6 +13,7 @@ import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +40,8 @@ final class LearnedOrder implements Intake {
 
   /**
    * Up to so many calls, a round waits for all answers but stragglers, so that a repeat mostly asks
-   * about the same rows. A longer search spares time instead: its rounds overlap, and after a poor
-   * one they double.
+   * about the same rows. A longer search spares time instead: its rounds overlap, and while scores
+   * do not help, they double.
    */
   private static final int SHORT_SEARCH = 1000;
 
@@ -55,6 +56,9 @@ final class LearnedOrder implements Intake {
   /** While so many rows' texts are kept until their answers come, further rows teach nothing. */
   private static final int MOST_OPEN_EXAMPLES = 1000;
 
+  /** Scores help once they have found this many rows, and as many more for each that age found. */
+  private static final int HELPFUL_PASSES = 8;
+
   private static final int BYTES_PER_RANKED_ROW = 40;
 
   private enum Phase {
@@ -63,12 +67,14 @@ final class LearnedOrder implements Intake {
     /** Enough passed, or memory is short, so the order stays plain. */
     PLAIN,
     AWAITING_ANSWERS,
+    /** The pool can grow no more, and its likely rows are used up. It makes way for the next. */
+    SETTING_ASIDE,
     FILLING_POOL,
     RANKING,
     ASKING
   }
 
-  private record Example(long number, Slice excerpt) {}
+  private record Example(long number, Slice excerpt, boolean byScore) {}
 
   private final SearchOrder order;
   private final FirstInput.Attempt attempt;
@@ -78,7 +84,7 @@ final class LearnedOrder implements Intake {
   private final Reservation memory;
   private final Reservation replayMemory;
   private final long mostPoolBytes;
-  private final SearchPool pool = new SearchPool();
+  private final SearchPool pool;
   private final Map<WaitingRow, Example> open = new HashMap<>();
 
   private Phase phase = Phase.TRIAL;
@@ -89,6 +95,7 @@ final class LearnedOrder implements Intake {
   private boolean trialStalled;
 
   private List<@Nullable Slice> takenTexts = List.of();
+  private final BitSet takenByScore = new BitSet();
   private long openBytes;
 
   /** Those that an earlier attempt started. They come first, and start as they come. */
@@ -100,8 +107,11 @@ final class LearnedOrder implements Intake {
   private int trialPasses;
   private long roundAnswers;
   private long roundPasses;
+  private long passesByScore;
+  private long passesByAge;
 
   private int poolRows;
+  private boolean poolWasFull;
   private long fillDeadline;
   private SearchPool.@Nullable Ranking ranking;
   private Queue<Long> ranked = new ArrayDeque<>();
@@ -116,26 +126,35 @@ final class LearnedOrder implements Intake {
       SearchOrder order,
       FirstInput.Attempt attempt,
       Function<Page, List<@Nullable Slice>> textsOf,
-      TaskMemory task) {
+      TaskContext task) {
+    pool = new SearchPool(task);
     this.order = order;
     this.attempt = attempt;
     this.textsOf = textsOf;
     codec = RowCodec.ofAllColumns(search.input().types());
     ranker = new Ranker(SearchOrder.questionOf(search).orElseThrow());
-    memory = task.reserve(0);
-    replayMemory = task.reserve(0);
-    mostPoolBytes = Math.min(MOST_POOL_BYTES, task.poolBytes() / POOLS_PER_NODE);
+    memory = task.memory().reserve();
+    replayMemory = task.memory().reserve();
+    mostPoolBytes = Math.min(MOST_POOL_BYTES, task.memory().poolBytes() / POOLS_PER_NODE);
     rowsToReplay = attempt.earlierPages().stream().mapToLong(Page::getPositionCount).sum();
   }
 
   @Override
   public boolean needsInput() {
-    return isEmpty() || (pool.rows() < poolRows && pool.bytes() < mostPoolBytes && !memoryIsShort);
+    return isEmpty() || (phase == Phase.FILLING_POOL && poolHasRoom());
+  }
+
+  private boolean poolHasRoom() {
+    return pool.rows() < poolRows && pool.bytes() < mostPoolBytes && !memoryIsShort;
   }
 
   @Override
   public void add(Page page) {
     pool.add(page);
+    reservePool();
+  }
+
+  private void reservePool() {
     memoryIsShort = !memory.tryResize(heldBytes());
     memory.forceResize(heldBytes());
   }
@@ -153,12 +172,15 @@ final class LearnedOrder implements Intake {
           case TRIAL -> judgeTrial(awaited);
           case PLAIN -> phase;
           case AWAITING_ANSWERS -> hasEnoughAnswers(awaited) ? planRound(now) : phase;
-          case FILLING_POOL ->
-              inputEnded || !needsInput() || now - fillDeadline > 0 ? fit() : phase;
+          case SETTING_ASIDE -> pool.setPageAside() ? phase : Phase.FILLING_POOL;
+          case FILLING_POOL -> fill(now);
           case RANKING -> rank();
           case ASKING -> leftInRound == 0 ? Phase.AWAITING_ANSWERS : phase;
         };
-    return phase != before || phase == Phase.RANKING;
+    return phase != before
+        || phase == Phase.RANKING
+        || phase == Phase.SETTING_ASIDE
+        || (phase == Phase.FILLING_POOL && inputEnded);
   }
 
   /** Stragglers are not waited for, if the share would be too low even with one more pass. */
@@ -185,19 +207,27 @@ final class LearnedOrder implements Intake {
 
   private Phase planRound(long now) {
     boolean poor = roundPasses < roundAnswers * QUARTER;
-    if (poor || poolRows == 0) {
+    boolean scoresHelp = passesByScore >= HELPFUL_PASSES * (passesByAge + 1);
+    if (poor && scoresHelp) {
+      poolRows = MOST_POOL_ROWS;
+    } else if (poor || poolRows == 0) {
       poolRows = (int) Math.min(MOST_POOL_ROWS, asked * POOL_ROWS_PER_CALL);
     }
-    long size = poor && asked >= SHORT_SEARCH ? asked : (long) (asked * QUARTER);
+    long size = poor && !scoresHelp && asked >= SHORT_SEARCH ? asked : (long) (asked * QUARTER);
     leftInRound = Math.clamp(size, SMALLEST_ROUND, LARGEST_ROUND);
     roundAnswers = 0;
     roundPasses = 0;
     memoryIsShort = false;
     fillDeadline = now + LONGEST_FILL_NANOS;
-    return Phase.FILLING_POOL;
+    return poor && poolWasFull ? Phase.SETTING_ASIDE : Phase.FILLING_POOL;
   }
 
-  private Phase fit() {
+  private Phase fill(long now) {
+    if (poolHasRoom() && (inputEnded ? pool.restorePage() : now - fillDeadline < 0)) {
+      reservePool();
+      return Phase.FILLING_POOL;
+    }
+    poolWasFull = pool.rows() >= MOST_POOL_ROWS || pool.bytes() >= mostPoolBytes || memoryIsShort;
     ranking = pool.new Ranking(textsOf, ranker.fit(), poolRows, leftInRound);
     return Phase.RANKING;
   }
@@ -217,7 +247,7 @@ final class LearnedOrder implements Intake {
       case TRIAL -> asked >= TRIAL_ROWS && awaitsTrial() ? 0 : pool.rows();
       case PLAIN -> pool.rows();
       case ASKING -> Math.min(leftInRound, pool.rows());
-      case AWAITING_ANSWERS, FILLING_POOL, RANKING -> 0;
+      case AWAITING_ANSWERS, SETTING_ASIDE, FILLING_POOL, RANKING -> 0;
     };
   }
 
@@ -270,6 +300,7 @@ final class LearnedOrder implements Intake {
     for (long bytes = 0; rows.size() < count && bytes < CallOperator.PAGE_BYTES; ) {
       boolean oldest = ranked.isEmpty() || (takenInRounds + 1) % ROWS_PER_OLDEST == 0;
       if (pool.take(oldest ? pool.oldestRow() : ranked.remove(), codec) instanceof byte[] row) {
+        takenByScore.set(rows.size(), !oldest);
         rows.add(row);
         bytes += row.length;
         takenInRounds++;
@@ -286,7 +317,7 @@ final class LearnedOrder implements Intake {
     for (int position = 0; position < takenTexts.size(); position++) {
       if (takenTexts.get(position) instanceof Slice text) {
         if (open.size() < MOST_OPEN_EXAMPLES) {
-          Example example = new Example(asked, Ranker.excerpt(text));
+          Example example = new Example(asked, Ranker.excerpt(text), takenByScore.get(position));
           open.put(rows.get(position), example);
           openBytes += example.excerpt.length();
         }
@@ -299,7 +330,7 @@ final class LearnedOrder implements Intake {
 
   @Override
   public void decided(WaitingRow row) {
-    if (open.remove(row) instanceof Example(long number, Slice excerpt)) {
+    if (open.remove(row) instanceof Example(long number, Slice excerpt, boolean byScore)) {
       boolean passes = row.fate == WaitingRow.Fate.KEPT;
       openBytes -= excerpt.length();
       if (phase != Phase.PLAIN) {
@@ -310,6 +341,10 @@ final class LearnedOrder implements Intake {
       if (number < TRIAL_ROWS) {
         trialAnswers++;
         trialPasses += passes ? 1 : 0;
+      } else if (passes && byScore) {
+        passesByScore++;
+      } else if (passes) {
+        passesByAge++;
       }
     }
   }
@@ -334,6 +369,7 @@ final class LearnedOrder implements Intake {
 
   @Override
   public void close() {
+    pool.close();
     memory.close();
     replayMemory.close();
   }

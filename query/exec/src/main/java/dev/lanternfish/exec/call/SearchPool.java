@@ -1,9 +1,16 @@
 package dev.lanternfish.exec.call;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.lanternfish.core.Spool;
+import dev.lanternfish.exec.TaskContext;
+import dev.lanternfish.exec.memory.DiskBuffer;
+import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.exec.page.RowCodec;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -19,9 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a search has read and not yet started, in whole pages. They are numbered as they
- * came, and each can be taken once, in any order.
+ * came, and each can be taken once, in any order. Pages may be set aside on disk, except the
+ * oldest.
  */
-final class SearchPool {
+final class SearchPool implements AutoCloseable {
+  private static final long MOST_DISK_BYTES = 1L << 30;
+
+  private record Aside(Spool.Entry page, BitSet taken) {}
+
   private record Held(Page page, BitSet taken) {}
 
   private record Candidate(long row, double score) {
@@ -33,17 +45,71 @@ final class SearchPool {
   /** By the number of their first row. A page goes once all its rows are taken. */
   private final TreeMap<Long, Held> pages = new TreeMap<>();
 
+  private final TreeMap<Long, Aside> aside = new TreeMap<>();
+  private final Spool spool;
+  private final DiskBuffer disk;
+  private long lastRestored = -1;
   private long added;
   private int rows;
   private long bytes;
 
-  void add(Page page) {
-    pages.put(added, new Held(page, new BitSet()));
-    added += page.getPositionCount();
-    rows += page.getPositionCount();
-    bytes += page.getRetainedSizeInBytes();
+  SearchPool(TaskContext task) {
+    spool = new Spool(task.spillDirectory());
+    disk = task.memory().newDiskBuffer(task.spillDirectory());
   }
 
+  void add(Page page) {
+    hold(added, new Held(page, new BitSet()));
+    added += page.getPositionCount();
+  }
+
+  private void hold(long firstRow, Held held) {
+    pages.put(firstRow, held);
+    rows += held.page.getPositionCount() - held.taken.cardinality();
+    bytes += held.page.getRetainedSizeInBytes();
+  }
+
+  /** False if only the oldest was left, or the disk has no room. */
+  boolean setPageAside() {
+    if (pages.size() <= 1 || spool.bytes() >= MOST_DISK_BYTES || disk.isFull()) {
+      return false;
+    }
+    Map.Entry<Long, Held> last = pages.pollLastEntry();
+    Held held = last.getValue();
+    Spool.Entry stored = spool.add(PageCodec.encode(held.page));
+    disk.add(stored.length());
+    aside.put(last.getKey(), new Aside(stored, held.taken));
+    rows -= held.page.getPositionCount() - held.taken.cardinality();
+    bytes -= held.page.getRetainedSizeInBytes();
+    return true;
+  }
+
+  /** The pages on disk take turns. False if there is none. */
+  boolean restorePage() {
+    if (aside.isEmpty()) {
+      return false;
+    }
+    lastRestored = requireNonNullElse(aside.higherKey(lastRestored), aside.firstKey());
+    restore(lastRestored);
+    return true;
+  }
+
+  private void restore(long firstRow) {
+    Aside stored = requireNonNull(aside.remove(firstRow));
+    hold(
+        firstRow,
+        new Held(PageCodec.decode(Slices.wrappedBuffer(stored.page.read())), stored.taken));
+    stored.page.release();
+    disk.add(-stored.page.length());
+  }
+
+  @Override
+  public void close() {
+    spool.close();
+    disk.close();
+  }
+
+  /** Those in memory. With none, there are none on disk either. */
   int rows() {
     return rows;
   }
@@ -94,6 +160,9 @@ final class SearchPool {
     if (held.taken.nextClearBit(0) == held.page.getPositionCount()) {
       pages.remove(entry.getKey());
       bytes -= held.page.getRetainedSizeInBytes();
+      if (!aside.isEmpty() && (pages.isEmpty() || aside.firstKey() < pages.firstKey())) {
+        restore(aside.firstKey());
+      }
     }
   }
 

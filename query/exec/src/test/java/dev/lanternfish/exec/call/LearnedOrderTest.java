@@ -208,9 +208,28 @@ class LearnedOrderTest {
   void thePoolOfLongTextsIsBoundedInBytes() throws Exception {
     padding = " ".repeat(10_000);
     pageRows = 50;
-    assertThat(find(20_000, 5)).hasSize(5);
+    assertThat(find(20_000, 3)).hasSize(3);
     assertThat(order.wasLearned()).isTrue();
-    assertThat(scanned.get() * padding.length()).isLessThan(TestTask.POOL_BYTES / 4);
+    assertThat(scanned.get() * padding.length()).isLessThan(TestTask.POOL_BYTES / 2);
+  }
+
+  /** A pool holds about 800 of these rows, of which 8 pass. */
+  @Test
+  void aPoolThatDriesUpMakesWayForTheNext() throws Exception {
+    padding = " ".repeat(10_000);
+    pageRows = 50;
+    assertThat(find(20_000, 50)).hasSize(50).doesNotHaveDuplicates();
+    assertThat(caller.calls()).isLessThan(2000);
+  }
+
+  @Test
+  void rowsThatWereSetAsideAreAllAskedAboutInTheEnd() throws Exception {
+    padding = " ".repeat(10_000);
+    pageRows = 37;
+    looksLikely = id -> id % 200 == 99;
+    assertThat(find(4000, 100)).hasSize(40).doesNotHaveDuplicates();
+    assertThat(asked()).hasSize(4000).doesNotHaveDuplicates();
+    assertThat(asked().subList(0, 2000)).containsAll(LongStream.range(0, 500).boxed().toList());
   }
 
   @Test
