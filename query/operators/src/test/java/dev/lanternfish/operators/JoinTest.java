@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -72,6 +73,52 @@ class JoinTest {
     List<List<Object>> right = rows(4, 3000, 1, 900);
     check(kind, left, right, ON_KEY, LEFT_IS_SMALLER, Memory.SCARCE);
     check(kind, left, right, List.of(), LEFT_IS_SMALLER, Memory.SCARCE);
+    assertThat(tasks.spilled()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INNER", "LEFT", "SEMI", "ANTI"})
+  void aSimilarityJoinThatSpillsGivesWhatTryingEveryPairGives(JoinKind kind) {
+    SqlType vector = SqlType.arrayOf(SqlType.DOUBLE);
+    List<SqlType> types = List.of(vector, SqlType.TEXT);
+    Random random = new Random(5);
+    List<List<Object>> left =
+        Stream.generate(() -> row(random.doubles(2).boxed().toList(), "")).limit(4500).toList();
+    List<List<Object>> right =
+        Stream.generate(() -> row(random.doubles(2).boxed().toList(), "x".repeat(9000)))
+            .limit(400)
+            .toList();
+    Expr distance =
+        Functions.call(
+            "<->", List.of(new Expr.ColumnRef(0, vector), new Expr.ColumnRef(2, vector)));
+    Expr bound = new Expr.Constant(SqlType.DOUBLE, 0.01);
+    Expr no = new Expr.Constant(SqlType.BOOLEAN, false);
+    Expr near = Functions.call("<", List.of(distance, bound));
+    Expr hint =
+        Functions.call(
+            "among_best", List.of(distance, no, bound, new Expr.Constant(SqlType.BIGINT, 0L), no));
+    BiFunction<Expr, Memory, Map<List<Object>, Long>> pairs =
+        (residual, memory) ->
+            tasks
+                .run(
+                    new Join(
+                        kind,
+                        tasks.input(types, left),
+                        tasks.input(types, right),
+                        List.of(),
+                        residual),
+                    memory,
+                    dir)
+                .stream()
+                .collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+
+    var expected = pairs.apply(near, Memory.AMPLE);
+    assertThat(
+            pairs.apply(
+                new Expr.Special(Expr.Form.AND, List.of(near, hint), SqlType.BOOLEAN),
+                Memory.SCARCE))
+        .isNotEmpty()
+        .isEqualTo(expected);
     assertThat(tasks.spilled()).isTrue();
   }
 

@@ -25,6 +25,7 @@ public final class HashJoin {
   private final AtomicInteger nextPartition = new AtomicInteger();
   private final int probingDrivers;
   private final boolean paced;
+  private final SharedPasses passes;
   private volatile boolean abandoned;
   private volatile boolean betweenRounds;
 
@@ -32,6 +33,7 @@ public final class HashJoin {
     spec = new JoinSpec(node, codebooks);
     this.probingDrivers = probingDrivers;
     paced = node.isPaced();
+    passes = new SharedPasses(spec);
     reading = new AtomicInteger(probingDrivers);
     open = new AtomicInteger(probingDrivers);
   }
@@ -116,6 +118,12 @@ public final class HashJoin {
     return IntStream.generate(nextPartition::getAndIncrement)
         .takeWhile(partition -> partition < Partitions.COUNT)
         .iterator();
+  }
+
+  /** Empty unless its spilled rows are to be joined that way. */
+  Optional<SharedPasses> sharedPasses() {
+    return Optional.of(passes)
+        .filter(_ -> spec.nearness() != null && !paced && !spec.marksRight() && !abandoned);
   }
 
   void release() {

@@ -19,6 +19,7 @@ final class ProbeOperator implements Operator {
   private final OperatorContext context;
   private @Nullable Prober prober;
   private @Nullable Rounds rounds;
+  private SharedPasses.@Nullable Member member;
   private @Nullable Iterator<Page> output;
   private Phase phase = Phase.READING;
 
@@ -78,6 +79,10 @@ final class ProbeOperator implements Operator {
 
   /** Moves to the next phase if it can, and says whether it did. */
   private boolean advance(RightSide right) {
+    if (member != null) {
+      output = member.next();
+      return output != null;
+    }
     if (phase == Phase.INPUT_ENDED) {
       boolean last = join.endLeft(true);
       phase = right.table() == null ? Phase.AWAITING_OTHERS : Phase.LAST_OUTPUT;
@@ -88,6 +93,10 @@ final class ProbeOperator implements Operator {
     if (phase == Phase.AWAITING_OTHERS && join.leftEnded().isDone()) {
       phase = Phase.LAST_OUTPUT;
       join.setBetweenRounds(false);
+      if (join.sharedPasses().orElse(null) instanceof SharedPasses passes) {
+        member = passes.enter(files(), prober(), context.memory());
+        return true;
+      }
       SpilledJoin spilled = spilledJoin();
       output = join.isAbandoned() ? null : Pages.flatMap(join.claimPartitions(), spilled::join);
       return true;
@@ -127,7 +136,10 @@ final class ProbeOperator implements Operator {
   public boolean isFinished() {
     boolean nothingToMatch =
         join.built().isDone() && join.built().resultNow().isEmpty() && !spec.keepsUnmatchedLeft();
-    return nothingToMatch || (phase == Phase.LAST_OUTPUT && output == null);
+    return nothingToMatch
+        || (phase == Phase.LAST_OUTPUT
+            && output == null
+            && (member == null || member.isFinished()));
   }
 
   @Override
@@ -145,6 +157,9 @@ final class ProbeOperator implements Operator {
 
   @Override
   public CompletableFuture<?> blocked() {
+    if (member != null) {
+      return member.blocked();
+    }
     return phase == Phase.AWAITING_OTHERS ? join.leftEnded() : join.built();
   }
 
@@ -152,6 +167,9 @@ final class ProbeOperator implements Operator {
   public void close() {
     if (phase == Phase.READING || phase == Phase.INPUT_ENDED) {
       join.endLeft(false);
+    }
+    if (member != null) {
+      member.close();
     }
     join.release();
   }
