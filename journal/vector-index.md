@@ -1,1 +1,37 @@
-# A vector index
+# A vector index that only proposes rows
+
+**Problem.** An exact search reads every vector, 1.5 GB for a million of 384 numbers, and near-duplicates try every pair. [The figures](../docs/internals/vector-index.md#figures) have the result.
+All times here are single runs on eight cores of an overloaded machine.
+
+## Where it plugs in
+
+| Option | Judgement |
+|---|---|
+| Choose a fixed number of candidates, then filter | Not built. A filter or a delete leaves the result short |
+| A graph | Not built. Each step is a round trip to the store |
+| **The scan reads in rounds, against the k-th best row that it has put out** | The plan above is unchanged, so distances, filters, ties and NULLs need no second implementation. A file without codes is just read whole |
+
+Codes lie beside each data file, and are found by name. In a commit they would have had to follow every rebase and conflict rule. The price is a request for each file on a cold node.
+Centroids are means of rows, and can be a single row, so erasure must learn them again. Proxies and the files of views and jobs are not in the registry: they live by models and jobs, and not by data files.
+
+Lucene's quantiser was not used, or timed. Its kernels take one code at a time as bytes. Ours keeps a list's codes word by word, and is one plain loop.
+
+## How far to look
+
+A fixed number of lists holds for one k and no threshold. We calibrate instead, for each distance, how much further a neighbour's centroid is than the query's own.
+
+**A wrong guess.** We took that to cover filters too, since a filter only makes the k-th distance larger. A join that kept 3 topics of 30 then found 0.947 where 0.95 was asked.
+The neighbours that such a filter leaves are just those that are unusually near for their list. Now no list is skipped under a filter. That costs a search little (0.068 s against 0.063 s), but leaves a filtered join quadratic.
+
+The result is cautious: asked for 0.5, searches of real embeddings found 0.95. Each neighbour is given the chance that only the k-th needs. Tightening that was not tried.
+
+## Speed
+
+| Change | Before | After |
+|---|--:|--:|
+| Near-duplicates among a million: all drivers share a spilled join | Stopped after 300 s, on one core | 79 s |
+| The same: only the lists within reach go on the heap | 79 s; 473 s of the worker's CPU | 70 s; 372 s |
+| Search: one split for each file | median 0.080 s | 0.063 s, which is within this machine's noise |
+
+A join's table holds at most 1 GB, of doubles, so a million vectors take several passes, and each places the left rows in their lists again. That and the codes' loop are most of its profile.
+Holding floats, or reading the stored codes, would remove the first. A few rows that each search a large table still read all of it.

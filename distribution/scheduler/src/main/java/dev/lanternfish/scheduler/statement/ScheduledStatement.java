@@ -5,16 +5,19 @@ import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.exec.call.ClientDemand;
 import dev.lanternfish.exec.call.SearchOrder;
+import dev.lanternfish.expr.library.Distance;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
@@ -34,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What all the attempts at one plan share. */
@@ -215,6 +219,23 @@ final class ScheduledStatement {
     return submitter.pieces().isPresent() ? all : node.storage().prune(scan, all);
   }
 
+  /** A search through an index reads a few rows of each file, whose codes are stored together. */
+  private static List<Split> fit(Fragment fragment, List<Split> splits) {
+    boolean indexed =
+        fragment
+            .root()
+            .descendants()
+            .flatMap(
+                node ->
+                    node instanceof Project project
+                        ? project.expressions().stream()
+                        : Stream.empty())
+            .anyMatch(
+                value ->
+                    value instanceof Expr.Call call && call.function().equals(Distance.VIA_INDEX));
+    return indexed ? Split.joinAdjacent(splits) : splits;
+  }
+
   /** Blocks the first time. Every attempt reads the same splits. */
   List<Split> splits(Fragment fragment) {
     return splits.computeIfAbsent(
@@ -223,7 +244,7 @@ final class ScheduledStatement {
             fragment
                 .scan()
                 .filter(scan -> !(scan.source() instanceof ScanSource.Coordinator))
-                .map(this::listSplits)
+                .map(scan -> fit(fragment, listSplits(scan)))
                 .orElse(List.of()));
   }
 

@@ -2,6 +2,7 @@ package dev.lanternfish.expr.nearest;
 
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that may be near a probe, likeliest first. The caller measures a few exactly, and comes
@@ -15,11 +16,13 @@ public final class Candidates {
   private final Probe probe;
   private final Codes codes;
 
+  private final boolean filtered;
+
   /** The distance from which the gaps of lists are counted. */
-  private final double nearest;
+  private double nearest = Double.POSITIVE_INFINITY;
 
   // Both hold a float in the high half, least first, and a list or a row in the low half.
-  private final LongHeapPriorityQueue lists;
+  private @Nullable LongHeapPriorityQueue lists;
   private final LongHeapPriorityQueue rows = new LongHeapPriorityQueue();
 
   /**
@@ -29,16 +32,7 @@ public final class Candidates {
   public Candidates(Probe probe, Codes codes, boolean filtered) {
     this.probe = probe;
     this.codes = codes;
-    long[] entries = new long[probe.lists()];
-    int count = 0;
-    for (int list = 0; list < entries.length; list++) {
-      if (codes.starts[list] < codes.starts[list + 1]) {
-        entries[count++] = entry(probe.distance(list), list);
-      }
-    }
-    lists = new LongHeapPriorityQueue(entries, count);
-    nearest =
-        filtered || count == 0 ? Double.POSITIVE_INFINITY : probe.distance((int) lists.firstLong());
+    this.filtered = filtered;
   }
 
   /**
@@ -49,6 +43,9 @@ public final class Candidates {
    */
   public int take(int[] taken, int most, double score, IntPredicate wanted) {
     double cosine = probe.leastCosine(score, codes);
+    if (lists == null) {
+      lists = listsWithin(probe.widestGap(cosine));
+    }
     double reach = nearest + probe.widestGap(cosine);
     long worst = entry(Math.nextUp((float) -score), Integer.MAX_VALUE);
     if (!rows.isEmpty() && rows.firstLong() > worst) {
@@ -64,6 +61,27 @@ public final class Candidates {
       taken[count++] = (int) rows.dequeueLong();
     }
     return count;
+  }
+
+  private LongHeapPriorityQueue listsWithin(double gap) {
+    float[] distances = new float[probe.lists()];
+    for (int list = 0; list < distances.length; list++) {
+      distances[list] = probe.distance(list);
+      if (!filtered && distances[list] < nearest && hasRows(list)) {
+        nearest = distances[list];
+      }
+    }
+    LongHeapPriorityQueue near = new LongHeapPriorityQueue();
+    for (int list = 0; list < distances.length; list++) {
+      if (distances[list] <= nearest + gap && hasRows(list)) {
+        near.enqueue(entry(distances[list], list));
+      }
+    }
+    return near;
+  }
+
+  private boolean hasRows(int list) {
+    return codes.starts[list] < codes.starts[list + 1];
   }
 
   private void open(int list, double leastCosine, long worst, IntPredicate wanted) {

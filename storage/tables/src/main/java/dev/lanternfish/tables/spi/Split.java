@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.lanternfish.plan.ScanSource;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,30 @@ public record Split(
         List.of(),
         List.copyOf(files.subList(1, files.size())),
         List.of());
+  }
+
+  /** Joins the splits that follow each other in one file. */
+  public static List<Split> joinAdjacent(List<Split> splits) {
+    List<Split> joined = new ArrayList<>();
+    for (Split next : splits) {
+      if (!joined.isEmpty()
+          && joined.getLast().file.equals(next.file)
+          && joined.getLast().start + joined.getLast().length == next.start) {
+        Split last = joined.removeLast();
+        joined.add(
+            new Split(
+                last.file,
+                last.start,
+                last.length + next.length,
+                last.rows + next.rows,
+                last.deletes,
+                List.of(),
+                last.partitionFields));
+      } else {
+        joined.add(next);
+      }
+    }
+    return joined;
   }
 
   public static Split whole(ScanSource.File file, long rows) {

@@ -3,13 +3,19 @@ package dev.lanternfish.acceptance.dialect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.store.DirectoryStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,7 +43,7 @@ class VectorIndexTest {
   @BeforeAll
   static void load() throws Exception {
     try (Sql sql = cluster.connect()) {
-      sql.run("CREATE TABLE t AS " + rows(1, 9000));
+      sql.run("CREATE TABLE t WITH (auto_optimize = 'off') AS " + rows(1, 9000));
       sql.run("CREATE INDEX near ON t USING ivf (v)");
       sql.run(
           """
@@ -173,6 +179,83 @@ class VectorIndexTest {
       assertThat(sql.rows(search)).containsExactly(List.of("late parcel"));
       statement.execute(search);
       assertThat(statement.getWarnings().getMessage()).contains("approximate");
+    }
+  }
+
+  @Test
+  void damagedCodesAreDoneWithoutAndAnErasureReplacesTheIndex() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run(
+          "CREATE TABLE worn WITH (auto_optimize = 'off') AS SELECT * FROM t WHERE id <= 3000 ORDER BY id");
+      sql.run("CREATE INDEX ON worn USING ivf (v)");
+      String search = "SELECT id FROM worn ORDER BY v <=> " + SOUGHT.formatted(5) + " LIMIT 200";
+      Set<Path> own = derivedFiles(at(sql, 0.5, "EXPLAIN " + search).toString());
+      assertThat(own).hasSizeGreaterThan(1);
+      for (Path codes : Sets.filter(own, file -> file.toString().endsWith(".part"))) {
+        Files.write(codes, new byte[(int) Files.size(codes)]);
+      }
+      assertThat(at(sql, 0.01, search)).isEqualTo(at(sql, 1, search));
+
+      sql.run("DELETE FROM worn WHERE id = 5");
+      // The cluster's own upkeep may hold the old version for a moment.
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(2))
+          .until(
+              () -> {
+                sql.run("VACUUM worn RETAIN '0'");
+                return own.stream().noneMatch(Files::exists);
+              });
+      assertThat(at(sql, 0.95, search)).hasSize(200).doesNotContain(List.of("5"));
+      assertThat(sql.number("SELECT indexed_rows FROM system.indexes WHERE table_name = 'worn'"))
+          .isEqualTo(sql.number("SELECT count(*) FROM worn"));
+    }
+  }
+
+  /** Those in the folder that a plan names. */
+  private static Set<Path> derivedFiles(String plan) {
+    String folder =
+        Pattern.compile("tables/[^/]+/").matcher(plan).results().findFirst().orElseThrow().group();
+    Path root = cluster.dir().resolve("store");
+    return new DirectoryStore(root)
+        .list(folder + "derived/").stream()
+            .map(file -> root.resolve(file.key()))
+            .collect(Collectors.toSet());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.id <> b.id, false",
+    "a.id <> b.id AND b.v IS NOT NULL, false",
+    "a.topic <> b.topic, true",
+    "b.topic < 9, true"
+  })
+  void aJoinSkipsNoListUnderAFilter(String condition, boolean filtered) throws Exception {
+    try (Sql sql = cluster.connect()) {
+      assertThat(
+              at(
+                      sql,
+                      0.9,
+                      "EXPLAIN SELECT a.id, n.id FROM t a, LATERAL (SELECT id FROM t b WHERE "
+                          + condition
+                          + " ORDER BY a.v <=> b.v LIMIT 2) n WHERE a.v IS NOT NULL")
+                  .toString())
+          .contains(filtered + ", 'tables/");
+    }
+  }
+
+  @Test
+  void theSoughtVectorMayBeAParameter() throws Exception {
+    try (Sql sql = cluster.connect();
+        var search =
+            sql.connection()
+                .prepareStatement("SELECT id FROM t ORDER BY v <=> ?::real[] LIMIT 1")) {
+      search.setString(1, at(sql, 0.99, "SELECT " + SOUGHT.formatted(7)).getFirst().getFirst());
+      try (var rows = search.executeQuery()) {
+        assertThat(rows.next() ? rows.getInt(1) : 0).isEqualTo(7);
+      }
+      assertThat(search.getWarnings().getMessage()).contains("approximate");
+      search.setString(1, "{1,2}");
+      assertThatThrownBy(search::execute).hasMessageContaining("different dimensions");
     }
   }
 
