@@ -1,6 +1,7 @@
 package dev.lanternfish.planner.estimate;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.EstimateCall;
 import dev.lanternfish.plan.logical.Query;
@@ -46,7 +47,7 @@ public final class EstimateSite {
 
   /** Replaces those that no strategy has given rates. They then rank all their rows. */
   public static Rel lowerAll(Rel plan) {
-    return next(plan).map(site -> lowerAll(site.lower(SampleRates.ALL_ROWS, null))).orElse(plan);
+    return next(plan).map(site -> lowerAll(site.lowerUncounted())).orElse(plan);
   }
 
   static Stream<Rel> nodes(Rel plan) {
@@ -55,6 +56,11 @@ public final class EstimateSite {
 
   private static Variable idOf(Rel.Aggregate aggregate) {
     return aggregate.calls().getFirst().variable();
+  }
+
+  /** As {@link #lower}, with all rows drawn. */
+  public Rel lowerUncounted() {
+    return lower(SampleRates.ALL_ROWS, null);
   }
 
   /**
@@ -101,6 +107,12 @@ public final class EstimateSite {
                         measure.relative()
                             ? measure.value()
                             : Outcomes.mayHaveValue(measure.value())));
+  }
+
+  public boolean readsAnotherDatabase() {
+    return nodes(population.rows())
+        .anyMatch(
+            node -> node instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Remote);
   }
 
   /** Whether the aggregate is in a view whose tables the user may not read. */

@@ -31,12 +31,10 @@ final class Outcomes {
     return switch (term) {
       case Term.ModelAnswer call -> hasText(call);
       case Term.Call call when call.function().equals("= any") -> ofArguments.getLast();
-      case Term.Call call
-          when Functions.resolve(call.function(), Terms.types(arguments)).strict() ->
-          Logic.and(List.copyOf(ofArguments));
+      case Term _ when isStrict(term) -> Logic.and(List.copyOf(ofArguments));
       case Term.Special special ->
           switch (special.form()) {
-            case CAST, ASSIGN, NOT, IN -> ofArguments.getFirst();
+            case ASSIGN, IN -> ofArguments.getFirst();
             case AND, OR, COALESCE -> Logic.or(List.copyOf(ofArguments));
             case CASE -> ofBranchTaken(arguments, Outcomes::mayHaveValue);
             default -> Logic.TRUE;
@@ -73,9 +71,17 @@ final class Outcomes {
       return ofBranchTaken(term.arguments(), Outcomes::failed);
     }
     Term inArguments = Logic.or(term.arguments().stream().map(Outcomes::failed).toList());
-    return term instanceof Term.ModelAnswer
-        ? Logic.or(List.of(Logic.not(Logic.isNull(new Term.ModelError(term))), inArguments))
-        : Logic.and(List.of(Logic.isNull(term), inArguments));
+    if (term instanceof Term.ModelAnswer) {
+      return Logic.or(List.of(Logic.not(Logic.isNull(new Term.ModelError(term))), inArguments));
+    }
+    return isStrict(term) ? inArguments : Logic.and(List.of(Logic.isNull(term), inArguments));
+  }
+
+  /** Whether any NULL argument makes it NULL. */
+  private static boolean isStrict(Term term) {
+    return term instanceof Term.Call call
+        ? Functions.resolve(call.function(), Terms.types(call.arguments())).strict()
+        : Logic.is(term, Expr.Form.CAST) || Logic.is(term, Expr.Form.NOT);
   }
 
   /** Tests the result that a CASE chooses. True if a failed call leaves that choice open. */

@@ -43,6 +43,11 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks) im
     PlannedQuery plan = first;
     while (EstimateSite.next(plan.after(Phase.NORMALIZE).rel()).orElse(null)
         instanceof EstimateSite site) {
+      if (!toRun && site.readsAnotherDatabase()) {
+        remark("the groups are guessed, since EXPLAIN reads no rows of another database");
+        plan = plan.resume(Phase.NORMALIZE, _ -> site.lowerUncounted());
+        continue;
+      }
       var rounds = new SampleRounds(site, subplans);
       SampleDesign design = rounds.design();
       // The planner may have found that the statement needs no answer, as under WHERE false.

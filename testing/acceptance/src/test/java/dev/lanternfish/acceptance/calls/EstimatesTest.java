@@ -285,6 +285,7 @@ class EstimatesTest {
       strings = {
         "100 * @estimate_share(ANGRY)@ FROM t",
         "100 * @estimate_share(CASE WHEN ANGRY THEN true ELSE false END)@ FROM t",
+        "@estimate_avg(CASE WHEN ANGRY THEN 100 ELSE 0 END, bounds => ARRAY[0, 100])@ FROM t",
         "@estimate_count()@ FROM t WHERE ANGRY",
         "@estimate_count(relative_error => 0.1)@ FROM t WHERE ANGRY",
         "@estimate_count() FILTER (WHERE ANGRY)@ FROM t",

@@ -116,6 +116,19 @@ class PostgresCatalogTest {
   }
 
   @Test
+  void anEstimateIsTheSameInAQueryAndInAJob() throws Exception {
+    String query =
+        "SELECT estimate_count(error => 0.1) FROM ops.public.accounts WHERE ai_filter(id::text, 'Is it odd?')";
+    admin.run("SUBMIT JOB sampled AS CREATE TABLE sampled AS " + query);
+    admin.run("WAIT FOR JOB sampled");
+
+    assertThat(admin.number(query))
+        .isBetween(1000.0, 8000.0)
+        .isEqualTo(admin.number("TABLE sampled"));
+    assertThat(rows("EXPLAIN " + query)).contains("total: calls 107,");
+  }
+
+  @Test
   void whatCannotBeKeptIsRefusedByName() throws Exception {
     server.run(
         "CREATE TABLE odd AS SELECT 1 AS id, '::1'::inet AS ip, 'NaN'::numeric AS n, '{{1},{2}}'::int[] AS grid, repeat('x', 40000000) AS huge");
