@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The arguments that let a join on {@code ai_filter} ask only about the likeliest pairs. */
 final class RecallBinder {
   /**
-   * At 0.95, this left about a third of the calls on a bank's support questions. It is off, since
-   * some matches are then missed. Give it for large joins where that will do. See
+   * At 0.95, this left two fifths of the calls on a bank's support questions. It is off, since some
+   * matches are then missed. Give it for large joins where that will do. See
    * journal/recall-joins.md.
    */
   static final String SHARE = "recall";
