@@ -25,3 +25,5 @@ The first runs had 2 million tickets, 10,000 requests/s, 6 workers, 200 analysts
 ## Open
 - A job with a deadline lists its calls again if a worker is lost meanwhile. With a slow owner it did not finish that in its 100 s, and bought everything live.
 - Useful quota use counts every answered request of the other statements, so it includes the calls that their searches make beyond a LIMIT.
+- In a run on MinIO in which every worker and coordinator was killed at once, one search of the vector index took 131 s with its retries. The nodes were back after 25 to 55 s. The cause was not traced.
+- With the slow worker left out, the scaled-down run still used only about half of its quota. Only an idle machine can show whether the other work was the cause.
