@@ -22,6 +22,9 @@ The first runs had 2 million tickets, 10,000 requests/s, 6 workers, 200 analysts
   A run with the detection of slow workers turned off showed one full socket, with 332 writes waiting behind it.
 - A dead gateway was logged once for each statement and owner: about 700 lines a worker in 80 s. It is now logged once a minute.
 
+After those fixes, one run with `--rows 1200000 --quota 6000 --workers 6 --analysts 150 --scans 30 --deadline-rows 80000 --deadline 150`, at a load of about 60, made useful calls with 70.5% of the quota, at 0.636 calls a row.
+The deadline was met at 50.9% of the live price. The analysts' p50 was 2.0 s and their p99 21 s, with the longest waits before the slow worker had been left out. A fed row was visible after 0.12 s, or 0.82 s at p99.
+
 ## Open
 - A job with a deadline lists its calls again if a worker is lost meanwhile. With a slow owner it did not finish that in its 100 s, and bought everything live.
 - Useful quota use counts every answered request of the other statements, so it includes the calls that their searches make beyond a LIMIT.
