@@ -3,8 +3,10 @@ package dev.lanternfish.bench.sql;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +35,19 @@ final class Engines implements AutoCloseable {
     // Lanternfish keeps no file contents between statements either.
     duckdb.run("SET enable_external_file_cache = false");
     duckdb.run("SET parquet_metadata_cache = true");
+  }
+
+  /** Starts the cluster that an earlier run left in a folder, or else a new one. */
+  static LocalCluster startCluster(Path dir, int workers, NodeMemory workerMemory)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = new LocalCluster(dir);
+    cluster.up(
+        cluster
+            .shape()
+            .orElse(ClusterShape.onFreePorts(dir, workers, 1))
+            .withWorkers(workers)
+            .withWorkerMemory(workerMemory));
+    return cluster;
   }
 
   /**

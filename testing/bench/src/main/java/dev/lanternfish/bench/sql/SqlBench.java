@@ -1,7 +1,6 @@
 package dev.lanternfish.bench.sql;
 
 import dev.lanternfish.bench.tpch.Tpch;
-import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.cli.tickets.TicketFiles;
@@ -73,13 +72,7 @@ public final class SqlBench implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException, ExecutionException {
     try (ScratchCluster scratch = new ScratchCluster()) {
       Path dir = keep == null ? scratch.dir() : Files.createDirectories(keep.toAbsolutePath());
-      LocalCluster cluster = new LocalCluster(dir);
-      cluster.up(
-          cluster
-              .shape()
-              .orElse(ClusterShape.onFreePorts(dir, workers, 1))
-              .withWorkers(workers)
-              .withWorkerMemory(workerMemory));
+      LocalCluster cluster = Engines.startCluster(dir, workers, workerMemory);
       try (Engines engines = new Engines(cluster, dir)) {
         if (tickets > 0) {
           Tickets table = Tickets.of(tickets, 1, 12, Tickets.Placement.NATURAL);

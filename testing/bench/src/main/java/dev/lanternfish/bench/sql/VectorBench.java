@@ -8,7 +8,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Floats;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.core.type.Column;
@@ -89,13 +88,7 @@ public final class VectorBench implements Callable<Integer> {
         embeddings == null ? new TopicVectors(dimensions) : read(embeddings);
     try (ScratchCluster scratch = new ScratchCluster()) {
       Path dir = keep == null ? scratch.dir() : Files.createDirectories(keep.toAbsolutePath());
-      LocalCluster cluster = new LocalCluster(dir);
-      cluster.up(
-          cluster
-              .shape()
-              .orElse(ClusterShape.onFreePorts(dir, workers, 1))
-              .withWorkers(workers)
-              .withWorkerMemory(workerMemory));
+      LocalCluster cluster = Engines.startCluster(dir, workers, workerMemory);
       try (Sql sql = new Sql(cluster.connect(0))) {
         if (sql.number("SELECT count(*) FROM system.indexes") == 0) {
           load(sql, dir.resolve("source"), vectors);
