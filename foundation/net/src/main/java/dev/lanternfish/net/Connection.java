@@ -94,9 +94,10 @@ final class Connection implements Link {
 
   /** Replaces the handshake's handler, and sends what has waited. */
   void open(ChannelHandlerContext handshake, Trust established) {
+    // Changing the pipeline delivers whatever came in the same read.
+    trust = established;
     handshake.pipeline().replace(handshake.handler(), null, new Inbound());
     Handshake.allowMessages(handshake.channel());
-    trust = established;
     closeIfFails(this::checkTrust);
   }
 
