@@ -7,6 +7,7 @@ import com.google.common.base.Strings;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ public record PostgresServer(
     String catalog, URI uri, @Nullable String passwordEnv, int connections) {
   /** The driver has others, which load classes or hold passwords. */
   private static final Set<String> PARAMETERS = Set.of("sslmode", "sslrootcert");
+
+  private static final List<String> SSL_MODES =
+      List.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full");
 
   /** Throws an {@link IllegalArgumentException} that does not repeat the text. */
   public static URI parseUri(String text) {
@@ -37,10 +41,21 @@ public record PostgresServer(
       checkArgument(
           PARAMETERS.containsAll(parameters(uri).keySet()),
           "its only parameters are sslmode and sslrootcert");
+      checkTls(parameters(uri));
       return uri;
     } catch (URISyntaxException _) {
       throw new IllegalArgumentException(expected);
     }
+  }
+
+  /** In other modes the driver ignores the certificate, even in require, where psql checks it. */
+  private static void checkTls(Map<String, String> parameters) {
+    String mode = parameters.getOrDefault("sslmode", "prefer");
+    checkArgument(
+        SSL_MODES.contains(mode), "sslmode must be one of %s", String.join(", ", SSL_MODES));
+    checkArgument(
+        mode.startsWith("verify-") || !parameters.containsKey("sslrootcert"),
+        "sslrootcert needs sslmode=verify-full or verify-ca");
   }
 
   static Map<String, String> parameters(URI uri) {

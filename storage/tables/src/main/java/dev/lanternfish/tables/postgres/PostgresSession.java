@@ -37,6 +37,12 @@ final class PostgresSession implements AutoCloseable {
   private static final int LOGIN_SECONDS = 10;
   private static final String LOCK_NOT_AVAILABLE = "55P03";
 
+  /** The exporter is idle for as long as a statement runs, and its end would end the snapshot. */
+  private static final String SETTINGS =
+      """
+      SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL timezone = 'UTC';
+      SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL jit = off""";
+
   interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
   }
@@ -79,9 +85,7 @@ final class PostgresSession implements AutoCloseable {
             : "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT %s; SET LOCAL lock_timeout = '3s'"
                 .formatted(SqlText.literal(snapshot));
     try (Statement statement = opened.createStatement()) {
-      statement.execute(
-          begin
-              + "; SET LOCAL timezone = 'UTC'; SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL jit = off");
+      statement.execute(begin + "; " + SETTINGS);
     }
     // A query that finds few rows may rightly be silent for long.
     opened.setNetworkTimeout(Runnable::run, 0);

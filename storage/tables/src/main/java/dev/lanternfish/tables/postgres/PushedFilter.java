@@ -46,6 +46,13 @@ record PushedFilter(String sql, boolean whole) {
     return type.kind() == Kind.TEXT || type.kind() == Kind.VARCHAR;
   }
 
+  private static boolean mayMixCollations(List<Expr> compared) {
+    return compared.stream()
+            .filter(each -> isText(each.type()) && !(each instanceof Expr.Constant))
+            .count()
+        > 1;
+  }
+
   private record Translator(Scan scan, PostgresTable table) {
     Optional<String> translate(Expr expr) {
       return switch (expr) {
@@ -63,12 +70,14 @@ record PushedFilter(String sql, boolean whole) {
       if (sides.size() != 2 || !areAlike(sides.getFirst().type(), sides.getLast().type())) {
         return Optional.empty();
       }
-      if (EQUALITIES.contains(operator)
+      boolean equality = EQUALITIES.contains(operator);
+      if ((equality && !mayMixCollations(sides))
           || (operator.equals("~~") && isPlainPattern(sides.getLast()))) {
         return join(sides, " " + operator + " ");
       }
-      // We order texts by their bytes. Equality is left alone, so that it can use an index.
-      return ORDERINGS.contains(operator)
+      // We order texts by their bytes, and two columns' collations may conflict. Equality with a
+      // constant is left alone, so that it can use an index.
+      return equality || ORDERINGS.contains(operator)
           ? join(
               sides,
               (isText(sides.getFirst().type()) ? " COLLATE pg_catalog.\"C\" " : " ")
@@ -90,6 +99,7 @@ record PushedFilter(String sql, boolean whole) {
                 .map("(%s IS NULL)"::formatted);
         case IN ->
             translate(arguments.getFirst())
+                .filter(_ -> !mayMixCollations(arguments))
                 .flatMap(
                     value ->
                         join(arguments.subList(1, arguments.size()), ", ")

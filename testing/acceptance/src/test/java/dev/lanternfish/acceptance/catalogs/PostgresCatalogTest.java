@@ -14,6 +14,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.LocalPorts;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -447,6 +448,61 @@ class PostgresCatalogTest {
       admin.run("REVOKE SELECT ON ops.public.ruled FROM ana");
       assertFails(ana, "SELECT id FROM ops.public.ruled", "42501");
     }
+  }
+
+  @Test
+  void columnsOfTwoCollationsCanBeCompared() throws Exception {
+    server.run(
+        """
+        CREATE TABLE collated (a text COLLATE "C", b text COLLATE "POSIX");
+        INSERT INTO collated VALUES ('x', 'x'), ('y', 'z')""");
+    for (String filter : List.of("a = b", "NOT a <> b", "a >= b", "a IN (b, 'w')")) {
+      assertThat(rows("SELECT a FROM ops.public.collated WHERE " + filter)).isEqualTo("x");
+    }
+  }
+
+  @Test
+  void aSnapshotIsNotSubjectToTheServersIdleTimeout() throws Exception {
+    server.run(
+        """
+        CREATE USER hasty PASSWORD '%s' IN ROLE pg_read_all_data;
+        ALTER USER hasty SET idle_in_transaction_session_timeout = '1min';
+        CREATE VIEW idle AS SELECT current_setting('idle_in_transaction_session_timeout')"""
+            .formatted(PASSWORD));
+    admin.run(catalogSql("hasty", uri("hasty"), "OPS_PASSWORD"));
+    assertThat(rows("TABLE hasty.public.idle")).isEqualTo("0");
+    admin.run("DROP CATALOG hasty");
+  }
+
+  @Test
+  @KnownBug(value = "Z1467", intermittent = true)
+  void aStatementWaitsForAConnectionThatTheServerLacks() throws Exception {
+    server.run(
+        """
+        CREATE USER limited PASSWORD '%s' CONNECTION LIMIT 2 IN ROLE pg_read_all_data;
+        CREATE VIEW unhurried AS SELECT id FROM small, pg_sleep(1)"""
+            .formatted(PASSWORD));
+    admin.run(catalogSql("limited", uri("limited"), "OPS_PASSWORD"));
+    try {
+      assertThat(
+              admin.rows("TABLE limited.public.unhurried UNION ALL TABLE limited.public.unhurried"))
+          .hasSize(6);
+    } finally {
+      admin.run("DROP CATALOG limited");
+    }
+  }
+
+  @Test
+  void aCertificateThatWouldNotBeCheckedIsRefused() throws Exception {
+    for (String tls :
+        List.of("sslrootcert=/ca.pem", "sslmode=require&sslrootcert=/ca.pem", "sslmode=verify")) {
+      assertFails(admin, catalogSql("tls", uri("reader") + "?" + tls, "OPS_PASSWORD"), "22023")
+          .hasMessageContaining("verify-full");
+    }
+    admin.run(
+        catalogSql(
+            "tls", uri("reader") + "?sslmode=verify-ca&sslrootcert=/ca.pem", "OPS_PASSWORD"));
+    admin.run("DROP CATALOG tls");
   }
 
   @Test
