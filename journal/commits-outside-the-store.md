@@ -29,9 +29,11 @@ An export is the same problem with another kind of evidence: the version of the 
 **What cannot be closed.**
 - A catalog forgets a table that is dropped or renamed, and then looks as if our creation never arrived. We look for the metadata file that a commit leaves, and for a purge of our
   manifest list. A catalog that leaves neither would get the table again. So would any, from a frozen coordinator that wakes after the table was created and dropped.
-- A reader that takes an exported file away before the takeover looks gets it a second time.
+- A reader that takes a new exported file away between a lost reply and the same run's next try gets it a second time.
 - A takeover removes the unfinished uploads of earlier runs. A small S3 object is one PUT, which has none, so a frozen coordinator can still send it.
-- A backup that is older than a job's commit has no attempt. Resuming that job in a restored store finds its snapshot by id, unless it has expired.
+
+These are [Z1466](bugs/Z1466-write-that-leaves-no-trace-is-repeated.md). The list had two more, which an independent tester (a model) showed could be 08007: a job that is resumed
+from a backup ([Z1460](bugs/Z1460-restored-job-repeats-its-write.md)), and a file that is gone at a takeover ([Z1461](bugs/Z1461-export-is-repeated-at-a-takeover.md)).
 
 ## Where the rows wait
 
@@ -44,7 +46,8 @@ An export of 6 million rows as Parquet took 7.4 s as a job and 6.6 s as a statem
 
 The first plan was to keep exact SQL types in table properties, as our own tables do. But those properties are also how a scan knows that it may trust a table's statistics as ours,
 and they go stale when another engine widens a column. So a catalog's table has Iceberg's types only. An unbounded `numeric` would then be text even to us, and is refused with the cast to use.
+A tester weighed casting `avg` and `sum` unasked. That would round values or overflow after a night's calls, whereas the refusal comes before the first, so it stays.
 
 A table's creator gets no grant on it. Grants go by name, so it would also cover whatever later takes that name.
 
-**Not tried:** any catalog but Iceberg's own test server. Each node stages a new table again to get its keys, which a catalog that keeps staged tables may not like.
+**Not tried:** any catalog but Iceberg's own test server. Each node stages a new table again to get its keys, so a catalog that stages a name only once is refused ([Z1463](bugs/Z1463-catalog-that-stages-once-fails-at-the-commit.md)).

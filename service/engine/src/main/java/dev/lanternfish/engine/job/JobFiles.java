@@ -168,6 +168,7 @@ final class JobFiles {
       catalog.remove(JobBudget.Ceilings.KEYSPACE, job);
     }
     OpenCommit.forget(catalog, job);
+    catalog.removeAll(JobRestore.Unfinished.KEYSPACE, List.of(job));
     JobSnapshots.unpin(catalog, job);
     catalog.apply(latest -> WriteClaim.release(job, latest));
   }

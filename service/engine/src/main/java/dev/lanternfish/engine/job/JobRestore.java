@@ -1,15 +1,22 @@
 package dev.lanternfish.engine.job;
 
 import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import java.time.Instant;
 import java.util.List;
 
 /** What becomes of jobs in a restored store, which spends nothing until it is told to. */
 public final class JobRestore {
+  /** An unfinished job of the backup. In the original store, it may have gone on to commit. */
+  record Unfinished(Instant submitted) {
+    static final Keyspace<Unfinished> KEYSPACE = Keyspace.of("job-restored", Unfinished.class);
+  }
+
   private JobRestore() {}
 
   /** A backup has a job's answers but not its pieces, so a resumed job scans again. */
@@ -22,6 +29,9 @@ public final class JobRestore {
           for (JobEntry job : catalog.list(JobEntry.KEYSPACE)) {
             if (job.isRunning()) {
               job.stop(catalog, reason);
+            }
+            if (job.state() != JobEntry.State.COMMITTED) {
+              catalog.put(Unfinished.KEYSPACE, job.name(), new Unfinished(job.submitted()));
             }
             catalog
                 .get(JobDefinition.KEYSPACE, job.name())

@@ -10,6 +10,7 @@ import dev.lanternfish.tables.commit.CommitAttempt;
 import dev.lanternfish.tables.commit.OutsideCommit;
 import dev.lanternfish.tables.commit.OutsideWrite;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -78,6 +79,13 @@ final class OutsideJobCommit {
           @Override
           public void clear() {
             commitIfHeld(catalog -> OpenCommit.forget(catalog, job.name()));
+          }
+
+          @Override
+          public Optional<Instant> unrecordedSince() {
+            return new CatalogView(store.cached())
+                .get(JobRestore.Unfinished.KEYSPACE, job.name())
+                .map(JobRestore.Unfinished::submitted);
           }
 
           @Override

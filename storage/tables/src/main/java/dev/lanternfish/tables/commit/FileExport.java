@@ -11,12 +11,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A job's COPY TO. Finishing the upload is the commit, and the file's content is the evidence. */
 public final class FileExport implements OutsideWrite {
+  /** S3 refuses requests from a clock that is further from its own. */
+  private static final Duration CLOCK_SKEW = Duration.ofMinutes(15);
+
   private final Location file;
   private final Consumer<OutputStream> content;
 
@@ -28,8 +33,12 @@ public final class FileExport implements OutsideWrite {
     this.content = content;
   }
 
+  /** Judges an earlier run's attempt. If there is no file, a reader may have taken it away. */
   public static Outcome outcomeOf(Location file, CommitAttempt.File attempt) {
-    return outcomeOf(file, file.store().stat(file.key()).orElse(null), attempt);
+    return file.store()
+        .stat(file.key())
+        .map(found -> outcomeOf(file, found, attempt))
+        .orElse(Outcome.UNKNOWN);
   }
 
   private static Outcome outcomeOf(
@@ -67,6 +76,13 @@ public final class FileExport implements OutsideWrite {
         return open instanceof CommitAttempt.File attempt
             ? FileExport.outcomeOf(file, found, attempt)
             : Outcome.LOST;
+      }
+
+      @Override
+      public Outcome outcomeSince(Instant submitted) {
+        return found != null && found.modified().plus(CLOCK_SKEW).isBefore(submitted)
+            ? Outcome.LOST
+            : Outcome.UNKNOWN;
       }
 
       @Override

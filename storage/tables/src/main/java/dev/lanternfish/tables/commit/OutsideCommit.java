@@ -39,6 +39,11 @@ public final class OutsideCommit {
       return step.get();
     }
 
+    /** When the job was submitted, if it comes from a backup, which may lack its attempts. */
+    default Optional<Instant> unrecordedSince() {
+      return Optional.empty();
+    }
+
     default Instant now() {
       return Instant.now();
     }
@@ -105,6 +110,9 @@ public final class OutsideCommit {
     while (!landed) {
       OutsideWrite.State target = host.await(write::read);
       learn(host.await(() -> target.outcomeOf(open)));
+      if (!landed && host.unrecordedSince().orElse(null) instanceof Instant submitted) {
+        learnOfUnrecorded(host.await(() -> target.outcomeSince(submitted)));
+      }
       if (landed) {
         return;
       }
@@ -150,6 +158,15 @@ public final class OutsideCommit {
       open = null;
       refused = false;
     }
+  }
+
+  private void learnOfUnrecorded(Outcome outcome) {
+    if (outcome == Outcome.UNKNOWN) {
+      throw new Failure(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "it is not known whether the write was committed after the backup was made: look for its rows, and if they are missing, drop the job and submit it again");
+    }
+    landed = outcome == Outcome.LANDED;
   }
 
   private void persist(Runnable step) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.commit;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that one request to another system makes visible. {@link OutsideCommit} drives it. */
@@ -19,6 +20,9 @@ public interface OutsideWrite {
   interface State {
     /** Takes the latest attempt that may have been sent, if there is one. */
     Outcome outcomeOf(@Nullable CommitAttempt open);
+
+    /** The same for any attempts since the job's SUBMIT whose records a restore has lost. */
+    Outcome outcomeSince(Instant submitted);
 
     /** Makes a request of which at most one, it or the open attempt, can take effect. */
     Request prepare(@Nullable CommitAttempt open);

@@ -18,6 +18,7 @@ import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.outside.IcebergRestCatalog.Loaded;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.WrittenFile;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.AppendFiles;
@@ -53,11 +54,16 @@ public final class IcebergAppend implements OutsideWrite {
   @Override
   public OutsideWrite.State read() {
     Optional<Loaded> found = target.load();
+    var evidence = new SnapshotEvidence(target, snapshotId);
     return new OutsideWrite.State() {
       @Override
       public Outcome outcomeOf(@Nullable CommitAttempt open) {
-        return new SnapshotEvidence(target, snapshotId)
-            .outcomeOf(found, (CommitAttempt.Snapshot) open);
+        return evidence.outcomeOf(found, (CommitAttempt.Snapshot) open);
+      }
+
+      @Override
+      public Outcome outcomeSince(Instant submitted) {
+        return evidence.outcomeOfUnrecorded(found);
       }
 
       @Override

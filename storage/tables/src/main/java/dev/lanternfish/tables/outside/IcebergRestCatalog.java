@@ -161,7 +161,18 @@ final class IcebergRestCatalog implements OutsideCatalog {
    */
   Loaded stageAgain(IcebergSnapshot staged) {
     TableMetadata first = TableMetadataParser.fromJson(staged.metadata());
-    return stage(staged.name(), first.schema(), first.spec(), first.location());
+    try {
+      return stage(staged.name(), first.schema(), first.spec(), first.location());
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DUPLICATE_TABLE || load(staged.name()).isPresent()) {
+        throw e;
+      }
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "catalog \"%s\" does not let a new table be staged twice: create the table with another engine, and use INSERT"
+              .formatted(config.name()),
+          e);
+    }
   }
 
   /** Throws {@link OutsideCommit.Failure} only for a reply that refuses the commit. */

@@ -64,7 +64,8 @@ record IcebergSnapshot(
             table.properties(),
             key ->
                 TableSchema.describesColumns(key)
-                    || key.equals(TableProperties.WRITE_DATA_LOCATION))
+                    || key.equals(TableProperties.WRITE_DATA_LOCATION)
+                    || key.equals(TableProperties.WRITE_METADATA_LOCATION))
         .forEach(json.putObject("properties")::put);
     return json;
   }

@@ -64,8 +64,11 @@ public final class IcebergTargets {
         client -> {
           var rest = (IcebergRestCatalog) client;
           rest.requireSchemaOf(name);
-          return IcebergSnapshot.source(
-              catalog, name, rest.stage(name, schema.iceberg(), spec, null));
+          ScanSource staged =
+              IcebergSnapshot.source(catalog, name, rest.stage(name, schema.iceberg(), spec, null));
+          // The commit will need this, and a refusal must come before the rows are paid for.
+          var _ = rest.stageAgain(IcebergSnapshot.of((ScanSource.Table) staged));
+          return staged;
         });
   }
 

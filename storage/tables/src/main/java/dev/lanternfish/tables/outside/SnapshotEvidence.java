@@ -6,12 +6,16 @@ import dev.lanternfish.tables.commit.OutsideWrite.Outcome;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.outside.IcebergRestCatalog.Loaded;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,9 @@ record SnapshotEvidence(IcebergTarget target, long id) {
       return Outcome.LOST;
     }
     if (table == null) {
-      return target.isNew() && !mayHaveExisted(open) ? Outcome.OPEN : Outcome.UNKNOWN;
+      return target.isNew() && !mayHaveExisted(open.manifestList())
+          ? Outcome.OPEN
+          : Outcome.UNKNOWN;
     }
     boolean same = table.uuid().equals(open.tableUuid());
     if (target.isNew()) {
@@ -52,27 +58,68 @@ record SnapshotEvidence(IcebergTarget target, long id) {
         .orElse(Outcome.UNKNOWN);
   }
 
-  /** The snapshot that got a sequence number. Its manifests may outlive it. */
+  /**
+   * Without an attempt to go by, each commit since the target was first read must be shown to be
+   * another writer's.
+   */
+  Outcome outcomeOfUnrecorded(Optional<Loaded> found) {
+    Optional<TableMetadata> table = found.map(Loaded::metadata);
+    Map<Long, Long> holders = table.map(this::holders).orElse(Map.of());
+    if (holders.containsValue(id)) {
+      return Outcome.LANDED;
+    }
+    TableMetadata then = target.metadata();
+    boolean ruledOut =
+        target.isNew()
+            ? ourManifestLists().noneMatch(this::mayHaveExisted)
+            : table.orElse(null) instanceof TableMetadata now
+                && now.uuid().equals(then.uuid())
+                && LongStream.rangeClosed(then.lastSequenceNumber() + 1, now.lastSequenceNumber())
+                    .allMatch(holders::containsKey);
+    return ruledOut ? Outcome.LOST : Outcome.UNKNOWN;
+  }
+
+  /** Reads no file if the snapshot is still there, as it is after a lost race. */
   private Optional<Long> holderOf(long sequenceNumber, TableMetadata table) {
     return table.snapshots().stream()
         .filter(each -> each.sequenceNumber() == sequenceNumber)
         .map(Snapshot::snapshotId)
         .findAny()
-        .or(
-            () ->
-                Stream.ofNullable(table.currentSnapshot())
-                    .flatMap(last -> last.allManifests(new MetadataFiles(target.files())).stream())
-                    .filter(manifest -> manifest.sequenceNumber() == sequenceNumber)
-                    .map(ManifestFile::snapshotId)
-                    .findAny());
+        .or(() -> Optional.ofNullable(holders(table).get(sequenceNumber)));
+  }
+
+  /** The snapshot that got each sequence number. Its manifests may outlive it. */
+  private Map<Long, Long> holders(TableMetadata table) {
+    Map<Long, Long> ids = new HashMap<>();
+    if (table.currentSnapshot() instanceof Snapshot last) {
+      for (ManifestFile manifest : last.allManifests(new MetadataFiles(target.files()))) {
+        ids.put(manifest.sequenceNumber(), manifest.snapshotId());
+      }
+    }
+    table.snapshots().forEach(each -> ids.put(each.sequenceNumber(), each.snapshotId()));
+    return ids;
+  }
+
+  /** Each attempt writes one, which Iceberg names after its snapshot. */
+  private Stream<String> ourManifestLists() {
+    Location prefix =
+        target
+            .files()
+            .resolve(
+                IcebergTarget.folder(
+                        target.metadata(), TableProperties.WRITE_METADATA_LOCATION, "metadata")
+                    + "snap-"
+                    + id
+                    + "-");
+    return prefix.store().list(prefix.key()).stream().map(file -> prefix.store().uri(file.key()));
   }
 
   /**
    * A catalog forgets a table that is dropped or renamed. But it leaves a metadata file in the
    * table's folder, or else has purged the folder.
    */
-  private boolean mayHaveExisted(CommitAttempt.Snapshot open) {
-    Location list = target.files().resolve(open.manifestList());
+  private boolean mayHaveExisted(String manifestList) {
+    Location list = target.files().resolve(manifestList);
     if (!(list.store().stat(list.key()).orElse(null) instanceof ObjectStore.Listed ours)) {
       return true;
     }

@@ -3,12 +3,15 @@ package dev.lanternfish.tables.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.io.Location;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,38 @@ class FileExportTest implements OutsideCommit.Host {
   @Test
   void anUnfinishedUploadIsRepeated() {
     assertThat(afterTakeover(_ -> {})).isEqualTo("try 2");
+  }
+
+  @Test
+  void aNewFileThatAReaderTookAwayBeforeTheTakeoverIsLeftInDoubt() {
+    try (OutsideWrite.Request request = export.read().prepare(null)) {
+      request.send();
+      bucket.delete(file.key());
+
+      assertThat(FileExport.outcomeOf(file, (CommitAttempt.File) request.attempt()))
+          .isEqualTo(OutsideWrite.Outcome.UNKNOWN);
+    }
+  }
+
+  @Test
+  void aRestoredJobReplacesOnlyAFileThatIsOlderThanItself() {
+    Instant now = Instant.now();
+    assertThat(export.read().outcomeSince(now)).isEqualTo(OutsideWrite.Outcome.UNKNOWN);
+    bucket.put(file.key(), "maybe its own".getBytes(UTF_8));
+    assertThat(export.read().outcomeSince(now)).isEqualTo(OutsideWrite.Outcome.UNKNOWN);
+    assertThat(export.read().outcomeSince(now.plus(Duration.ofHours(1))))
+        .isEqualTo(OutsideWrite.Outcome.LOST);
+  }
+
+  @Test
+  @KnownBug("Z1466")
+  void aCoordinatorThatWakesLateDoesNotReplaceANewerFile() {
+    try (OutsideWrite.Request frozen = export.read().prepare(null)) {
+      new OutsideCommit(this, Duration.ZERO, frozen.attempt()).commit(export);
+      bucket.put(file.key(), "newer".getBytes(UTF_8));
+      var _ = catchThrowable(frozen::send);
+    }
+    assertThat(file.read()).asString(UTF_8).isEqualTo("newer");
   }
 
   @Test

@@ -68,6 +68,9 @@ public final class Lake implements AutoCloseable {
 
   final Map<String, String> locations = new ConcurrentHashMap<>();
 
+  /** Tables that it stages only once, and whether it has. */
+  final Map<String, Boolean> stagedOnce = new ConcurrentHashMap<>();
+
   private final Set<String> issuedTokens = ConcurrentHashMap.newKeySet();
   private final Server server =
       new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -198,6 +201,14 @@ public final class Lake implements AutoCloseable {
     };
   }
 
+  private static ErrorResponse error(int status) {
+    return ErrorResponse.builder()
+        .responseCode(status)
+        .withMessage("status " + status)
+        .withType("Gate")
+        .build();
+  }
+
   private final class Adapter extends RESTCatalogAdapter {
     Adapter() {
       super(catalog);
@@ -209,6 +220,10 @@ public final class Lake implements AutoCloseable {
         Class<T> type,
         Consumer<ErrorResponse> errors,
         Consumer<Map<String, String>> headers) {
+      if (request.body() instanceof CreateTableRequest create
+          && Boolean.TRUE.equals(stagedOnce.replace(create.name(), true))) {
+        errors.accept(error(409));
+      }
       T response =
           request.body() instanceof UpdateTableRequest
               ? commit(request, type, errors)
@@ -250,12 +265,7 @@ public final class Lake implements AutoCloseable {
                 return code.get();
               });
       if (status != 200) {
-        errors.accept(
-            ErrorResponse.builder()
-                .responseCode(status)
-                .withMessage("status " + status)
-                .withType("Gate")
-                .build());
+        errors.accept(error(status));
         return null;
       }
       return reply.get();

@@ -363,6 +363,15 @@ class OutsideWritesTest {
   }
 
   @Test
+  void aCatalogThatStagesATableOnlyOnceIsRefusedBeforeAnyRowIsComputed() {
+    lake.stagedOnce.putAll(Map.of("kept", false, "kept_job", false));
+    String create =
+        "CREATE TABLE lake.support.%s AS SELECT 1 / (id - 99) FROM lake.support.tickets";
+    assertFails(admin, create.formatted("kept"), "0A000").hasMessageContaining("INSERT");
+    assertFails(admin, "SUBMIT JOB kept AS " + create.formatted("kept_job"), "0A000");
+  }
+
+  @Test
   void aCreationThatLosesARaceIs42P07() {
     nextCommit(
         request -> {

@@ -63,6 +63,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -105,6 +106,25 @@ class OutsideCommitSimulationTest {
   void aRefusalIsFinalUnlessAnEarlierRequestIsStillOnItsWay() {
     assertThat(new Night(-1).only("delay", "refuse", "refuse").play()).isEqualTo("08007");
     assertThat(new Night(-2).only("refuse", "refuse").play()).isEqualTo("28000");
+  }
+
+  /** A seed that 4 divides creates its table. */
+  @ParameterizedTest
+  @CsvSource({
+    "-3, true, race, committed",
+    "-5, true, expire, committed",
+    "-6, true, compact, 08007",
+    "-7, true, rename, 08007",
+    "-9, false, race, committed",
+    "-10, false, expire, committed",
+    "-4, true, expire, committed",
+    "-8, true, compact, 08007",
+    "-12, true, rename, 08007",
+    "-16, false, race, committed"
+  })
+  void aRestoredJobDoesNotRepeatACommitThatItsBackupLacks(
+      int seed, boolean committed, String since, String ending) {
+    assertThat(new Night(seed).only().restore(committed, since)).isEqualTo(ending);
   }
 
   private static final class Night {
@@ -172,8 +192,7 @@ class OutsideCommitSimulationTest {
       while (job().isRunning()) {
         takeOver();
       }
-      String ending =
-          job().failure() instanceof Failure failure ? failure.state().code() : "committed";
+      String ending = ending();
       faultsLeft = 0;
       if (!ending.equals("08007")) {
         delayed.forEach(Runnable::run);
@@ -194,6 +213,38 @@ class OutsideCommitSimulationTest {
         assertThat(landings).as("%s", history).isOne();
       }
       return ending;
+    }
+
+    /** Resumes the job from a backup of when it was just submitted, and returns how it ends. */
+    String restore(boolean committed, String since) {
+      lake.gate = this::carry;
+      JobEntry backup = JobEntry.submitted("night", "ana", HOLDER, Instant.now());
+      edit(catalog -> catalog.put(JobEntry.KEYSPACE, "night", backup));
+      if (committed) {
+        takeOver();
+        // A real catalog writes this file. This one keeps it in memory.
+        new DirectoryStore(warehouse)
+            .put("lake/sim/%s/metadata/00000.metadata.json".formatted(table.name()), new byte[1]);
+      }
+      race();
+      race();
+      switch (since) {
+        case "expire" -> expire();
+        case "compact" -> compact();
+        case "rename" ->
+            lake.catalog.renameTable(table, TableIdentifier.of("sim", table.name() + "-moved"));
+        default -> race();
+      }
+      edit(catalog -> catalog.put(JobEntry.KEYSPACE, "night", backup));
+      edit(catalog -> OpenCommit.forget(catalog, "night"));
+      store.commit(JobRestore::pauseAll);
+      takeOver();
+      assertThat(landings).as("%s", history).isOne();
+      return ending();
+    }
+
+    private String ending() {
+      return job().failure() instanceof Failure failure ? failure.state().code() : "committed";
     }
 
     private void takeOver() {
@@ -269,11 +320,7 @@ class OutsideCommitSimulationTest {
             "cancel")) {
           case "race" -> race();
           case "expire" -> expire();
-          case "compact" -> {
-            race();
-            otherEngine(base -> base.rewriteManifests().clusterBy(_ -> 1));
-            expire();
-          }
+          case "compact" -> compact();
           case "deliver" -> {
             if (!delayed.isEmpty()) {
               delayed.remove(random.nextInt(delayed.size())).run();
@@ -311,6 +358,12 @@ class OutsideCommitSimulationTest {
               .withRecordCount(1)
               .build();
       otherEngine(base -> base.newFastAppend().appendFile(theirs));
+    }
+
+    private void compact() {
+      race();
+      otherEngine(base -> base.rewriteManifests().clusterBy(_ -> 1));
+      expire();
     }
 
     private void expire() {
