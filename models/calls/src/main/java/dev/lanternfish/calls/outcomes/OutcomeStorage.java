@@ -99,19 +99,30 @@ public final class OutcomeStorage {
   /** A job's files stay, and go with its folder. */
   void deleteIfTemporary(OutcomeSeries series) {
     if (series.files() > 0 && series.prefix().startsWith(TEMPORARY)) {
-      deleteSoon(series.prefix(), Instant.MAX);
+      deleteSoon(() -> delete(store, series));
+    }
+  }
+
+  /**
+   * Goes by the files' numbers, since listing a directory costs as much as all statements' files in
+   * it. A home that was lost may have written more than it reported.
+   */
+  static void delete(ObjectStore store, OutcomeSeries series) {
+    for (int file = 0; file < series.files() || store.stat(series.key(file)).isPresent(); file++) {
+      store.delete(checked(series.key(file)));
     }
   }
 
   void deleteAbandoned() {
-    deleteSoon(TEMPORARY, Instant.ofEpochMilli(loop.epochMillis()).minus(ABANDONED_AFTER));
+    Instant oldest = Instant.ofEpochMilli(loop.epochMillis()).minus(ABANDONED_AFTER);
+    deleteSoon(() -> delete(store, TEMPORARY, file -> file.modified().isBefore(oldest)));
   }
 
-  private void deleteSoon(String prefix, Instant before) {
+  private void deleteSoon(Runnable deletion) {
     blocking.execute(
         () -> {
           try {
-            delete(store, prefix, file -> file.modified().isBefore(before));
+            deletion.run();
           } catch (SqlException e) {
             LOG.debug("left files of outcomes for later", e);
           }
