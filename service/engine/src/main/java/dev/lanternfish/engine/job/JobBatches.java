@@ -6,6 +6,7 @@ import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.engine.activity.BatchSpending;
 import dev.lanternfish.engine.batch.BatchBuyers;
@@ -103,15 +104,7 @@ public final class JobBatches implements BatchBuyers {
                     .formatted(batch.gateway(), batch.refusal()))
         .distinct()
         .forEach(remarks::add);
-    long twice =
-        batches.stream()
-            .filter(batch -> batch.demand() == BatchEntry.Demand.ABANDONED)
-            .mapToLong(
-                batch ->
-                    batch.receipt() != null || batch.hasEnded()
-                        ? batch.paidTwice()
-                        : batch.file().inputs())
-            .sum();
+    long twice = mostPaidTwice(catalog, job, batches);
     if (twice > 0) {
       remarks.add(
           "may have paid twice for %d inputs, since a cancel was not confirmed in time: see system.batches"
@@ -126,6 +119,25 @@ public final class JobBatches implements BatchBuyers {
     return remarks.stream()
         .map(remark -> Notice.of("job \"" + job.name() + "\" " + remark))
         .toList();
+  }
+
+  /**
+   * An input is paid for twice only if an abandoned batch answered it, and the job also bought it
+   * live. It does not buy those whose answers come before it reaches them.
+   */
+  private static long mostPaidTwice(CatalogView catalog, JobEntry job, List<BatchEntry> batches) {
+    long answeredLate = 0;
+    boolean oneInputACall = true;
+    for (BatchEntry batch : batches) {
+      if (batch.demand() == BatchEntry.Demand.ABANDONED) {
+        boolean known = batch.receipt() != null || batch.hasEnded();
+        answeredLate += known ? batch.paidTwice() : batch.file().inputs();
+        Model model = batch.order(catalog).model(batch.file());
+        oneInputACall &= model.kind() == Model.Kind.CHAT && model.packRows() == 1;
+      }
+    }
+    long liveCalls = job.progress().calls().minus(job.batched()).calls();
+    return oneInputACall ? Math.min(answeredLate, liveCalls) : answeredLate;
   }
 
   /** Empty once it has been dropped, or its schedule has started the next run. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -141,6 +142,24 @@ class DeadlinesTest {
     await().until(() -> stats().batches.filesLeft == 0);
     assertBooksAgree();
     assertLiveRows(SUMMARIES);
+  }
+
+  @Test
+  void inputsThatTheJobNeverBoughtLiveAreNotReportedAsPaidTwice() throws SQLException {
+    configure(
+        Map.of("batch_stall_every", 1, "share_done_at_cancel", 1, "batch_cancel_delay", "3s"));
+    submit("6 seconds", SUMMARIES);
+    await().until(() -> stats().batches.created > 0 || column("state").equals("committed"));
+    // The job finds these stored, like the answers of a batch that is collected while it runs.
+    sql.rows(SUMMARIES + " WHERE id <= 300");
+    long reported =
+        Pattern.compile("paid twice for (\\d+)")
+            .matcher(notices("WAIT FOR JOB " + job).toString())
+            .results()
+            .mapToLong(match -> Long.parseLong(match.group(1)))
+            .sum();
+    await().until(() -> stats().batches.filesLeft == 0);
+    assertThat(reported).isLessThanOrEqualTo(Long.parseLong(column("calls - batched_calls")));
   }
 
   @Test
