@@ -151,11 +151,12 @@ final class Night {
     return new PoolCounts(watches.stream().map(GatewayWatch::reading).toList());
   }
 
+  /** Hedges and retries count too, so it reaches 1 a little early. */
   private double shareOfCallsMade() {
     Tickets tickets = rig.job.tickets();
     double distinct = (tickets.rows() - rig.job.firstId()) * (1 - tickets.repeats());
-    return counts().ofMainJob(traffic -> traffic.arrivals)
-        / (distinct - distinct / EarlierNights.PARTS);
+    double needed = distinct - distinct / EarlierNights.PARTS;
+    return Math.min(1, counts().ofMainJob(traffic -> traffic.arrivals) / needed);
   }
 
   private boolean printProgress(Analysts analysts, List<Future<?>> jobs)
@@ -168,7 +169,7 @@ final class Night {
       PoolCounts now = counts();
       Analysts.Waits waits = analysts.waitsAfter(reported);
       System.out.printf(
-          "%4d s  job %.0f%% done; quota %.0f%% used; %d queries, p50 %.1f s, p99 %.1f s; %.0f batches; %s%n",
+          "%4d s  %.0f%% of the job's calls sent; quota %.0f%% used; %d queries, p50 %.1f s, p99 %.1f s; %.0f batches; %s%n",
           clock.elapsed().toSeconds(),
           100 * shareOfCallsMade(),
           100
