@@ -54,5 +54,28 @@ That figure itself was not reproduced. Beside one user a job now gets half, but 
 ## What it costs, and what is left
 
 - A statement is new for its first 250 calls, whatever its plan expects. When 50 users start large queries together at 1,000 requests a second, a small one shares evenly with them for 12 s.
-- The worst waits are still over the targets when 300 statements arrive at once. Coordinators bind and plan in order of arrival, which is the likely cause. It was not profiled.
-- Driver threads have the same priority as the thread that sends calls. A lower one might keep the quota full on shared cores. It was not tried.
+
+## Background threads
+
+Beside 300 scans, a job got 81% of the quota on an idle machine. `/proc/PID/task/*/schedstat` showed why: on a scaled-down run, the threads that send calls waited for a core seven times as long as they ran,
+4.2 ms at each wake, against 0.8 ms without scans. The fair queue orders only drivers, and most of a call's work is on other threads.
+
+The runs were `bench shares --rows 1500000 --quota 6000 --workers 3 --coordinators 1 --worker-memory 3g --analysts 100 --scans 40 --seconds 20`, on 8 cores of which other work took half. Each figure is one measurement.
+
+| option | quota used | analysts' p50 |
+|---|---|---|
+| No scans | 96.1%, 97.9% | 1.38, 1.36 s |
+| All threads alike | 75.8%, 77.2% | 2.04, 1.93 s |
+| Every driver at nice 10, by `renice` | 92.3%, 93.1% | 1.46, 1.41 s |
+| Only turns that go by weight, while statements compete (chosen) | 76.4% with cold JVMs, then 88.0%, 91.5% | 1.83, 1.63, 1.41 s |
+
+The last row is of another run, at a load of 130 to 160 and not 100. Lowering every driver is simpler, and did as well. But small queries and a lone statement would then yield to the compiler, and to any other program on the machine.
+A thread without privileges cannot raise its priority again, so the pool has two sets of threads. Running fewer scan threads was rejected by reasoning: the pool cannot tell how many cores the other threads need.
+
+- A thread that a background driver happens to start, such as a carrier of virtual threads, inherits its priority.
+- Where other programs fill the same cores outside any cgroup, competing large statements now yield to those too. The test run is such a case, so it runs at nice 18 as a whole.
+
+## When many scans arrive at once
+
+The worst waits stayed at 4 s whatever the priorities. The guess had been planning, but `system.queries` showed the small queries queued for memory: [Z1521](bugs/Z1521-one-users-scans-fill-the-pool.md).
+A larger reserve for small statements would overdraw the heap. So one user's busy scans now stop well short of the pool, since they would only wait for the cores.

@@ -143,6 +143,12 @@ public final class FairQueue<T> {
             item -> requireNonNull(places.get(item)).amongJobs == null && accepts.test(item));
   }
 
+  /** Whether its next turn comes before the weights: from the jobs' fifth, or from a head start. */
+  public boolean hasPriorClaim(T item) {
+    Place<T> place = requireNonNull(places.get(item));
+    return place.amongJobs != null ? owedToJobs > 0 : tierOf(place.statement) != Tier.BY_WEIGHT;
+  }
+
   /**
    * Counts a turn.
    *

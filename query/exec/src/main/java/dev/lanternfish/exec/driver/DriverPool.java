@@ -8,15 +8,23 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that run all of a node's drivers. A {@link FairQueue} gives each time slice to a
  * statement, however many drivers that has.
+ *
+ * <p>While statements compete for the cores, the slices that go by weight run on background
+ * threads, which have a lower priority in the operating system. Otherwise large scans would keep
+ * small statements, and the threads that send calls, waiting for a core. See
+ * journal/fair-shares.md.
  */
 public final class DriverPool implements AutoCloseable {
   private static final long SLICE_MILLIS = 10;
@@ -96,6 +104,7 @@ public final class DriverPool implements AutoCloseable {
     final Share share;
     boolean asleep = true;
     boolean wokenEarly;
+    @Nullable Crew crew;
     long turnStartNanos;
     long lastTurnNanos;
 
@@ -114,19 +123,60 @@ public final class DriverPool implements AutoCloseable {
     }
   }
 
+  /** The threads of one priority. */
+  private final class Crew {
+    final Thread.Builder builder;
+    final SequencedSet<Thread> idle = new LinkedHashSet<>();
+    int threads;
+    int wantedThreads;
+
+    Crew(String name) {
+      builder = Thread.ofPlatform().name(name, 0).daemon();
+    }
+
+    void wakeOne() {
+      if (!idle.isEmpty()) {
+        LockSupport.unpark(idle.removeLast());
+      }
+    }
+
+    void replaceStuckThreads() {
+      long now = System.nanoTime();
+      long stuck =
+          shares.values().stream()
+              .flatMap(share -> share.running.stream())
+              .filter(ticket -> ticket.crew == this && now - ticket.turnStartNanos > STUCK_NANOS)
+              .count();
+      wantedThreads = threadCount + (int) Math.min(stuck, MAX_EXTRA_THREADS);
+      for (; threads < wantedThreads && !closed; threads++) {
+        builder.start(() -> work(this));
+      }
+    }
+  }
+
   /**
-   * Finds the first statement with a driver to run, and counts the cores that those before it use.
-   * There are more threads than cores, and the operating system shares the cores evenly among
-   * threads. So a statement waits, even beside a free thread, while earlier ones use all the cores.
+   * Finds the first statement with a driver for a crew to run, and counts the cores that those
+   * before it use. There are more threads than cores, and the operating system knows nothing of the
+   * queue. So a statement waits, even beside a free thread, while earlier ones use all the cores.
    */
-  private static final class Search implements Predicate<Share> {
+  private final class Search implements Predicate<Share> {
     final long now = System.nanoTime();
+    final Crew crew;
     int busyCores;
+
+    Search(Crew crew) {
+      this.crew = crew;
+    }
 
     @Override
     public boolean test(Share share) {
       if (!share.runnable.isEmpty()) {
-        return true;
+        Crew wanted = crewFor(share);
+        if (wanted == crew || closed) {
+          return true;
+        }
+        // It may have had the other crew when it woke.
+        wanted.wakeOne();
       }
       for (Ticket ticket : share.running) {
         busyCores += ticket.isComputing(now) ? 1 : 0;
@@ -135,16 +185,20 @@ public final class DriverPool implements AutoCloseable {
     }
   }
 
+  /** What a thread does next: it runs a driver, or else pauses for at most so long. */
+  private record Next(@Nullable Ticket ticket, long pauseNanos) {}
+
   private final Map<String, Share> shares = new HashMap<>();
 
   /** A statement waits in it while any of its drivers is runnable or running. */
   private final FairQueue<Share> queue = new FairQueue<>(System::nanoTime);
 
-  private final Thread.Builder builder = Thread.ofPlatform().name("driver-", 0).daemon();
+  private final Crew foreground = new Crew("driver-");
+  private final Crew background = new Crew("driver-background-");
   private final int cores;
   private final int threadCount;
-  private int threads;
-  private int stuckThreads;
+  private int awakeDrivers;
+  private int runningDrivers;
   private boolean closed;
 
   /** With a thread for each core. */
@@ -152,6 +206,9 @@ public final class DriverPool implements AutoCloseable {
     this(cores, cores);
   }
 
+  /**
+   * @param threadCount of each priority
+   */
   public DriverPool(int cores, int threadCount) {
     this.cores = cores;
     this.threadCount = threadCount;
@@ -163,16 +220,8 @@ public final class DriverPool implements AutoCloseable {
    * driver that does not. Call it a few times a second.
    */
   public synchronized void replaceStuckThreads() {
-    long now = System.nanoTime();
-    long stuck =
-        shares.values().stream()
-            .flatMap(share -> share.running.stream())
-            .filter(ticket -> now - ticket.turnStartNanos > STUCK_NANOS)
-            .count();
-    stuckThreads = (int) Math.min(stuck, MAX_EXTRA_THREADS);
-    for (; threads < threadCount + stuckThreads && !closed; threads++) {
-      builder.start(this::work);
-    }
+    foreground.replaceStuckThreads();
+    background.replaceStuckThreads();
   }
 
   /** A statement's share, which lasts until it is released and its drivers have ended. */
@@ -199,60 +248,89 @@ public final class DriverPool implements AutoCloseable {
     ticket.asleep = false;
     ticket.share.average();
     ticket.share.runnable.add(ticket);
+    awakeDrivers++;
     queue.setWaiting(ticket.share, true);
-    notify();
+    crewFor(ticket.share).wakeOne();
   }
 
-  private void work() {
-    try {
-      for (Ticket ticket = take(); ticket != null; ticket = take()) {
+  /** A statement that runs alone keeps its priority, or it would yield to other programs too. */
+  private boolean competes(Share share) {
+    return awakeDrivers > Math.max(cores, share.awake());
+  }
+
+  private Crew crewFor(Share share) {
+    return competes(share) && !queue.hasPriorClaim(share) ? background : foreground;
+  }
+
+  private void work(Crew crew) {
+    if (crew == background) {
+      ThreadPriority.lower();
+    }
+    while (stays(crew)) {
+      Next next = take(crew);
+      if (next.ticket instanceof Ticket ticket) {
         long start = System.nanoTime();
         ticket.driver.setHeld(ticket.share.held);
         Driver.Turn turn = ticket.driver.run(start + SLICE_NANOS, ticket);
         giveBack(ticket, turn, System.nanoTime() - start);
+      } else {
+        LockSupport.parkNanos(next.pauseNanos);
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 
-  /** Null if this thread is to end. */
-  private synchronized @Nullable Ticket take() throws InterruptedException {
-    while (threads <= threadCount + stuckThreads) {
-      Search search = new Search();
-      Share share = queue.find(search);
-      if (share == null && closed) {
-        return null;
-      } else if (share == null) {
-        wait();
-      } else if (search.busyCores >= cores) {
-        wait(SLICE_MILLIS);
-      } else {
-        Ticket ticket = share.runnable.remove();
-        ticket.wokenEarly = false;
-        ticket.turnStartNanos = search.now;
-        share.running.add(ticket);
-        return ticket;
-      }
+  /** False if this thread is to end. */
+  private synchronized boolean stays(Crew crew) {
+    crew.idle.remove(Thread.currentThread());
+    boolean finished = closed && awakeDrivers == runningDrivers;
+    if (crew.threads <= crew.wantedThreads && !finished && !Thread.interrupted()) {
+      return true;
     }
-    threads--;
-    notify();
-    return null;
+    crew.threads--;
+    foreground.wakeOne();
+    background.wakeOne();
+    return false;
+  }
+
+  private synchronized Next take(Crew crew) {
+    Search search = new Search(crew);
+    Share share = queue.find(search);
+    if (share == null || search.busyCores >= cores) {
+      crew.idle.add(Thread.currentThread());
+      return new Next(null, share == null && !closed ? Long.MAX_VALUE : SLICE_NANOS);
+    }
+    Ticket ticket = share.runnable.remove();
+    ticket.wokenEarly = false;
+    ticket.crew = crew;
+    ticket.turnStartNanos = search.now;
+    share.running.add(ticket);
+    runningDrivers++;
+    if (awakeDrivers > runningDrivers) {
+      // The last turn may have moved waiting drivers to a crew that sleeps.
+      foreground.wakeOne();
+      background.wakeOne();
+    }
+    return new Next(ticket, 0);
   }
 
   private synchronized void giveBack(Ticket ticket, Driver.Turn turn, long nanos) {
     Share share = ticket.share;
     share.average();
+    // A foreground thread has a core to itself, where the background threads share theirs.
+    double speed = ticket.crew == foreground && competes(share) ? (double) threadCount / cores : 1;
     share.running.remove(ticket);
+    runningDrivers--;
+    awakeDrivers--;
     ticket.lastTurnNanos = Math.min(nanos, STUCK_NANOS);
     share.unreadNanos += ticket.lastTurnNanos;
     double seconds = ticket.lastTurnNanos / 1e9;
-    queue.charge(share, seconds / cores, seconds / HeadStart.PROCESSOR_SECONDS);
+    queue.charge(share, speed * seconds / cores, seconds / HeadStart.PROCESSOR_SECONDS);
     if (turn == Driver.Turn.FINISHED) {
       share.tickets.remove(ticket);
       share.release();
     } else if (turn == Driver.Turn.RUNNABLE || ticket.wokenEarly) {
       share.runnable.add(ticket);
+      awakeDrivers++;
     } else {
       ticket.asleep = true;
     }
@@ -263,6 +341,7 @@ public final class DriverPool implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    notifyAll();
+    foreground.idle.forEach(LockSupport::unpark);
+    background.idle.forEach(LockSupport::unpark);
   }
 }

@@ -45,6 +45,10 @@ public final class MemoryPool {
   /** However much other users hold, one may have this much, and the limits give way by as much. */
   private static final double USER_SHARE = 0.1;
 
+  // A user's statements are a crowd once they are so many, and hold this much.
+  private static final int CROWD_STATEMENTS = 8;
+  private static final double CROWD_SHARE = 0.3;
+
   private static final Duration LATELY = Duration.ofSeconds(5);
 
   record Holder(String statement, String user, boolean calling, Reserve reserve) {}
@@ -153,6 +157,9 @@ public final class MemoryPool {
   synchronized boolean tryAdmit(TaskMemory task, long bytes) {
     Holder holder = task.holder();
     long own = usedBytes(holder.statement);
+    if (own == 0 && wouldCrowdOutOthers(holder)) {
+      return false;
+    }
     // A job adds pieces for as long as it is let, so only its first is spared the limits.
     boolean alone =
         holder.reserve == Reserve.JOB
@@ -165,6 +172,32 @@ public final class MemoryPool {
         || fitsUsersShare(holder, bytes)
         || (modest && wouldWaitForIdle(task, own, bytes))
         || refuse();
+  }
+
+  /**
+   * Whether its user already runs a crowd of statements like it, beside other users. More would
+   * only wait for the cores with memory that the others need. Those that are idle or call models do
+   * not count, since they wait for something else.
+   */
+  private boolean wouldCrowdOutOthers(Holder holder) {
+    if (holder.calling || holder.reserve == Reserve.JOB || usedBytes < capacity * CROWD_SHARE) {
+      return false;
+    }
+    Set<String> crowd = new HashSet<>();
+    long crowdBytes = 0;
+    boolean hasOtherUsers = false;
+    for (TaskMemory task : accounts) {
+      Holder its = task.holder();
+      if (!its.user.equals(holder.user)) {
+        hasOtherUsers = true;
+      } else if (its.reserve == holder.reserve && !its.calling && !task.isIdle()) {
+        crowd.add(its.statement);
+        crowdBytes += task.bytes();
+      }
+    }
+    return hasOtherUsers
+        && crowd.size() >= CROWD_STATEMENTS
+        && crowdBytes >= capacity * CROWD_SHARE;
   }
 
   /**

@@ -15,17 +15,27 @@ import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.exec.stream.PagesSource;
 import io.trino.spi.Page;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class DriverPoolTest {
   /** Each page takes longer than a time slice, so pages count slices. */
@@ -80,6 +90,57 @@ class DriverPoolTest {
       light.done().cancel(false);
       // A thread each would give it 100.
       assertThat(lightSlices.get()).isBetween(1L, 50L);
+    }
+  }
+
+  /** The calling thread's nice value. A higher one is a lower priority. */
+  private static int niceness() {
+    try {
+      String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+      return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Runs until it is cancelled, and reports the nice value of each of its slices. */
+  private static DriverGroup reporting(StatementContext statement, Queue<Integer> niceValues) {
+    Supplier<Page> slice =
+        () -> {
+          niceValues.add(niceness());
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(11));
+          return new Page(1);
+        };
+    return group(
+        statement, new Pipeline(2).then(_ -> new PagesSource(Stream.generate(slice).iterator())));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @Timeout(60)
+  void onlyLargeStatementsThatCompeteForTheCoresYieldToOtherThreads() throws Exception {
+    int normal = niceness();
+    int lowered = Math.min(19, normal + 10);
+    try (DriverPool pool = new DriverPool(1, 2)) {
+      var ofLarge = new LinkedBlockingQueue<Integer>();
+      DriverGroup large = reporting(job("large", 1), ofLarge);
+      large.start(pool);
+      assertThat(List.of(ofLarge.take(), ofLarge.take(), ofLarge.take())).containsOnly(normal);
+
+      DriverGroup rival = slices(job("rival", 1), 2, Long.MAX_VALUE, new AtomicLong());
+      rival.start(pool);
+      while (ofLarge.take() != lowered) {}
+
+      var ofSmall = new LinkedBlockingQueue<Integer>();
+      DriverGroup small = reporting(query("small"), ofSmall);
+      small.start(pool);
+      assertThat(ofSmall.take()).isEqualTo(normal);
+
+      small.done().cancel(false);
+      rival.done().cancel(false);
+      ofLarge.clear();
+      while (ofLarge.take() != normal) {}
+      large.done().cancel(false);
     }
   }
 

@@ -20,6 +20,15 @@ class MemoryPoolTest {
     assertThat(pool.usedBytes()).isLessThanOrEqualTo(115 * MB);
   }
 
+  @Test
+  void oneUsersCrowdOfScansLeavesRoomForManySmallQueries() {
+    pool.account("job", "nightly", true, Reserve.JOB).tryAdmit(20 * MB);
+    assertThat(queriesAdmitted("ana")).isEqualTo(8);
+    assertThat(pool.account("look-up", "ana", false, Reserve.SMALL).tryAdmit(MB)).isTrue();
+    assertThat(IntStream.range(0, 35))
+        .allMatch(i -> pool.account("small" + i, "user" + i, true, Reserve.SMALL).tryAdmit(MB));
+  }
+
   private int queriesAdmitted(String user) {
     int admitted = 0;
     while (pool.account(user + admitted, user, false, Reserve.NONE).tryAdmit(5 * MB)) {
