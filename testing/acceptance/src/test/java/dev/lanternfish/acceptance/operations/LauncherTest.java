@@ -8,6 +8,7 @@ import dev.lanternfish.server.Secrets;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The lanternfish script, laid out as in a release. */
+/** The lanternfish script, laid out as in a release or a checkout. */
 class LauncherTest {
   @TempDir Path release;
 
@@ -54,5 +55,32 @@ class LauncherTest {
 
     assertThat(new String(command.start().getInputStream().readAllBytes(), UTF_8).strip())
         .isEqualTo(new Secrets(Map.of(Secrets.CLUSTER_SECRET, "secret ж")).adminPassword());
+  }
+
+  @Test
+  void commandsThatStartTogetherBuildOnce(@TempDir Path checkout) throws Exception {
+    Path script = Files.copy(Path.of("../../lanternfish"), checkout.resolve("lanternfish"));
+    Files.createFile(checkout.resolve("pom.xml"));
+    Path maven =
+        Files.writeString(
+            checkout.resolve("mvn"),
+            """
+            #!/bin/sh
+            echo build >>builds
+            sleep 1
+            mkdir -p service/cli/target/lib
+            touch service/cli/target/lanternfish-cli.jar
+            """);
+    assertThat(maven.toFile().setExecutable(true)).isTrue();
+    var command = new ProcessBuilder("bash", script.toString(), "--help");
+    command.environment().put("PATH", checkout + File.pathSeparator + System.getenv("PATH"));
+    command.environment().put("JAVA_HOME", System.getProperty("java.home"));
+
+    for (Process process : List.of(command.start(), command.start())) {
+      process.waitFor();
+    }
+
+    assertThat(checkout.resolve("builds")).hasContent("build");
+    assertThat(checkout.resolve("service/cli/target/built")).exists();
   }
 }
