@@ -227,10 +227,12 @@ final class SegmentLoader implements NamespaceGate.Loader {
       listed.forEach(each -> moved.remove(each.name().series()));
     }
     List<String> replacements = runs.of(namespace).refresh();
+    List<Listed> missing = RunListing.missingSegments(store, namespace, replacements, listed);
+    // In loaded shards, only the index keeps the answers that these replaced from being used.
+    missing.forEach(each -> moved.remove(each.name().series()));
     if (!moved.isEmpty()) {
       local.forgetSeries(namespace, moved);
     }
-    List<Listed> missing = RunListing.missingSegments(store, namespace, replacements, listed);
     return Stream.concat(listed.stream(), missing.stream()).toList();
   }
 

@@ -176,6 +176,23 @@ class AnswerStoreTest {
   }
 
   @Test
+  void aRunningOwnerDoesNotTakeAMissingSegmentForACompactedOne() {
+    List<Entry> old = inARun(samples.entries(1, 100));
+    List<Entry> newer = List.of(replacing(old.getFirst()));
+    String segment = fileThatReplaces(old.getFirst());
+    try (Worker owner = start("b", LARGE_DISK)) {
+      assertThat(owner.find(newer)).isEqualTo(newer);
+      store.delete(segment);
+      List<Entry> seenByTheNextLoad = samples.entries(1, 100);
+      store.addSegment(seenByTheNextLoad);
+      eventually(() -> owner.find(seenByTheNextLoad).equals(seenByTheNextLoad));
+
+      assertThat(owner.find(old)).as("replaced answers that were served").isEmpty();
+      assertThat(owner.find(newer)).isEqualTo(newer);
+    }
+  }
+
+  @Test
   void aRunThatWasMissingIsUsedOnceItIsRestored() {
     List<Entry> entries = inARun(samples.entries(50, 100));
     String run = SegmentListing.list(store, "").getFirst().file().key();
