@@ -320,24 +320,46 @@ class BackupTest {
 
   @Test
   void aBackupKeepsTheLastCopyOfAListedFileThatTheStoreHasLost() {
-    var layout =
-        new BackupLayout(
-            LAYOUT.folders(),
-            LAYOUT.isOurs(),
-            LAYOUT.knownTo(),
-            LAYOUT.namedBy(),
-            "answers/list"::equals,
-            LAYOUT.series(),
-            (place, _) -> place.require("answers/a", () -> place.stat("answers/a")),
-            Migration.NONE);
-    store.put("answers/list", new byte[] {2});
+    BackupLayout layout = withAListOfAnswers();
     Backup.run(store, backup, layout);
+    assertThat(backup.get("answers/list")).isEmpty();
     store.delete("answers/a");
 
     assertFails(() -> Backup.run(store, backup, layout), SqlState.UNDEFINED_FILE, "answers/a");
     assertThat(backup.get("answers/a")).isPresent();
-    Backup.run(store, at("elsewhere"), layout);
-    assertThat(at("elsewhere").list("answers/")).isEmpty();
+  }
+
+  @Test
+  void aListedFileThatWasNeverBackedUpIsStillMissedAfterARestore() {
+    BackupLayout layout = withAListOfAnswers();
+    store.delete("answers/a");
+
+    Backup.run(store, backup, layout);
+    Backup.run(store, backup, layout);
+    Restore.run(backup, at("restored"), layout, _ -> Change.NONE);
+
+    assertThat(Verification.of(at("restored"), layout).problems())
+        .singleElement()
+        .asString()
+        .contains("answers/a");
+  }
+
+  private BackupLayout withAListOfAnswers() {
+    store.put("answers/list", new byte[] {2});
+    return new BackupLayout(
+        LAYOUT.folders(),
+        LAYOUT.isOurs(),
+        LAYOUT.knownTo(),
+        LAYOUT.namedBy(),
+        "answers/list"::equals,
+        LAYOUT.series(),
+        (place, _) -> {
+          if (place.stat("answers/a").isEmpty()) {
+            throw new SqlException(
+                SqlState.UNDEFINED_FILE, "restore answers/a, or delete answers/list");
+          }
+        },
+        Migration.NONE);
   }
 
   @Test

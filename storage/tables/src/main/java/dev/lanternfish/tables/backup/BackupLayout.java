@@ -20,7 +20,7 @@ import java.util.function.UnaryOperator;
  *     has read the catalog, and nothing would erase the others from a restored store
  * @param namedBy the keys in those folders that a catalog names. Their files never change
  * @param isListing whether a key's file only lists others, so that its check names a missing one. A
- *     backup leaves it out, since those others change while they are copied
+ *     backup leaves it out, since those others change while they are copied, unless one is missing
  * @param series gives a key and those of the files in its folder that may replace it one name
  * @param check reads a file of those folders, and throws if it is damaged
  * @param upgrade brings an older catalog to today's format

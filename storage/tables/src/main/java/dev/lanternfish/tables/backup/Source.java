@@ -242,25 +242,28 @@ final class Source {
 
   List<File> filesToCopy(String folder) {
     return otherFiles().stream()
-        .filter(file -> file.key().startsWith(folder) && !layout.isListing().test(file.key()))
+        .filter(file -> file.key().startsWith(folder))
+        .filter(file -> !layout.isListing().test(file.key()) || lossShownBy(file).isPresent())
         .toList();
   }
 
   /** Fails if the check of a listing file finds one of these keys missing. */
   void requireIfListed(Set<String> keys) {
-    for (File file : otherFiles()) {
-      if (layout.isListing().test(file.key())) {
-        var listed = new ObjectStore.Listed(file.key(), file.size(), file.modified());
-        attempt(
-            () -> layout.check().accept(store, listed),
-            problem -> {
-              String message = String.valueOf(problem.getMessage());
-              if (keys.stream().anyMatch(message::contains) && !wasReplaced(file)) {
-                throw problem;
-              }
-            });
-      }
-    }
+    Set<String> contents = Sets.filter(keys, key -> !layout.isListing().test(key));
+    otherFiles().stream()
+        .filter(file -> layout.isListing().test(file.key()))
+        .flatMap(file -> lossShownBy(file).stream())
+        .filter(loss -> contents.stream().anyMatch(String.valueOf(loss.getMessage())::contains))
+        .forEach(Source::fail);
+  }
+
+  private Optional<SqlException> lossShownBy(File listing) {
+    var listed = new ObjectStore.Listed(listing.key(), listing.size(), listing.modified());
+    List<SqlException> problems = new ArrayList<>();
+    attempt(() -> layout.check().accept(store, listed), problems::add);
+    return problems.stream()
+        .filter(problem -> problem.state() == SqlState.UNDEFINED_FILE && !wasReplaced(listing))
+        .findAny();
   }
 
   /** Checks some of the other files that the catalog names. A listing would miss a lost one. */
