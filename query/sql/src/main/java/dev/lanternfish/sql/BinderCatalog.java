@@ -59,6 +59,11 @@ public interface BinderCatalog {
     throw SqlException.unsupported("read_file");
   }
 
+  /** Whether the user could use the location without a view. */
+  default boolean isLocationOpenToUser(String name) {
+    return false;
+  }
+
   default boolean hasDefaultModel(Model.Kind kind) {
     return false;
   }

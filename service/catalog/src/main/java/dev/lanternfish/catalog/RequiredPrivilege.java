@@ -57,7 +57,7 @@ public sealed interface RequiredPrivilege {
 
   /** To fill a table from others. One who may not share must not widen who can read the rows. */
   record Copy(RelationEntry target, List<RequiredPrivilege> reads) implements RequiredPrivilege {
-    /** Empty if the statement, which has these needs, reads no other relation. */
+    /** Empty if the statement, which has these needs, reads no location or other relation. */
     public static Optional<RequiredPrivilege> into(
         RelationEntry target, Collection<RequiredPrivilege> needs) {
       List<RequiredPrivilege> reads =
@@ -65,6 +65,7 @@ public sealed interface RequiredPrivilege {
               .filter(
                   need ->
                       need instanceof InView
+                          || need instanceof OnLocation
                           || (need instanceof OnRelation on
                               && on.privilege() == Privilege.SELECT
                               && on.relation().oid() != target.oid()))

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Ascii;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.library.FileFunctions;
 import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.SortKey;
 import java.time.ZoneId;
@@ -17,6 +18,9 @@ record ExprText(List<String> names, ZoneId zone, int maxConstantLength) {
   /** Their constants would tell how many rows a view hides. */
   private static final Set<String> HIDE_CONSTANTS =
       Set.of("sample_rate", "sample_takes", "sample_listed", "expect_rows");
+
+  /** Between a location's name and a path they take its URL, which a view's reader may not see. */
+  private static final Set<String> HIDE_URL = Set.of(FileFunctions.READ, FileFunctions.FILE_SOURCE);
 
   ExprText(List<String> names, ZoneId zone) {
     this(names, zone, 60);
@@ -32,6 +36,8 @@ record ExprText(List<String> names, ZoneId zone, int maxConstantLength) {
               + "("
               + list(arguments.stream().filter(each -> !(each instanceof Expr.Constant)).toList())
               + ")";
+      case Expr.Call call when HIDE_URL.contains(call.function()) ->
+          call.function() + "(" + list(List.of(arguments.getFirst(), arguments.getLast())) + ")";
       case Expr.Call call when Character.isLetter(call.function().charAt(0)) ->
           call.function() + "(" + list(arguments) + ")";
       case Expr.Call call ->

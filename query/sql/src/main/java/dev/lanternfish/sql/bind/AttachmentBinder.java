@@ -11,6 +11,7 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.FileFunctions;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.syntax.Expression.Call;
 import java.util.List;
 
@@ -40,7 +41,7 @@ final class AttachmentBinder {
     if (name == null && !typing.isDescribing()) {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "a location's name must not be null");
     }
-    String url = name == null ? "" : scope.environment().catalog().locationUrl(name);
+    String url = name == null ? "" : urlOf(name);
     return new Term.Call(
         FileFunctions.READ,
         List.of(
@@ -48,6 +49,15 @@ final class AttachmentBinder {
             Terms.text(url),
             typing.argument(arguments.getLast(), paths)),
         several ? LIST : SqlType.BYTEA);
+  }
+
+  private String urlOf(String location) {
+    BinderCatalog catalog = scope.environment().catalog();
+    String url = catalog.locationUrl(location);
+    if (scope.environment().stored() && !catalog.isLocationOpenToUser(location)) {
+      scope.findings().noteHiddenSource();
+    }
+    return url;
   }
 
   /** A chat function's arguments, with its attachments joined to its text. */

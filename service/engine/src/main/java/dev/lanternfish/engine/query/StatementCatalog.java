@@ -298,6 +298,13 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   @Override
+  public boolean isLocationOpenToUser(String name) {
+    CatalogView definitions = scope.caller().definitions();
+    String url = definitions.require(LocationEntry.KEYSPACE, name).url();
+    return new RequiredPrivilege.OnLocation(name, url).isMet(definitions, scope.holder());
+  }
+
+  @Override
   public boolean areFilesOpenToUser() {
     return scope.holder().administrator();
   }
