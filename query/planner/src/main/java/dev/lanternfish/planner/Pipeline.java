@@ -117,7 +117,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
     return List.of(
         whole("SortWindowTexts", SortWindowTexts::apply),
         whole("ExpandWith", ExpandWith::apply),
-        each("DeferFileReads", DeferFileReads::apply),
+        whole("DeferFileReads", DeferFileReads::apply),
         new Pass("InlineAliases.outputs", InlineAliases::apply),
         each("FoldConstants", new FoldConstants(context)::apply),
         each("StopRecursions", StopRecursions::apply),
