@@ -1,8 +1,10 @@
 package dev.lanternfish.core.attachment;
 
 import dev.lanternfish.core.SqlException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the files in locations. Methods block. They throw {@link UnusableFile} for the fault of one
@@ -16,8 +18,24 @@ public interface LocationFiles {
             throw SqlException.unsupported("read_file outside a node");
           });
 
-  /** A file of at most {@link Attachment#MAX_BYTES}. Memory can be set aside before it is read. */
-  record Found(int bytes, Supplier<byte[]> content) {}
+  /**
+   * A file of at most {@link Attachment#MAX_BYTES}. Memory can be set aside before it is read.
+   *
+   * @param tag changes whenever the file does
+   * @param content if the file has been replaced since, it may be just the start of the new one
+   */
+  record Found(int bytes, @Nullable String tag, Supplier<byte[]> content) {}
 
   Found find(AttachmentSource.File file);
+
+  /** All of one version of a file, for a reader that has no digest to check it by. */
+  default byte[] read(AttachmentSource.File file) {
+    Found before = find(file);
+    byte[] content = before.content().get();
+    Found after = find(file);
+    if (after.bytes() != before.bytes() || !Objects.equals(after.tag(), before.tag())) {
+      throw UnusableFile.changed(file);
+    }
+    return content;
+  }
 }

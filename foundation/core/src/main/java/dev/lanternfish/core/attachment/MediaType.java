@@ -2,9 +2,11 @@ package dev.lanternfish.core.attachment;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.CharMatcher;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** The types of attachment that models take. */
 public enum MediaType {
@@ -16,7 +18,11 @@ public enum MediaType {
   WAV("audio/wav"),
   MP3("audio/mpeg");
 
-  private static final int SIGNATURE_BYTES = 12;
+  private static final int START_BYTES = 4096;
+
+  // Some programs pad the start of these two, and readers skip that.
+  private static final Pattern PDF_HEADER = Pattern.compile("(?s).{0,7}\\s*+%PDF-");
+  private static final CharMatcher MP3_PADDING = CharMatcher.is('\0');
 
   private final String mimeType;
 
@@ -26,7 +32,7 @@ public enum MediaType {
 
   /** By the first bytes of the content. */
   public static Optional<MediaType> of(byte[] content) {
-    String start = new String(content, 0, Math.min(content.length, SIGNATURE_BYTES), ISO_8859_1);
+    String start = new String(content, 0, Math.min(content.length, START_BYTES), ISO_8859_1);
     return Arrays.stream(values()).filter(type -> type.beginsAs(start)).findFirst();
   }
 
@@ -36,9 +42,9 @@ public enum MediaType {
       case JPEG -> start.startsWith("\377\330\377");
       case GIF -> start.startsWith("GIF87a") || start.startsWith("GIF89a");
       case WEBP -> start.startsWith("RIFF") && start.startsWith("WEBP", 8);
-      case PDF -> start.contains("%PDF-");
+      case PDF -> PDF_HEADER.matcher(start).lookingAt();
       case WAV -> start.startsWith("RIFF") && start.startsWith("WAVE", 8);
-      case MP3 -> start.startsWith("ID3") || isLayerThreeFrame(start);
+      case MP3 -> start.startsWith("ID3") || isLayerThreeFrame(MP3_PADDING.trimLeadingFrom(start));
     };
   }
 

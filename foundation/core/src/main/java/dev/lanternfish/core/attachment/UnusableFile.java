@@ -11,4 +11,8 @@ public final class UnusableFile extends SqlException {
   public UnusableFile(SqlState state, AttachmentSource.File file, String problem) {
     super(state, "a file in location \"%s\" %s".formatted(file.location(), problem));
   }
+
+  public static UnusableFile changed(AttachmentSource.File file) {
+    return new UnusableFile(SqlState.SERIALIZATION_FAILURE, file, "changed while it was read");
+  }
 }

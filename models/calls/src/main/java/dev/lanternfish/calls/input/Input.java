@@ -39,6 +39,10 @@ public sealed interface Input {
   }
 
   record Usable(byte[] text, List<Part> parts) implements Input {
+    public boolean hasRecording() {
+      return parts.stream().anyMatch(part -> part.type().isAudio());
+    }
+
     public Size size() {
       return new Size(
           text.length,

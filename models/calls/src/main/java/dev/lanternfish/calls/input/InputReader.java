@@ -9,7 +9,6 @@ import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.attachment.RowInput;
 import dev.lanternfish.core.attachment.UnusableFile;
 import dev.lanternfish.core.model.Answer;
-import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.ArrayList;
@@ -19,7 +18,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads attachments, away from the call path's loop. The row's node reads each for its digest. The
@@ -82,8 +80,10 @@ public final class InputReader {
             Answer.Reason.INVALID_INPUT,
             "an attachment is not a PNG, JPEG, GIF, WebP, PDF, WAV or MP3");
       }
-      if (objection(model, part.type()) instanceof String objection) {
-        return unusable(Answer.Reason.INVALID_INPUT, objection);
+      if (model.kind() == Model.Kind.TRANSCRIPTION && !part.type().isAudio()) {
+        return unusable(
+            Answer.Reason.INVALID_INPUT,
+            "a recording is a WAV or an MP3, and this is a " + part.type());
       }
       if (part.bytes() > Attachment.MAX_BYTES) {
         return unusable(Answer.Reason.INPUT_TOO_LONG, "an attachment is larger than 25 MB");
@@ -96,18 +96,6 @@ public final class InputReader {
       parts.add(part);
     }
     return new Input.Usable(row.text(), parts);
-  }
-
-  private static @Nullable String objection(Model model, MediaType type) {
-    if (!type.isAudio()) {
-      return model.kind() == Model.Kind.TRANSCRIPTION
-          ? "a recording is a WAV or an MP3, and this is a " + type
-          : null;
-    }
-    return model.pool().routes().stream()
-            .anyMatch(route -> route.gateway().api() == Gateway.Api.ANTHROPIC)
-        ? "a gateway with api = 'anthropic' takes no recordings"
-        : null;
   }
 
   private static Input unusable(Answer.Reason reason, String message) {
@@ -140,7 +128,7 @@ public final class InputReader {
   private LocationFiles.Found find(AttachmentSource source) {
     return switch (source) {
       case AttachmentSource.Inline(byte[] content) ->
-          new LocationFiles.Found(content.length, () -> content);
+          new LocationFiles.Found(content.length, null, () -> content);
       case AttachmentSource.File file -> files.find(file);
     };
   }

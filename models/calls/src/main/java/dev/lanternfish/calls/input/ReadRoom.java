@@ -14,6 +14,12 @@ final class ReadRoom {
   private final Semaphore free;
   private final Map<String, Semaphore> freeByLocation = new ConcurrentHashMap<>();
 
+  /** Only the first reader of each line waits for room, so small files overtake most large ones. */
+  private final Map<Line, Semaphore> lines = new ConcurrentHashMap<>();
+
+  /** The readers of a location whose files have about the same size. */
+  private record Line(String location, int magnitude) {}
+
   ReadRoom(long bytes) {
     half = Math.clamp(bytes / 2, 1, Integer.MAX_VALUE / 2);
     free = new Semaphore(2 * half, true);
@@ -22,8 +28,13 @@ final class ReadRoom {
   /** Waits for room, and reads. Unless that fails, the room stays taken until {@link #release}. */
   <T> T read(String location, int bytes, Supplier<T> read) {
     Semaphore ofLocation = freeByLocation.computeIfAbsent(location, _ -> new Semaphore(half, true));
+    Semaphore line =
+        lines.computeIfAbsent(
+            new Line(location, Integer.highestOneBit(bytes)), _ -> new Semaphore(1, true));
+    line.acquireUninterruptibly();
     ofLocation.acquireUninterruptibly(weight(bytes));
     free.acquireUninterruptibly(weight(bytes));
+    line.release();
     try {
       return read.get();
     } catch (RuntimeException | Error e) {

@@ -12,7 +12,9 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Route;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -38,11 +40,15 @@ final class SiteAttachments {
           Answer.Reason.FILE_CHANGED,
           "a file changed before it was sent, or is not the same on every worker");
 
+  private static final Result.Failure NO_RECORDINGS =
+      new Result.Failure(
+          Answer.Reason.INVALID_INPUT, "a gateway with api = 'anthropic' takes no recordings");
+
   interface Listener {
     /** A call's files have been read. */
     void ready();
 
-    void changed(Call call, Result.Failure failure);
+    void unsendable(Call call, Result.Failure failure);
 
     /** A location, or this node's disk, cannot be read. */
     void failed(SqlException error);
@@ -56,11 +62,13 @@ final class SiteAttachments {
 
   private static final class Read {
     final InputReader.Loading loading;
+    final boolean hasRecording;
     State state = State.READING;
     long finishedAt;
 
-    Read(InputReader.Loading loading) {
+    Read(InputReader.Loading loading, boolean hasRecording) {
       this.loading = loading;
+      this.hasRecording = hasRecording;
     }
   }
 
@@ -70,6 +78,7 @@ final class SiteAttachments {
   private final Listener listener;
   private final Map<Call, Read> reads = new LinkedHashMap<>();
   private boolean diskFailed;
+  private boolean takesRecordings;
   private @Nullable MediaType latestType;
   private @Nullable MediaType answeredType;
 
@@ -84,10 +93,19 @@ final class SiteAttachments {
     latestType = site.function() == ModelFunction.TRANSCRIBE ? MediaType.WAV : null;
   }
 
+  /** Any route may send any call, so a recording needs all of them to take it. */
+  void use(List<Route> pool) {
+    takesRecordings =
+        pool.stream().noneMatch(route -> route.gateway().api() == Gateway.Api.ANTHROPIC);
+  }
+
   /** Notes the size of a new call's attachments. Returns why it cannot be sent, if it cannot. */
   Result.@Nullable Failure admit(Call call) {
     Input input = used ? inputOf(call) : null;
     if (input instanceof Input.Usable usable) {
+      if (usable.hasRecording() && !takesRecordings) {
+        return NO_RECORDINGS;
+      }
       call.attached = usable.size();
       latestType = call.attached.firstType();
     }
@@ -134,14 +152,17 @@ final class SiteAttachments {
     if (read == null) {
       start(call);
     } else if (read.state == State.CHANGED) {
-      loop.execute(() -> failIfQueued(call));
+      loop.execute(() -> failIfQueued(call, CHANGED));
+    } else if (read.hasRecording && !takesRecordings) {
+      loop.execute(() -> failIfQueued(call, NO_RECORDINGS));
+      return false;
     }
     return read != null && read.state == State.READY;
   }
 
   private void start(Call call) {
     if (inputOf(call) instanceof Input.Usable input) {
-      Read read = new Read(inputs.load(input));
+      Read read = new Read(inputs.load(input), input.hasRecording());
       reads.put(call, read);
       read.loading
           .finished()
@@ -157,7 +178,7 @@ final class SiteAttachments {
                 read.state = unchanged ? State.READY : State.CHANGED;
                 read.finishedAt = loop.nanos();
                 if (!unchanged) {
-                  failIfQueued(call);
+                  failIfQueued(call, CHANGED);
                 }
                 listener.ready();
               },
@@ -165,10 +186,10 @@ final class SiteAttachments {
     }
   }
 
-  /** A call whose hedge found the change still gets the answer to its open request. */
-  private void failIfQueued(Call call) {
+  /** A call whose hedge cannot be sent still gets the answer to its open request. */
+  private void failIfQueued(Call call, Result.Failure failure) {
     if (call.state == Call.State.QUEUED) {
-      listener.changed(call, CHANGED);
+      listener.unsendable(call, failure);
     }
   }
 
@@ -211,6 +232,7 @@ final class SiteAttachments {
    * What a probe should carry. A type that the model has taken is best, since it may refuse others.
    */
   @Nullable MediaType probeType() {
-    return answeredType == null ? latestType : answeredType;
+    MediaType type = answeredType == null ? latestType : answeredType;
+    return type != null && type.isAudio() && !takesRecordings ? null : type;
   }
 }

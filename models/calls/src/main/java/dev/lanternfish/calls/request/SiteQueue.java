@@ -91,6 +91,7 @@ public final class SiteQueue {
 
   /** Sends on these routes from now on. Requests that are open on others run to their end. */
   public void use(List<Route> pool) {
+    attachments.use(pool);
     routes.follow(pool, this::open, loop.nanos());
   }
 
@@ -188,7 +189,7 @@ public final class SiteQueue {
     }
 
     @Override
-    public void changed(Call call, Result.Failure failure) {
+    public void unsendable(Call call, Result.Failure failure) {
       failUnsent(call, failure, loop.nanos());
     }
 

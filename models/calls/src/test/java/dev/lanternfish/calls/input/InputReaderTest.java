@@ -25,7 +25,7 @@ class InputReaderTest {
   /** Requests have room for four files. */
   private final InputReader reader =
       new InputReader(
-          file -> new LocationFiles.Found(CONTENT.length, () -> read(file)),
+          file -> new LocationFiles.Found(CONTENT.length, null, () -> read(file)),
           Thread::startVirtualThread,
           6L * CONTENT.length);
 

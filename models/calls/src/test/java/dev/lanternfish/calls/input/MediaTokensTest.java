@@ -3,12 +3,14 @@ package dev.lanternfish.calls.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.attachment.MediaType;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.Random;
 import java.util.zip.DeflaterOutputStream;
 import javax.imageio.ImageIO;
@@ -29,6 +31,17 @@ class MediaTokensTest {
     assertThat(type.extension()).isEqualTo(format);
     assertThat(MediaTokens.of(type, file.toByteArray()))
         .isEqualTo(new MediaTokens(85 + 170L * tiles, 2833 + 5667L * tiles));
+  }
+
+  @Test
+  void paddingBeforeAPdfOrAnMp3DoesNotHideItsType() {
+    assertThat(MediaType.of(("\uFEFF" + " \r\n".repeat(9) + "%PDF-1.4").getBytes(UTF_8)))
+        .contains(MediaType.PDF);
+    byte[] padding = new byte[417];
+    assertThat(MediaType.of(Bytes.concat(padding, HexFormat.of().parseHex("fffb9064"))))
+        .contains(MediaType.MP3);
+    assertThat(MediaType.of(padding)).isEmpty();
+    assertThat(MediaType.of("A document begins with %PDF-".getBytes(UTF_8))).isEmpty();
   }
 
   @Test

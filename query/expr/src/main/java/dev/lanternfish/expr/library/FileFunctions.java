@@ -72,9 +72,9 @@ public final class FileFunctions {
   }
 
   private static Slice read(AttachmentSource.File file) {
-    LocationFiles.Found found = requireNonNull(LocationFiles.OF_THIS_NODE.get()).find(file);
-    CancellationCheck.spend(found.bytes());
-    return Slices.wrappedBuffer(found.content().get());
+    byte[] content = requireNonNull(LocationFiles.OF_THIS_NODE.get()).read(file);
+    CancellationCheck.spend(content.length);
+    return Slices.wrappedBuffer(content);
   }
 
   private static @Nullable Slice input(Row row) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the store that holds a path or URI. */
 public final class Locations implements AutoCloseable {
-  private static final Pattern S3 = Pattern.compile("s3[an]?://([^/]+)/?(.*)");
+  private static final Pattern S3 = Pattern.compile("s3[an]?://([^/]+)/?(.*)", Pattern.DOTALL);
   private static final ObjectStore LOCAL = new DirectoryStore(Path.of("/"));
   private static final int MAX_BUCKETS = 64;
 

@@ -72,11 +72,13 @@ public final class ConfinedFiles implements LocationFiles {
       throw new UnusableFile(SqlState.UNDEFINED_FILE, file, "has too long a name");
     }
     Location place = isBucket(file.url()) ? inBucket(file) : inFolder(file);
-    long size = place.store().stat(place.key()).orElseThrow(() -> notFound(file, place)).size();
+    ObjectStore.Listed listed =
+        place.store().stat(place.key()).orElseThrow(() -> notFound(file, place));
+    long size = listed.size();
     if (size > Attachment.MAX_BYTES) {
       throw new UnusableFile(SqlState.PROGRAM_LIMIT_EXCEEDED, file, "is larger than 25 MB");
     }
-    return new Found((int) size, () -> read(file, place, (int) size));
+    return new Found((int) size, listed.tag(), () -> read(file, place, (int) size));
   }
 
   /** Only a read tells a missing bucket, which fails the statement, from a missing object. */
@@ -141,8 +143,7 @@ public final class ConfinedFiles implements LocationFiles {
     } catch (StoreException e) {
       throw switch (e.state()) {
         case UNDEFINED_FILE -> missing(file);
-        case DATA_CORRUPTED ->
-            new UnusableFile(SqlState.SERIALIZATION_FAILURE, file, "changed while it was read");
+        case DATA_CORRUPTED -> UnusableFile.changed(file);
         default -> e;
       };
     }

@@ -22,6 +22,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -121,6 +122,53 @@ class AttachmentsTest {
         .isEqualTo(sql.rows(query.formatted(words + " || seen", "", types)));
   }
 
+  /** Each query reads random files through a random stack of relations. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void eachAnswerBelongsToItsRowsBytesInRandomQueries(int seed) throws Exception {
+    var random = new Random(seed);
+    List<String> rows = new ArrayList<>(List.of("(-1, 'gone', NULL)"));
+    for (int id = 0; id < 30; id++) {
+      String path = tag + "-" + id;
+      MediaType type = MediaType.values()[random.nextInt(MediaType.values().length)];
+      // Few labels, so that some rows have equal bytes.
+      String seen = write(path, type, "x".repeat(1 << (3 * random.nextInt(6))));
+      rows.add("(%d, '%s', '%s')".formatted(id, path, seen));
+    }
+    sql.run(
+        "CREATE TEMP TABLE drawn AS SELECT * FROM (VALUES %s) v (id, path, seen); SET model_error_policy = 'null'"
+            .formatted(String.join(", ", rows)));
+    List<String> layers =
+        List.of(
+            "SELECT * FROM (%s) t WHERE file IS NOT NULL AND id <> 7",
+            "SELECT * FROM (%s) t ORDER BY id LIMIT 20",
+            "SELECT DISTINCT ON (id) * FROM (%s) t ORDER BY id",
+            "(%s) UNION ALL SELECT -id, seen, ARRAY[read_file('uploads', path)] FROM drawn",
+            "(%s) UNION ALL SELECT 0, '[' || md5('GIF89a') || ']', ARRAY['GIF89a'::bytea]",
+            "SELECT t.id, t.seen || d.seen AS seen, file || read_file('uploads', path) AS file FROM (%s) t JOIN drawn d ON d.id = abs(t.id) / 2",
+            "WITH w AS (%s) SELECT a.id, b.seen || a.seen AS seen, b.file || a.file AS file FROM w a JOIN w b ON a.id / 2 = b.id / 2");
+    for (int run = 0; run < 12; run++) {
+      String source = "SELECT id, seen, ARRAY[%s] AS file FROM drawn".formatted(FILE);
+      for (int depth = random.nextInt(1, 4); depth > 0; depth--) {
+        source = layers.get(random.nextInt(layers.size())).formatted(source);
+      }
+      String words = tag + " " + run;
+      String query =
+          "SELECT seen, ai_complete('%s', attachments => file) FROM (%s) t"
+              .formatted(words, source);
+      assertThat(sql.rows(query))
+          .as(query)
+          .isNotEmpty()
+          .allSatisfy(
+              row ->
+                  assertThat(row.getLast())
+                      .isEqualTo(
+                          row.getFirst() == null
+                              ? null
+                              : Answers.to(words + row.getFirst()).text()));
+    }
+  }
+
   @Test
   void answersAreStoredByContentAndSurviveRetries() throws Exception {
     CLUSTER.gateway().configure(Map.of("share_500", 0.1));
@@ -172,7 +220,11 @@ class AttachmentsTest {
         "SELECT count(CALL) FROM (SELECT ARRAY(SELECT read_file('uploads', q.path) FROM paths q WHERE q.path = p.path) AS file FROM paths p) t",
         "SELECT count(CALL) FROM (SELECT read_file('uploads', array_agg(path)) AS file FROM paths GROUP BY path) t",
         "SELECT count(CALL) FROM (SELECT array_agg(read_file('uploads', path) ORDER BY path) AS file FROM paths GROUP BY path) t",
-        "SELECT count(CALL) FROM paths LEFT JOIN (SELECT path, read_file('uploads', path) AS file FROM paths) t USING (path)"
+        "SELECT count(CALL) FROM paths LEFT JOIN (SELECT path, read_file('uploads', path) AS file FROM paths) t USING (path)",
+        "SELECT count(CALL) FROM (SELECT read_file('uploads', path) AS file FROM paths) t WHERE file IS NOT NULL",
+        "SELECT count(DISTINCT CALL) FROM (SELECT read_file('uploads', path) AS file FROM paths UNION ALL SELECT read_file('uploads', 'f0')) t",
+        "WITH t AS (SELECT path, read_file('uploads', path) AS file FROM paths) SELECT count(CALL) FROM t WHERE path IN (SELECT path FROM t)",
+        "WITH t AS (SELECT CALL AS answer FROM (SELECT read_file('uploads', path) AS file FROM paths) f) SELECT count(*) FROM t a JOIN t b USING (answer)"
       })
   void aMissingFileFailsOnlyItsRowInAnyShapeOfQuery(String query) throws SQLException {
     sql.run(
@@ -320,6 +372,75 @@ class AttachmentsTest {
   }
 
   @Test
+  void aPoolThatGainsAnAnthropicGatewaySendsItNoRecordingAndKeepsItsAnswers() throws Exception {
+    sql.run("CREATE MODEL mixed WITH (gateway = 'narrow'); SET model_error_policy = 'null'");
+    String query =
+        "SELECT ai_error(%s) AS why FROM files WHERE type = 'WAV'"
+            .formatted(summary(FILE + ", model => 'mixed'"));
+    String failuresOfStored = "SELECT count(why) FROM (%s AND id = 5) t".formatted(query);
+    assertThat(sql.number(failuresOfStored)).isZero();
+
+    CLUSTER.gateway().configure(Map.of("stalled", true));
+    sql.run("SUBMIT JOB mixed AS CREATE TABLE mixed AS " + query);
+    await().until(() -> arrivals() > 1);
+    sql.run("ALTER MODEL mixed ADD GATEWAY claude");
+    await()
+        .until(
+            () ->
+                sql.number(
+                        "SELECT count(*) FROM system.jobs WHERE name = 'mixed' AND failed_rows > 0")
+                    == 1);
+    CLUSTER.gateway().configure(Map.of("stalled", false));
+    sql.run("WAIT FOR JOB mixed");
+
+    assertThat(sql.rows("SELECT DISTINCT why FROM mixed WHERE why IS NOT NULL"))
+        .containsExactly(
+            List.of("invalid_input: a gateway with api = 'anthropic' takes no recordings"));
+    assertThat(sql.number(failuresOfStored)).isZero();
+  }
+
+  private Sql connectAs(String user) throws SQLException {
+    return new Sql(
+        DriverManager.getConnection(sql.connection().getMetaData().getURL(), user, "secret"));
+  }
+
+  @Test
+  void aUserWhoMayNotShareCannotCopyFilesToThoseWhoLackTheLocation() throws Exception {
+    sql.run(
+        """
+        CREATE USER writer PASSWORD 'secret'; CREATE ROLE reader; CREATE TABLE outbox (content bytea);
+        GRANT USAGE ON LOCATION uploads TO writer; GRANT INSERT ON outbox TO writer; GRANT SELECT ON outbox TO reader""");
+    sql.run("ALTER SYSTEM SET users_may_share = off");
+    try (Sql writer = connectAs("writer")) {
+      String copy = "INSERT INTO outbox SELECT read_file('uploads', 'f0')";
+      assertFails(writer, copy, "42501").hasMessageContaining("users_may_share");
+      sql.run("GRANT USAGE ON LOCATION uploads TO reader");
+      writer.run(copy);
+    } finally {
+      sql.run("ALTER SYSTEM SET users_may_share = on");
+    }
+  }
+
+  @Test
+  void aViewThatLendsALocationHidesItsOtherFilesAndItsUrl() throws Exception {
+    sql.run(
+        """
+        CREATE USER guest PASSWORD 'secret';
+        CREATE VIEW cleared AS SELECT id, %s AS file FROM files WHERE id < 3 AND ai_complete(path) = 'never';
+        GRANT SELECT ON files, cleared TO guest; GRANT USAGE ON MODEL small TO guest"""
+            .formatted(FILE));
+    try (Sql guest = connectAs("guest")) {
+      assertThat(guest.rows("SELECT id FROM cleared WHERE md5(file)::int = 1")).isEmpty();
+      assertThat(
+              guest
+                  .rows("EXPLAIN SELECT length(file), %s FROM cleared".formatted(summary("file")))
+                  .toString())
+          .contains("read_file('uploads', path)")
+          .doesNotContain("'/");
+    }
+  }
+
+  @Test
   void budgetsAndLimitsHold() throws SQLException {
     String query = "SELECT " + summary(FILE) + " FROM files";
     assertThat(sql.rows(query + " LIMIT 3")).hasSize(3);
@@ -338,10 +459,7 @@ class AttachmentsTest {
     sql.run(
         "CREATE USER ana PASSWORD 'secret'; GRANT SELECT ON files TO ana; GRANT USAGE ON MODEL small TO ana");
     String query = "SELECT " + summary(FILE) + " FROM files WHERE id = 0";
-    try (Sql ana =
-        new Sql(
-            DriverManager.getConnection(
-                sql.connection().getMetaData().getURL(), "ana", "secret"))) {
+    try (Sql ana = connectAs("ana")) {
       assertFails(ana, query, "42501");
       assertThat(ana.rows("SELECT name FROM system.locations")).isEmpty();
       assertFails(ana, "SELECT read_file('uploads', '%s', 'f0')".formatted(uploads), "42883");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.attachment.AttachmentSource;
+import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.core.attachment.UnusableFile;
 import dev.lanternfish.store.Minio;
 import dev.lanternfish.store.ObjectStore;
@@ -16,6 +17,7 @@ import dev.lanternfish.tables.outside.NodeEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +42,19 @@ class BucketLocationTest {
                   .get())
           .asString(UTF_8)
           .isEqualTo("uploads/é +%20?.png");
+      var replaced = new AtomicBoolean();
+      LocationFiles replacedOnceFound =
+          file -> {
+            LocationFiles.Found found = files.find(file);
+            if (!replaced.getAndSet(true)) {
+              locations.bucket(Minio.BUCKET).put(file.path(), new byte[1000]);
+            }
+            return found;
+          };
+      var growing = new AttachmentSource.File("l", BUCKET, "uploads-private/a");
+      assertThatThrownBy(() -> replacedOnceFound.read(growing))
+          .hasMessageContaining("changed while it was read");
+      assertThat(replacedOnceFound.read(growing)).hasSize(1000);
       for (String path :
           List.of(
               "gone",
@@ -48,6 +63,8 @@ class BucketLocationTest {
               "%2e%2e/uploads-private/a",
               "/a",
               "a//b",
+              "a\nb",
+              "a\r",
               "a/",
               "",
               "x".repeat(300))) {
