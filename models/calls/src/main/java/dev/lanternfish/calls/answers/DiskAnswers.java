@@ -261,6 +261,11 @@ public final class DiskAnswers implements AnswerDisk {
     }
 
     @Override
+    public boolean followsUpgrade() {
+      return local.upgraded;
+    }
+
+    @Override
     public Optional<SqlException> unreadReplacement(int shard, Stored stored) {
       return loader.unreadReplacement(shard, stored);
     }

@@ -42,6 +42,10 @@ final class LocalAnswers implements AutoCloseable {
 
   final AnswerIndex index;
   final ValueFiles values;
+
+  /** Whether the directory had an earlier release's index when this node started. */
+  final boolean upgraded;
+
   private final RecentAnswers recent;
   private final long diskBytes;
   private final Object restoring = new Object();
@@ -54,7 +58,7 @@ final class LocalAnswers implements AutoCloseable {
     long fileBytes = Math.min(LARGEST_FILE, diskBytes / 16);
     values = new ValueFiles(directory.resolve("values"), fileBytes, diskBytes);
     values.evictIf(_ -> true);
-    OldIndex.migrate(directory, values);
+    upgraded = OldIndex.migrate(directory, values);
     index = new AnswerIndex(directory.resolve("index"));
     recent = new RecentAnswers(memoryBytes * 2 / 3);
     indexSpools();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>If a load is slow, the shard's last owner is asked instead. Without one, a large statement
  * waits while the load makes progress, since loading is many times faster than paying again. A
  * small one waits only for a short load, since its misses cost little and someone is watching it,
- * unless it needs certainty. A look-up that goes on without the load cannot tell a miss, nor
+ * unless it needs certainty, or the load is the first after an upgrade. A look-up that goes on without the load cannot tell a miss, nor
  * whether what it finds has been replaced while this node was away.
  *
  * <p>Paying would replace what it has found, so that waits for the load. If the load stands still
@@ -58,6 +58,11 @@ final class NamespaceGate {
 
     /** How many the load in progress has listed and not yet read. */
     int segmentsLeft();
+
+    /** Whether this node had an index, which an upgrade has dropped. */
+    default boolean followsUpgrade() {
+      return false;
+    }
 
     /** An error that names a file which it could not read, and which may replace this answer. */
     default Optional<SqlException> unreadReplacement(int shard, Stored stored) {
@@ -140,6 +145,9 @@ final class NamespaceGate {
   /** For want of the store, and not just of some files. */
   private boolean lastLoadFailed;
 
+  /** Until the first load after an upgrade ends. No other node has an index to lend meanwhile. */
+  private boolean rebuilding;
+
   NamespaceGate(
       Loop loop,
       Duration round,
@@ -153,6 +161,7 @@ final class NamespaceGate {
     this.loader = loader;
     this.lenders = lenders;
     this.next = next;
+    rebuilding = loader.followsUpgrade();
   }
 
   void pass(Lookup lookup) {
@@ -235,7 +244,7 @@ final class NamespaceGate {
         left == current.segmentsLeft ? current.roundsWithoutProgress + 1 : 0;
     current.segmentsLeft = left;
     current.smallOnesPass |=
-        left > SEGMENTS_IN_A_SHORT_LOAD || current.rounds >= MOST_ROUNDS_IF_SMALL;
+        !rebuilding && (left > SEGMENTS_IN_A_SHORT_LOAD || current.rounds >= MOST_ROUNDS_IF_SMALL);
     if (current.done.isDone()) {
       finish(current);
       return;
@@ -260,6 +269,7 @@ final class NamespaceGate {
 
   private void finish(Load current) {
     load = null;
+    rebuilding = false;
     lastLoadFailed = current.done.isCompletedExceptionally() && !current.lacksOnlyUnreadable;
     if (current.done.isCompletedExceptionally()) {
       current.hopeless = true;

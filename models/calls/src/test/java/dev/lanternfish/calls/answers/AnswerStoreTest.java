@@ -103,8 +103,8 @@ class AnswerStoreTest {
   }
 
   @Test
-  @KnownBug("Z1292")
-  void aSmallStatementFindsAnswersWhileAnEarlierReleasesSegmentsLoad() {
+  void aSmallStatementFindsAnswersWhileAnEarlierReleasesSegmentsLoad() throws Exception {
+    RocksDB.open(Files.createDirectories(root.resolve("a/v1")).toString()).close();
     List<Entry> entries = samples.entries(200, 10);
     Lists.partition(entries, 2).forEach(store::addSegment);
     store.readTime = Duration.ofMillis(450);
