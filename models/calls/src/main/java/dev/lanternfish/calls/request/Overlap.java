@@ -10,12 +10,17 @@ import java.util.Map;
  * texts have it, so an answer scores highest with the text that it is about.
  */
 public final class Overlap {
+  private static final int SHORTEST_NUMBER = 3;
   private static final int FILTER_BITS = 14;
 
   private static final class Word {
     final BitSet inAnswers = new BitSet();
     final BitSet inTexts = new BitSet();
     boolean number;
+  }
+
+  private interface WordReader {
+    void read(int hash, boolean number);
   }
 
   private final double[][] scores;
@@ -26,21 +31,26 @@ public final class Overlap {
     Map<Integer, Word> words = new HashMap<>();
     // Most of the texts' words are in no answer, which one bit can tell.
     BitSet filter = new BitSet(1 << FILTER_BITS);
-    Words reader = new Words();
-    for (int answer = 0; answer < answers.size(); answer++) {
-      for (reader.start(answers.get(answer)); reader.next(); ) {
-        Word word = words.computeIfAbsent(reader.hash(), _ -> new Word());
-        word.inAnswers.set(answer);
-        word.number = reader.isNumber();
-        filter.set(filterBit(reader.hash()));
-      }
+    for (int i = 0; i < answers.size(); i++) {
+      int answer = i;
+      split(
+          answers.get(i),
+          (hash, number) -> {
+            Word word = words.computeIfAbsent(hash, _ -> new Word());
+            word.inAnswers.set(answer);
+            word.number = number;
+            filter.set(filterBit(hash));
+          });
     }
-    for (int text = 0; text < texts.size(); text++) {
-      for (reader.start(texts.get(text)); reader.next(); ) {
-        if (filter.get(filterBit(reader.hash())) && words.get(reader.hash()) instanceof Word word) {
-          word.inTexts.set(text);
-        }
-      }
+    for (int i = 0; i < texts.size(); i++) {
+      int text = i;
+      split(
+          texts.get(i),
+          (hash, _) -> {
+            if (filter.get(filterBit(hash)) && words.get(hash) instanceof Word word) {
+              word.inTexts.set(text);
+            }
+          });
     }
     scores = new double[answers.size()][texts.size()];
     words.values().forEach(word -> score(word, texts.size()));
@@ -85,6 +95,34 @@ public final class Overlap {
       }
       if (word.number && !word.inTexts.get(answer)) {
         withStrayNumbers.set(answer);
+      }
+    }
+  }
+
+  /** A word is a run of ASCII letters and digits, or of two characters beyond ASCII. */
+  private static void split(byte[] text, WordReader reader) {
+    int hash = 0;
+    int length = 0;
+    int digits = 0;
+    int wideCharacters = 0;
+    for (int i = 0; i <= text.length; i++) {
+      int unit = i < text.length ? text[i] : ' ';
+      boolean digit = unit >= '0' && unit <= '9';
+      boolean letter = unit < 0 || ((unit | 0x20) >= 'a' && (unit | 0x20) <= 'z');
+      // Scripts of three bytes a character mostly have no spaces.
+      boolean wide = (unit & 0xF0) == 0xE0;
+      if (length > 0 && (!(digit || letter) || (wide && wideCharacters == 2))) {
+        reader.read(hash, digits == length && digits >= SHORTEST_NUMBER);
+        hash = 0;
+        length = 0;
+        digits = 0;
+        wideCharacters = 0;
+      }
+      if (digit || letter) {
+        hash = hash * 16_777_619 + (unit < 0 ? unit : unit | 0x20);
+        length++;
+        digits += digit ? 1 : 0;
+        wideCharacters += wide ? 1 : 0;
       }
     }
   }
