@@ -376,13 +376,6 @@ final class Flight implements Pursuit {
     }
 
     @Override
-    protected void prefetch() {
-      if (table() instanceof OutcomeTable outcomes) {
-        outcomes.prefetch(key);
-      }
-    }
-
-    @Override
     protected void answered(Result.Value answer, String servedBy) {
       if (prompt().model().kind() == Model.Kind.EMBEDDING) {
         acceptIfComparable(answer, VectorSpace.of(servedBy, answer));

@@ -78,14 +78,8 @@ public final class OutcomeTable implements Flusher.Flushable {
 
   /** Brings the entries of the first so many keys into the processor's cache, all at once. */
   public void prefetch(CallKey[] keys, int count) {
-    for (int i = 0; i < count; i++) {
-      prefetch(keys[i]);
-    }
-  }
-
-  public void prefetch(CallKey key) {
-    if (home != null) {
-      home.prefetch(OutcomeKey.highOf(key));
+    for (int i = 0; home != null && i < count; i++) {
+      home.prefetch(OutcomeKey.highOf(keys[i]));
     }
   }
 

@@ -138,9 +138,6 @@ public abstract class Call extends Chain.Element<Call> {
   /** Follows {@link #answered}, or whatever else became of the call. */
   protected abstract void cameBack(Carrier request);
 
-  /** Brings what {@link #answered} will read into the processor's cache. It changes nothing. */
-  protected void prefetch() {}
-
   /** Even a call that is done passes its answer on, since it was paid for. */
   protected abstract void answered(Result.Value value, String servedBy);
 

@@ -255,7 +255,6 @@ final class Replies {
     checkState(answered.results().size() == group.calls.size(), "a reply does not fit its request");
     remote.answeredInputs(group.calls.size());
     BitSet withheld = packs.withheld(group, answered.results());
-    group.calls.forEach(Call::prefetch);
     for (int i = withheld.nextClearBit(0);
         i < group.calls.size();
         i = withheld.nextClearBit(i + 1)) {
