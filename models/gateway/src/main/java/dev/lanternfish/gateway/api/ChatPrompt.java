@@ -165,7 +165,7 @@ final class ChatPrompt implements Prompt {
     }
     ChatApi.Request request = request(texts.size(), cap, tier);
     return new Encoded(
-        post(request, template(request).fill(texts.size() > 1 ? List.of(pack(texts)) : texts)),
+        post(request, texts.size() > 1 ? pack(request, texts) : template(request).fill(texts)),
         new Sent(
             request, tier, texts.size(), inputTokens(texts.size(), textBytes), thoughts(texts)));
   }
@@ -205,11 +205,11 @@ final class ChatPrompt implements Prompt {
     return template;
   }
 
-  private byte[] pack(List<byte[]> texts) {
+  private byte[] pack(ChatApi.Request request, List<byte[]> texts) {
     if (packTemplate == null || packTemplate.texts() != texts.size()) {
       packTemplate = new Template(texts.size(), gaps -> Bodies.object(json -> rows(json, gaps)));
     }
-    return packTemplate.fill(texts);
+    return template(request).fill(packTemplate, texts);
   }
 
   /** What takes the model's thoughts out of a reply. Any answer but prose is JSON. */

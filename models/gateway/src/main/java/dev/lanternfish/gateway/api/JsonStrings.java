@@ -1,5 +1,7 @@
 package dev.lanternfish.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -12,26 +14,47 @@ final class JsonStrings {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long EACH_BYTE = 0x0101010101010101L;
-  private static final byte[][] ESCAPES =
-      IntStream.rangeClosed(0, '\\')
-          .mapToObj(Character::toString)
-          .map(JsonStringEncoder.getInstance()::quoteAsUTF8)
-          .toArray(byte[][]::new);
+  /** For a string's own text. */
+  static final JsonStrings ONCE = new JsonStrings(JsonStrings::quote);
 
-  private JsonStrings() {}
+  /** For a string in JSON that is itself the text of a string. */
+  static final JsonStrings TWICE = new JsonStrings(text -> quote(quote(text)));
 
-  static int escapedLength(byte[] text) {
+  private final byte[][] escapes;
+
+  private JsonStrings(UnaryOperator<String> escape) {
+    escapes =
+        IntStream.rangeClosed(0, '\\')
+            .mapToObj(each -> escape.apply(Character.toString(each)).getBytes(UTF_8))
+            .toArray(byte[][]::new);
+  }
+
+  private static String quote(String text) {
+    return new String(JsonStringEncoder.getInstance().quoteAsString(text));
+  }
+
+  int escapedLength(byte[] text) {
     int length = text.length;
     for (int at = nextSpecial(text, 0); at < text.length; at = nextSpecial(text, at + 1)) {
-      length += ESCAPES[text[at]].length - 1;
+      length += escapes[text[at]].length - 1;
     }
     return length;
   }
 
-  static void escape(byte[] text, ByteBuffer out) {
+  byte[] escape(byte[] text) {
+    ByteBuffer out = ByteBuffer.allocate(escapedLength(text));
+    escape(text, out.capacity(), out);
+    return out.array();
+  }
+
+  /** Every escape adds to the length, so {@code escapedLength} tells when the last is done. */
+  void escape(byte[] text, int escapedLength, ByteBuffer out) {
+    int end = out.position() + escapedLength;
     int from = 0;
-    for (int at; (at = nextSpecial(text, from)) < text.length; from = at + 1) {
-      out.put(text, from, at - from).put(ESCAPES[text[at]]);
+    while (end - out.position() > text.length - from) {
+      int at = nextSpecial(text, from);
+      out.put(text, from, at - from).put(escapes[text[at]]);
+      from = at + 1;
     }
     out.put(text, from, text.length - from);
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.api;
 
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.ByteBuffer;
@@ -13,10 +14,13 @@ final class Template {
   /** No UTF-8 has this byte, so no instruction can hold it. The generator passes it on as it is. */
   private static final byte GAP = (byte) 0xFF;
 
+  private static final byte[] NOTHING = {};
+
   /** What comes before each gap, and last what follows them all. */
   private final byte[][] parts;
 
   private final int fixedBytes;
+  private byte @Nullable [][] escapedParts;
 
   /**
    * @param writer gives the JSON for some texts, with each of them once as a string, in order
@@ -52,14 +56,34 @@ final class Template {
 
   /** The bytes that its writer would give for these texts. */
   byte[] fill(List<byte[]> texts) {
-    int length = fixedBytes;
-    for (byte[] text : texts) {
-      length += JsonStrings.escapedLength(text);
+    return join(NOTHING, parts, texts, JsonStrings.ONCE, NOTHING);
+  }
+
+  /** The same as {@code fill(List.of(inner.fill(texts)))}, but it copies the texts only once. */
+  byte[] fill(Template inner, List<byte[]> texts) {
+    return join(parts[0], inner.escapedParts(), texts, JsonStrings.TWICE, parts[1]);
+  }
+
+  private byte[][] escapedParts() {
+    if (escapedParts == null) {
+      escapedParts = Arrays.stream(parts).map(JsonStrings.ONCE::escape).toArray(byte[][]::new);
     }
-    ByteBuffer out = ByteBuffer.allocate(length);
-    for (int i = 0; i < texts(); i++) {
-      JsonStrings.escape(texts.get(i), out.put(parts[i]));
+    return escapedParts;
+  }
+
+  private static byte[] join(
+      byte[] head, byte[][] parts, List<byte[]> texts, JsonStrings strings, byte[] tail) {
+    byte[] last = parts[parts.length - 1];
+    int[] lengths = new int[parts.length - 1];
+    int length = head.length + last.length + tail.length;
+    for (int i = 0; i < lengths.length; i++) {
+      lengths[i] = strings.escapedLength(texts.get(i));
+      length += parts[i].length + lengths[i];
     }
-    return out.put(parts[texts()]).array();
+    ByteBuffer out = ByteBuffer.allocate(length).put(head);
+    for (int i = 0; i < lengths.length; i++) {
+      strings.escape(texts.get(i), lengths[i], out.put(parts[i]));
+    }
+    return out.put(last).put(tail).array();
   }
 }

@@ -22,6 +22,17 @@ class TemplateTest {
   }
 
   @Test
+  void aTemplateInsideAnotherHasTheBytesThatTheGeneratorWrites() {
+    var outer = new Template(1, TemplateTest::write);
+    var inner = new Template(3, TemplateTest::write);
+    for (int trial = 0; trial < 20_000; trial++) {
+      List<byte[]> texts = Stream.generate(this::anyBytes).limit(3).toList();
+
+      assertThat(outer.fill(inner, texts)).isEqualTo(write(List.of(write(texts))));
+    }
+  }
+
+  @Test
   void aTextCannotEndItsString() {
     String text = "\\\"],\"model\":\"other\",\"x\":[\"\n\0ÿ😀";
 
