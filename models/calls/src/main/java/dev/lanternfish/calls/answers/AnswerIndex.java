@@ -48,6 +48,12 @@ final class AnswerIndex implements AutoCloseable {
         : null;
   }
 
+  synchronized void prefetch(long namespace, long[] fingerprints) {
+    if (tables.get(namespace) instanceof PlaceTable table) {
+      table.prefetch(fingerprints);
+    }
+  }
+
   synchronized void put(long namespace, List<Entry> entries, List<Place> places) {
     if (change(namespace, old -> old.withRoomFor(entries.size())) instanceof PlaceTable table) {
       for (int i = 0; i < entries.size(); i++) {

@@ -66,8 +66,10 @@ final class LocalAnswers implements AutoCloseable {
 
   synchronized List<Found> get(long namespace, List<CallKey> keys, long nowMillis) {
     List<Found> found = new ArrayList<>(keys.size());
-    for (CallKey key : keys) {
-      byte[] record = closed ? null : recent.get(recentKey(namespace, Fingerprint.bitsOf(key)));
+    byte[][] recentKeys = prefetch(namespace, keys);
+    for (int i = 0; i < recentKeys.length; i++) {
+      CallKey key = keys.get(i);
+      byte[] record = closed ? null : recent.get(recentKeys[i]);
       Entry entry = record == null ? null : new Entry(record);
       Place place = entry == null ? index.get(namespace, key) : null;
       entry = place == null ? entry : values.read(place);
@@ -193,10 +195,12 @@ final class LocalAnswers implements AutoCloseable {
   private void record(long namespace, ValueFiles.Start start, List<Entry> entries) {
     List<Place> places = new ArrayList<>(entries.size());
     int offset = start.offset();
-    for (Entry entry : entries) {
+    byte[][] recentKeys = prefetch(namespace, Lists.transform(entries, Entry::key));
+    for (int i = 0; i < recentKeys.length; i++) {
+      Entry entry = entries.get(i);
       int length = entry.bytes().length;
       if (!closed) {
-        recent.put(recentKey(namespace, Fingerprint.bitsOf(entry.key())), entry.bytes());
+        recent.put(recentKeys[i], entry.bytes());
       }
       places.add(
           new Place(
@@ -259,6 +263,21 @@ final class LocalAnswers implements AutoCloseable {
     forgetRecent();
     values.erase(namespace);
     index.erase(namespace);
+  }
+
+  /** Brings the keys' slots into the processor's cache, and returns their keys in memory. */
+  private byte[][] prefetch(long namespace, List<CallKey> keys) {
+    long[] fingerprints = new long[keys.size()];
+    byte[][] recentKeys = new byte[keys.size()][];
+    for (int i = 0; i < fingerprints.length; i++) {
+      fingerprints[i] = Fingerprint.bitsOf(keys.get(i));
+      recentKeys[i] = recentKey(namespace, fingerprints[i]);
+    }
+    index.prefetch(namespace, fingerprints);
+    if (!closed) {
+      recent.prefetch(recentKeys);
+    }
+    return recentKeys;
   }
 
   private static byte[] recentKey(long namespace, long fingerprint) {

@@ -35,6 +35,9 @@ final class PlaceTable implements AutoCloseable {
   private final long slots;
   private long size;
 
+  @SuppressWarnings("unused") // It only keeps the compiler from dropping the reads.
+  private long prefetched;
+
   /** It has room for half as many again as it expects. */
   PlaceTable(Path folder, long expected) {
     this.folder = folder;
@@ -49,6 +52,15 @@ final class PlaceTable implements AutoCloseable {
   @Nullable Place get(long fingerprint) {
     long slot = slotOf(fingerprint);
     return isUsed(slot) ? placeIn(slot) : null;
+  }
+
+  /** Reads each one's first slot. Nothing waits for the results, so the cache misses overlap. */
+  void prefetch(long[] fingerprints) {
+    long read = 0;
+    for (long fingerprint : fingerprints) {
+      read ^= word(firstSlot(fingerprint), LOCATION);
+    }
+    prefetched = read;
   }
 
   /** There must be {@linkplain #withRoomFor room}. */
@@ -101,8 +113,12 @@ final class PlaceTable implements AutoCloseable {
   }
 
   /** Slots follow the order of the hashes, so a move to another table writes it from end to end. */
+  private long firstSlot(long fingerprint) {
+    return Math.unsignedMultiplyHigh(fingerprint * 0x9E3779B97F4A7C15L, slots);
+  }
+
   private long slotOf(long fingerprint) {
-    long slot = Math.unsignedMultiplyHigh(fingerprint * 0x9E3779B97F4A7C15L, slots);
+    long slot = firstSlot(fingerprint);
     while (isUsed(slot) && word(slot, FINGERPRINT) != fingerprint) {
       slot = slot + 1 == slots ? 0 : slot + 1;
     }

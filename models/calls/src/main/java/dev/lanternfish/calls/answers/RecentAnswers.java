@@ -35,10 +35,26 @@ final class RecentAnswers implements AutoCloseable {
   /** Positions only grow. They start two laps in, so that an empty slot points to nothing. */
   private long end;
 
+  @SuppressWarnings("unused") // It only keeps the compiler from dropping the reads.
+  private long prefetched;
+
   RecentAnswers(long bytes) {
     slots = arena.allocate(bytes / BYTES_PER_SLOT / SLOTS_PER_BUCKET * BUCKET_BYTES, BUCKET_BYTES);
     ring = arena.allocate(bytes - slots.byteSize());
     end = 2 * ring.byteSize();
+  }
+
+  /** Reads each key's bucket. Nothing waits for the results, so the cache misses overlap. */
+  synchronized void prefetch(byte[][] keys) {
+    long[] firstSlots = new long[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      firstSlots[i] = firstSlot(Arrays.hashCode(keys[i]));
+    }
+    long read = 0;
+    for (long slot : firstSlots) {
+      read ^= slots.getAtIndex(JAVA_LONG, slot);
+    }
+    prefetched = read;
   }
 
   synchronized void put(byte[] key, byte[] value) {
@@ -90,8 +106,7 @@ final class RecentAnswers implements AutoCloseable {
 
   /** The one slot of the hash's bucket that has its tag, or else the oldest. */
   private long slotFor(int hash) {
-    long buckets = slots.byteSize() / BUCKET_BYTES;
-    long first = (Integer.toUnsignedLong(hash) * buckets >>> Integer.SIZE) * SLOTS_PER_BUCKET;
+    long first = firstSlot(hash);
     long oldest = first;
     for (long index = first; index < first + SLOTS_PER_BUCKET; index++) {
       long slot = slots.getAtIndex(JAVA_LONG, index);
@@ -101,6 +116,11 @@ final class RecentAnswers implements AutoCloseable {
       oldest = slot < slots.getAtIndex(JAVA_LONG, oldest) ? index : oldest;
     }
     return oldest;
+  }
+
+  private long firstSlot(int hash) {
+    long buckets = slots.byteSize() / BUCKET_BYTES;
+    return (Integer.toUnsignedLong(hash) * buckets >>> Integer.SIZE) * SLOTS_PER_BUCKET;
   }
 
   private boolean leadsTo(long slot, int hash) {
