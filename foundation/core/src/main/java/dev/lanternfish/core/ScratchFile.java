@@ -107,8 +107,16 @@ public final class ScratchFile implements AutoCloseable {
 
   /** Reads one whole value, or throws XX001 if it is not what was written. */
   public byte[] read(long offset, int bytes) {
-    byte[] value = readUnchecked(offset, bytes);
-    byte[] stored = readUnchecked(offset + bytes, CHECKSUM_BYTES);
+    byte[] value;
+    byte[] stored;
+    if (bytes <= COPIED_BYTES) {
+      byte[] both = readUnchecked(offset, bytes + CHECKSUM_BYTES);
+      value = Arrays.copyOf(both, bytes);
+      stored = Arrays.copyOfRange(both, bytes, both.length);
+    } else {
+      value = readUnchecked(offset, bytes);
+      stored = readUnchecked(offset + bytes, CHECKSUM_BYTES);
+    }
     if (!Arrays.equals(stored, checksum(offset, Slices.wrappedBuffer(value)))) {
       throw ScratchException.damaged(directory);
     }

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.outcomes;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -34,7 +36,7 @@ final class Home {
   private final List<OutcomeFile> files = new ArrayList<>();
 
   /** For each of its shards, the load that must end before it is served. */
-  private final Map<Integer, CompletableFuture<Void>> loads = new HashMap<>();
+  private final Int2ObjectMap<CompletableFuture<Void>> loads = new Int2ObjectOpenHashMap<>();
 
   /** One for each of its own files that is complete. They end in order. */
   private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
@@ -114,7 +116,7 @@ final class Home {
   /** A grant that a release has overtaken is ignored. */
   void take(Messages.Own grant) {
     BitSet added = BitSet.valueOf(grant.shards());
-    loads.keySet().forEach(added::clear);
+    loads.keySet().intStream().forEach(added::clear);
     if (grant.version() >= releasedInVersion && !added.isEmpty()) {
       CompletableFuture<Void> load = load(grant.earlier(), added);
       added.stream().forEach(shard -> loads.put(shard, load));
@@ -153,7 +155,7 @@ final class Home {
     BitSet released = BitSet.valueOf(request.released());
     if (!released.isEmpty()) {
       releasedInVersion = Math.max(releasedInVersion, request.version());
-      loads.keySet().removeIf(released::get);
+      loads.keySet().removeIf((int shard) -> released.get(shard));
     }
     if (request.files() == null) {
       completeFile();
