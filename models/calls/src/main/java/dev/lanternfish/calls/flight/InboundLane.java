@@ -10,6 +10,7 @@ import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.IdMap;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
@@ -21,9 +22,6 @@ import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +69,7 @@ final class InboundLane implements AskPage.Lane {
   private final Flusher flusher;
 
   // An open ask is in a flight, or in a page.
-  private final Map<Integer, Ask> asks = new HashMap<>();
+  private final IdMap<Ask> asks = new IdMap<>();
   private final Deque<AskPage> pages = new ArrayDeque<>();
   private int asksInPages;
 
@@ -254,7 +252,7 @@ final class InboundLane implements AskPage.Lane {
   void detach() {
     boolean hadAsks = asks.size() + asksInPages > 0;
     endPages((askId, _, _) -> giveBack(askId, true));
-    for (Ask ask : List.copyOf(asks.values())) {
+    for (Ask ask : asks.values()) {
       ask.leave();
       giveBack(ask.id, true);
     }
@@ -267,7 +265,7 @@ final class InboundLane implements AskPage.Lane {
 
   void close() {
     endPages((_, _, _) -> {});
-    List.copyOf(asks.values()).forEach(Ask::leave);
+    asks.values().forEach(Ask::leave);
   }
 
   /** The link is being flushed. */
@@ -388,7 +386,7 @@ final class InboundLane implements AskPage.Lane {
     }
 
     private void end() {
-      boolean waited = asks.remove(id, this);
+      boolean waited = asks.remove(id) == this;
       checkState(waited, "an ask ended twice");
       share.hold(-ASK_BYTES - (--ownQuestion.asks == 0 ? ownQuestion.bytes : 0));
       departed -= hasDeparted ? 1 : 0;

@@ -2,6 +2,7 @@ package dev.lanternfish.calls.route;
 
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.IdMap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.net.Peer;
@@ -9,9 +10,7 @@ import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +69,7 @@ final class Lane implements PendingCall.Place {
   final Client client;
   final Wire wire;
   private final Deque<PendingCall> unsent = new ArrayDeque<>();
-  private final Map<Integer, PendingCall> sent = new HashMap<>();
+  private final IdMap<PendingCall> sent = new IdMap<>();
   private double window = Double.POSITIVE_INFINITY;
   private @Nullable KeyMaker keys;
   private int lastId;
@@ -144,7 +143,8 @@ final class Lane implements PendingCall.Place {
 
   @Override
   public void withdraw(PendingCall call) {
-    if (sent.remove(call.id, call)) {
+    if (sent.get(call.id) == call) {
+      sent.remove(call.id);
       wire.send(new Frame.Withdraw(id, call.id));
       wake();
     }
