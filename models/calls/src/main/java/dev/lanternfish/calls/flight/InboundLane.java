@@ -10,7 +10,6 @@ import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
-import dev.lanternfish.calls.wire.IdMap;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
@@ -22,6 +21,9 @@ import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +71,7 @@ final class InboundLane implements AskPage.Lane {
   private final Flusher flusher;
 
   // An open ask is in a flight, or in a page.
-  private final IdMap<Ask> asks = new IdMap<>();
+  private final Map<Integer, Ask> asks = new HashMap<>();
   private final Deque<AskPage> pages = new ArrayDeque<>();
   private int asksInPages;
 
@@ -252,7 +254,7 @@ final class InboundLane implements AskPage.Lane {
   void detach() {
     boolean hadAsks = asks.size() + asksInPages > 0;
     endPages((askId, _, _) -> giveBack(askId, true));
-    for (Ask ask : asks.values()) {
+    for (Ask ask : List.copyOf(asks.values())) {
       ask.leave();
       giveBack(ask.id, true);
     }
@@ -265,7 +267,7 @@ final class InboundLane implements AskPage.Lane {
 
   void close() {
     endPages((_, _, _) -> {});
-    asks.values().forEach(Ask::leave);
+    List.copyOf(asks.values()).forEach(Ask::leave);
   }
 
   /** The link is being flushed. */
@@ -386,7 +388,7 @@ final class InboundLane implements AskPage.Lane {
     }
 
     private void end() {
-      boolean waited = asks.remove(id) == this;
+      boolean waited = asks.remove(id, this);
       checkState(waited, "an ask ended twice");
       share.hold(-ASK_BYTES - (--ownQuestion.asks == 0 ? ownQuestion.bytes : 0));
       departed -= hasDeparted ? 1 : 0;

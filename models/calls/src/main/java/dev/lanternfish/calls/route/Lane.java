@@ -2,7 +2,6 @@ package dev.lanternfish.calls.route;
 
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
-import dev.lanternfish.calls.wire.IdMap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.net.Peer;
@@ -10,7 +9,9 @@ import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,7 @@ final class Lane implements PendingCall.Place {
   final Client client;
   final Wire wire;
   private final Deque<PendingCall> unsent = new ArrayDeque<>();
-  private final IdMap<PendingCall> sent = new IdMap<>();
+  private final Map<Integer, PendingCall> sent = new HashMap<>();
   private double window = Double.POSITIVE_INFINITY;
   private @Nullable KeyMaker keys;
   private int lastId;
@@ -143,8 +144,7 @@ final class Lane implements PendingCall.Place {
 
   @Override
   public void withdraw(PendingCall call) {
-    if (sent.get(call.id) == call) {
-      sent.remove(call.id);
+    if (sent.remove(call.id, call)) {
       wire.send(new Frame.Withdraw(id, call.id));
       wake();
     }
