@@ -35,6 +35,12 @@ RocksDB remains only to read a worker's old directory once, since the first rele
 - A restarted worker has no local copies, and reads its hits from the store again. So does an owner after each merge.
 - Runs are in the order of keys, not of time. A replay of more vectors than the disks hold takes one request for each vector that does not fit, where segments gave their neighbours too.
 
+## Erasure
+
+`DROP MODEL` and `CLEAR MODEL CACHE` take effect at their commit, and then wait for the files to be deleted. Returning before that was considered and not built. The manual tells someone who must erase a customer
+that the answers are gone at `CLEAR MODEL CACHE`, and they would need a second way to learn when. And the wait is now short, since it goes by files and not by answers: in `bench answers --millions 10`,
+with one worker and a store 30 ms away, `DROP MODEL` took 1.1 s and left no object. Many workers mean more files, which was not measured.
+
 ## Result
 
 [The benchmark](../docs/internals/benchmarks.md#other-shapes) no longer slows between 10 and 40 million answers. It misses the goal of 3 s for 3,000 stored texts after a wipe,

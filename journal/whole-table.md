@@ -23,7 +23,7 @@ Not built, and probably better: draw the training rows from a few row groups, si
 - **The main pass used 81% of the quota,** where the first run held about 95%. The gateway's and the workers' machines had idle cores. The cause was not found.
 - **Near the end, a second coordinator took the job from a live one.** The analysts' waits had risen to 13 to 27 s in the minute before. The cause was not found.
 - **About 100 million rows were then in no recorded piece,** and were done again from stored answers in about a minute. At the planned kill it was about 35 million.
-- **`DROP MODEL` took 27 s** to erase about 60 million answers.
+- **`DROP MODEL` took 27 s** to erase about 60 million answers. [Compaction](compacted-answers.md#erasure) has since left far fewer files, but that run was not repeated.
 
 ## Why half of the cores were idle
 
@@ -51,3 +51,28 @@ Two ideas were measured and not built:
 - **Reading ahead compressed text.** Copying, spooling and reading back 500 bytes took 0.4 to 0.7 microseconds, of the 40 that a row cost in that rig. Pieces are sized and reported by decoded rows, so all that would have to change for under 2%.
 - **Training on runs of neighbouring rows.** A sample now reads only its rows' pages, and runs of 8 would need about a third as many. But on the banking and support files together, with 8,000 training rows and four seeds,
   the proxy left 51.1% of the rows to the model with single rows, 52.9% with runs of 8 and 58.0% with runs of 32. On 2 billion rows, one point is 20 million rows, and the saving would be about 3 GB of reading.
+
+## Less work on the calls thread
+
+In the same quarter rig, the scheduler's statistics show the calls thread running or waiting for a core 85% of the main pass, and the collector's pauses take most of the rest. I had suspected the dealing of pieces, but this thread is the bound.
+
+Samples of 5 ms in both workers, one run each, on an overloaded machine. Making features, which did not change, had 1,861 and 1,876.
+
+| Change | Before | After |
+|---|--:|--:|
+| A pack's texts are escaped for both levels of JSON in one step | 615 | 278 |
+| A home finds a shard's load without boxed keys | 207 | 32 |
+| A spooled text and its checksum take one system call | 179 | 157 |
+| **The whole calls thread** | 7,922 | 7,624 |
+| The answer store's thread prefetches a page's slots before it looks up or records | 1,604 | 1,174 |
+
+Three more were built and removed. The run above still had the last.
+
+| Tried | Result |
+|---|---|
+| Splitting a pack's texts into words with no branch | A seventh off the check of packs, or 1% of the thread, for 90 lines |
+| Prefetching the outcomes' slots for a pack's replies | Slower: 450 samples where about 320 were expected. Each key is several dependent reads away |
+| A lane's open calls in blocks of 16 ids | 209 to 171 samples, and no less collection |
+
+What is left is thin: no step has over 7% of the thread. An open call is about 30 objects, which are out of the cache when its reply comes. Each young collection copies about 75 MB, in a pause of 50 to 90 ms.
+The target of 36 s needs several calls threads in a worker, and arrays in place of those objects.

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>If a load is slow, the shard's last owner is asked instead. Without one, a large statement
  * waits while the load makes progress, since loading is many times faster than paying again. A
  * small one waits only for a short load, since its misses cost little and someone is watching it,
- * unless it needs certainty, or the load is the first after an upgrade. A look-up that goes on without the load cannot tell a miss, nor
- * whether what it finds has been replaced while this node was away.
+ * unless it needs certainty, or the load is the first after an upgrade. A look-up that goes on
+ * without the load cannot tell a miss, nor whether what it finds has been replaced while this node
+ * was away.
  *
  * <p>Paying would replace what it has found, so that waits for the load. If the load stands still
  * because some files are unreadable, the answer is used, unless their names say that they replace

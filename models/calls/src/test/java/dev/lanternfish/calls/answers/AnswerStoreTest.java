@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;

@@ -1,12 +1,13 @@
 package dev.lanternfish.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.UnaryOperator;
+
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Escapes UTF-8 for a JSON string. Few bytes need that, so it looks at eight at a time. */
@@ -14,6 +15,7 @@ final class JsonStrings {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long EACH_BYTE = 0x0101010101010101L;
+
   /** For a string's own text. */
   static final JsonStrings ONCE = new JsonStrings(JsonStrings::quote);
 

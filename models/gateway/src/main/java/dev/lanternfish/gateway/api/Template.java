@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.api;
 
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** JSON that is encoded once, with gaps for the rows' texts. */
 final class Template {
