@@ -27,6 +27,11 @@ public final class CoordinatorBench implements Callable<Integer> {
   @Option(names = "--seconds", description = "How long the measurement lasts.")
   int seconds = 30;
 
+  @Option(
+      names = "--rounds",
+      description = "Measurements in a row, to show the JVM's ageing. The first gives the figure.")
+  int rounds = 1;
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException, ExecutionException {
     options.behavior.putIfAbsent("tail_share", "0");
@@ -34,22 +39,35 @@ public final class CoordinatorBench implements Callable<Integer> {
       Analysts.createUsers(rig, analysts);
       Analysts users = new Analysts(rig, analysts, Duration.ZERO, Map.of());
       Thread.sleep(Duration.ofSeconds(warmUp));
-      int earlier = users.waitsAfter(0).queries().size();
-      double before = processorSeconds(rig);
-      Thread.sleep(Duration.ofSeconds(seconds));
-      Analysts.Waits waits = users.waitsAfter(earlier);
-      double used = processorSeconds(rig) - before;
+      double rate = measure(rig, users);
+      for (int round = 1; round < rounds; round++) {
+        var _ = measure(rig, users);
+      }
       users.finish();
-      System.out.printf(
-          "%s%n%.1f queries for each second of a coordinator's core%n",
-          waits, waits.queries().size() / used);
+      System.out.printf("%.1f queries for each second of a coordinator's core%n", rate);
     }
     return 0;
   }
 
-  private static double processorSeconds(Rig rig) throws IOException {
+  /** Prints one round's costs, and returns its queries for each second of a coordinator's core. */
+  private double measure(Rig rig, Analysts users) throws IOException, InterruptedException {
+    int earlier = users.waitsAfter(0).queries().size();
+    double coordinatorsBefore = processorSeconds(rig, Role.COORDINATOR);
+    double workersBefore = processorSeconds(rig, Role.WORKER);
+    Thread.sleep(Duration.ofSeconds(seconds));
+    Analysts.Waits waits = users.waitsAfter(earlier);
+    double coordinators = processorSeconds(rig, Role.COORDINATOR) - coordinatorsBefore;
+    double workers = processorSeconds(rig, Role.WORKER) - workersBefore;
+    int queries = waits.queries().size();
+    System.out.printf(
+        "After %,d, %s%n  CPU for each: coordinators %.1f ms, workers %.1f ms%n",
+        earlier, waits, 1e3 * coordinators / queries, 1e3 * workers / queries);
+    return queries / coordinators;
+  }
+
+  private static double processorSeconds(Rig rig, Role role) throws IOException {
     Duration total = Duration.ZERO;
-    for (var node : rig.cluster().nodes(Role.COORDINATOR)) {
+    for (var node : rig.cluster().nodes(role)) {
       total = total.plus(node.process().orElseThrow().info().totalCpuDuration().orElseThrow());
     }
     return total.toMillis() / 1e3;
