@@ -163,7 +163,9 @@ final class ScheduledStatement {
 
   /** Stops whatever still runs, and makes the figures of its calls final. */
   void close() {
-    cancelled.complete(new SqlException(SqlState.QUERY_CANCELED, "the statement was closed"));
+    if (!cancelled.isDone()) {
+      cancelled.complete(new SqlException(SqlState.QUERY_CANCELED, "the statement was closed"));
+    }
     StatementCalls books = calls;
     if (books != null && callsClosed.compareAndSet(false, true)) {
       books.close();

@@ -33,6 +33,7 @@ public final class Scheduler implements StatementRunner {
   private final Seniority seniority = new Seniority();
 
   private final Map<List<Object>, AdmissionLine> lines = new ConcurrentHashMap<>();
+  private final Map<List<Object>, AdmissionRetries> retries = new ConcurrentHashMap<>();
 
   /** Counting from a random start keeps the ids of different coordinators and lives apart. */
   private final AtomicLong ids = new AtomicLong(new SecureRandom().nextLong());
@@ -91,6 +92,12 @@ public final class Scheduler implements StatementRunner {
     return lines.computeIfAbsent(
         List.of(statement.callsModels(), reserve, statement.context.user()),
         _ -> new AdmissionLine());
+  }
+
+  /** All users' lines that have the same limits share one. */
+  AdmissionRetries retriesFor(ScheduledStatement statement, Reserve reserve) {
+    return retries.computeIfAbsent(
+        List.of(statement.callsModels(), reserve), _ -> new AdmissionRetries());
   }
 
   /** The workers in the order in which a small statement that calls models should take them. */

@@ -34,8 +34,7 @@ import org.slf4j.LoggerFactory;
 final class StreamingStatement implements Execution {
   private static final Logger LOG = LoggerFactory.getLogger(StreamingStatement.class);
 
-  private static final long FIRST_PAUSE_MILLIS = 2;
-  private static final long LONGEST_PAUSE_MILLIS = 64;
+  private static final long WORKER_PAUSE_MILLIS = 64;
   private static final long LAST_REPORTS_MILLIS = 1000;
   private static final double LEAST_PROGRESS = 1e-6;
 
@@ -187,14 +186,11 @@ final class StreamingStatement implements Execution {
 
     try (AdmissionLine.Place place = statement.scheduler.lineFor(statement, reserve).join()) {
       CompletableFuture.anyOf(place.reached(), cancelled).join();
-      for (long millis = FIRST_PAUSE_MILLIS;
-          ;
-          millis = Math.min(2 * millis, LONGEST_PAUSE_MILLIS)) {
-        tried = tryAttempt();
-        if (tried != null) {
-          return tried;
+      try (var waiter = statement.scheduler.retriesFor(statement, reserve).join()) {
+        while ((tried = tryAttempt()) == null) {
+          await(waiter.nextTry());
         }
-        pause(millis);
+        return tried;
       }
     } finally {
       queued = false;
@@ -238,7 +234,7 @@ final class StreamingStatement implements Execution {
       if (!statement.waitsForWorkers(start)) {
         throw ScheduledStatement.noWorker();
       }
-      pause(LONGEST_PAUSE_MILLIS);
+      await(new CompletableFuture<>().completeOnTimeout(null, WORKER_PAUSE_MILLIS, MILLISECONDS));
     }
   }
 
@@ -265,10 +261,8 @@ final class StreamingStatement implements Execution {
     attempt = null;
   }
 
-  private void pause(long millis) {
-    CompletableFuture.anyOf(
-            cancelled, new CompletableFuture<>().completeOnTimeout(null, millis, MILLISECONDS))
-        .join();
+  private void await(CompletableFuture<?> pause) {
+    CompletableFuture.anyOf(cancelled, pause).join();
     statement.checkCancelled();
   }
 
