@@ -3,11 +3,11 @@ package dev.lanternfish.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.net.Peer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -26,7 +26,7 @@ public final class ShardAssignment {
   private final List<Peer> owners;
   private final Map<String, String> standIns;
   private final Peer[] byShard = new Peer[SHARDS];
-  private final Multiset<Peer> shardCounts;
+  private final Map<Peer, BitSet> byOwner = new HashMap<>();
 
   public ShardAssignment(List<Peer> owners) {
     this(owners, Map.of());
@@ -51,7 +51,9 @@ public final class ShardAssignment {
         }
       }
     }
-    shardCounts = HashMultiset.create(Arrays.asList(byShard));
+    for (int shard = 0; shard < SHARDS; shard++) {
+      byOwner.computeIfAbsent(byShard[shard], _ -> new BitSet()).set(shard);
+    }
   }
 
   /** The shard of a request, from any 64 well-mixed bits of its key. */
@@ -78,6 +80,15 @@ public final class ShardAssignment {
 
   /** How many shards the peer owns. Its share of the quota is in proportion. */
   public int shardCount(Peer peer) {
-    return shardCounts.count(peer);
+    return byOwner.get(peer) instanceof BitSet shards ? shards.cardinality() : 0;
+  }
+
+  /** The peer's shards, in a set that the caller may change. */
+  public BitSet shardsOf(Peer peer) {
+    BitSet copy = new BitSet();
+    if (byOwner.get(peer) instanceof BitSet shards) {
+      copy.or(shards);
+    }
+    return copy;
   }
 }

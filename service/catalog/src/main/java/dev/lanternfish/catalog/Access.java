@@ -57,6 +57,12 @@ public record Access(String owner, Map<String, Set<Privilege>> grants) {
     return owner.equals(role) || grants.containsKey(role);
   }
 
+  /** Each statement hashes its relations several times, and one can have thousands of grants. */
+  @Override
+  public int hashCode() {
+    return 31 * owner.hashCode() + grants.size();
+  }
+
   private Access with(String role, Set<Privilege> privileges) {
     Map<String, Set<Privilege>> changed = new TreeMap<>(grants);
     changed.put(role, new TreeSet<>(privileges));

@@ -1,5 +1,6 @@
 package dev.lanternfish.pgwire;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,7 +36,7 @@ final class SilentPeers {
 
   private static final List<Path> TABLES =
       List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"));
-  private static final Splitter FIELDS = Splitter.onPattern("[ :]").omitEmptyStrings();
+  private static final Splitter FIELDS = Splitter.on(CharMatcher.anyOf(" :")).omitEmptyStrings();
   private static final int LOCAL_PORT = 2;
   private static final int REMOTE_ADDRESS = 3;
   private static final int REMOTE_PORT = 4;
@@ -49,6 +50,13 @@ final class SilentPeers {
   private record Silence(long sinceNanos, int unanswered) {}
 
   private final int localPort;
+
+  /**
+   * Connections are in their listener's table, and reading the other would make the kernel walk all
+   * its sockets again.
+   */
+  private List<Path> tables = TABLES;
+
   private Map<InetSocketAddress, Silence> silences = Map.of();
 
   SilentPeers(int localPort) {
@@ -56,7 +64,11 @@ final class SilentPeers {
   }
 
   static Optional<NativeSocket> listener(int port) throws IOException {
-    return find(port, row -> hex(row.get(STATE)) == LISTENING);
+    return find(port, SilentPeers::isListening);
+  }
+
+  private static boolean isListening(List<String> row) {
+    return hex(row.get(STATE)) == LISTENING;
   }
 
   static Optional<NativeSocket> connection(Socket socket) throws IOException {
@@ -65,8 +77,12 @@ final class SilentPeers {
 
   private static Optional<NativeSocket> find(int port, Predicate<List<String>> test)
       throws IOException {
+    List<String> rows = new ArrayList<>();
+    for (Path table : TABLES) {
+      rows.addAll(rows(table, port));
+    }
     return NativeSocket.find(
-        rows().stream()
+        rows.stream()
             .map(FIELDS::splitToList)
             .filter(row -> hex(row.get(LOCAL_PORT)) == port && test.test(row))
             .map(row -> Path.of("socket:[" + row.get(INODE) + "]"))
@@ -74,18 +90,26 @@ final class SilentPeers {
   }
 
   Set<InetSocketAddress> poll() throws IOException {
-    return update(rows(), System.nanoTime());
-  }
-
-  private static List<String> rows() throws IOException {
     List<String> rows = new ArrayList<>();
-    for (Path table : TABLES) {
-      // A kernel without IPv6 has only the first.
-      if (Files.exists(table)) {
-        Files.readAllLines(table).stream().skip(1).forEach(rows::add);
+    List<Path> withListener = new ArrayList<>();
+    for (Path table : tables) {
+      List<String> own = rows(table, localPort);
+      rows.addAll(own);
+      if (own.stream().map(FIELDS::splitToList).anyMatch(SilentPeers::isListening)) {
+        withListener.add(table);
       }
     }
-    return rows;
+    // A table that changes while it is read can leave a row out.
+    tables = withListener.isEmpty() ? TABLES : withListener;
+    return update(rows, System.nanoTime());
+  }
+
+  /** Those that have the port at either end. A kernel without IPv6 lacks that table. */
+  private static List<String> rows(Path table, int port) throws IOException {
+    String mark = ":%04X ".formatted(port);
+    return Files.exists(table)
+        ? Files.readAllLines(table).stream().filter(row -> row.contains(mark)).toList()
+        : List.of();
   }
 
   /** The peers that have answered nothing for too long, though they were tried again. */

@@ -52,13 +52,7 @@ public record CacheNamespace(long id, String gateway, String pool) {
 
   /** The shards that a worker owns at present. */
   public BitSet shardsOf(Peer worker, Membership membership) {
-    BitSet shards = new BitSet();
-    if (assignment(membership).orElse(null) instanceof ShardAssignment assignment) {
-      for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
-        shards.set(shard, assignment.owner(shard).equals(worker));
-      }
-    }
-    return shards;
+    return assignment(membership).map(now -> now.shardsOf(worker)).orElseGet(BitSet::new);
   }
 
   private static long id(Model model, long generation) {

@@ -2,6 +2,7 @@ package dev.lanternfish.calls.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -16,6 +17,7 @@ import io.airlift.slice.Slices;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The encoding of frames: a tag, a lane, and the fields in order. */
 public final class Frames {
@@ -43,6 +45,14 @@ public final class Frames {
 
   private static final Tag[] TAGS = Tag.values();
   private static final Frame.Source[] SOURCES = Frame.Source.values();
+
+  /** By their JSON. Most statements have equal sites, and each holds its model and its gateways. */
+  private static final Map<Slice, CallSite> SITES =
+      CacheBuilder.newBuilder()
+          .maximumWeight(256 << 10)
+          .weigher((Slice json, CallSite _) -> json.length())
+          .build()
+          .asMap();
 
   private Frames() {}
 
@@ -113,10 +123,7 @@ public final class Frames {
                   : new Result.Failure(Answer.Reason.valueOf(text(in)), text(in)));
       case OPEN ->
           new Frame.Open(
-              lane,
-              in.readLong(),
-              Json.read(bytes(in), StatementContext.class),
-              Json.read(bytes(in), CallSite.class));
+              lane, in.readLong(), Json.read(bytes(in), StatementContext.class), site(bytes(in)));
       case OPTIONS -> new Frame.Options(lane, Json.read(bytes(in), Question.class));
       case WITHDRAW -> new Frame.Withdraw(lane, in.readInt());
       case RECALL -> new Frame.Recall(lane, in.readInt());
@@ -129,6 +136,10 @@ public final class Frames {
       case LAPSED -> new Frame.Lapsed(lane);
       case PONG -> new Frame.Pong();
     };
+  }
+
+  private static CallSite site(byte[] json) {
+    return SITES.computeIfAbsent(Slices.wrappedBuffer(json), _ -> Json.read(json, CallSite.class));
   }
 
   private static ByteBuf start(ByteBuf out, Tag tag, int lane) {
