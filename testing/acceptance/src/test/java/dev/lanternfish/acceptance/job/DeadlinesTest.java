@@ -12,6 +12,7 @@ import dev.lanternfish.fakemodel.BatchStats;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.Stats;
 import dev.lanternfish.knownbugs.KnownBug;
+import dev.lanternfish.store.DirectoryStore;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -497,6 +498,21 @@ class DeadlinesTest {
         .contains("may miss its deadline");
     assertThat(notices("WAIT FOR JOB " + job)).anyMatch(notice -> notice.contains("was late"));
     assertThat(column("late")).isEqualTo("t");
+  }
+
+  @Test
+  @KnownBug("Z1502")
+  void aBatchWhoseRequestsAreDamagedStillCountsInTheBill() throws SQLException {
+    configure(Map.of("batch_stall_every", 1, "share_done_at_cancel", 1));
+    submitAndAwaitBatches();
+    var store = new DirectoryStore(CLUSTER.dir().resolve("store"));
+    store
+        .list("jobs/" + column("query_id") + "/batch-")
+        .forEach(file -> store.put(file.key(), new byte[1]));
+    sql.run("CANCEL JOB " + job);
+    await().atMost(Duration.ofMinutes(1)).until(() -> stats().batches.filesLeft == 0);
+
+    assertBooksAgree();
   }
 
   private void submit(String deadline, String query) throws SQLException {
