@@ -13,7 +13,6 @@ import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.connector.SourcePage;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -99,11 +98,11 @@ public final class IndexBuilder {
    *
    * @return whether there is anything to commit
    */
-  public boolean keepUp(Instant now) {
+  public boolean keepUp() {
     boolean staged = false;
     for (VectorIndex index : table.indexes()) {
       Optional<String> root = index.codebook(transaction.catalog());
-      if (root.isPresent() && isCurrent(root.get(), now)) {
+      if (root.isPresent() && isCurrent(root.get())) {
         encodeMissing(index, root.get());
       } else {
         // Whoever replaced it meanwhile may have done so to erase rows that this snapshot has.
@@ -114,19 +113,19 @@ public final class IndexBuilder {
     return staged;
   }
 
-  /** A codebook outlasts the files of its sample by no longer than replaced versions are kept. */
-  private boolean isCurrent(String root, Instant now) {
+  /**
+   * A codebook outlasts the files of its sample only while the version that it was learned from is
+   * kept. A VACUUM cannot see to that for a codebook that is still being learned.
+   */
+  private boolean isCurrent(String root) {
     IndexFiles.Provenance sample = files.provenance(root).orElse(null);
     Set<String> present = dataFiles();
+    FileNames.Parts made = FileNames.parse(root).orElseThrow();
     return sample != null
         && table.rows() <= GROWTH * sample.rows()
         && !Collections.disjoint(present, sample.files())
         && (present.containsAll(sample.files())
-            || storage
-                .store()
-                .stat(root)
-                .filter(file -> file.modified().plus(Retention.PERIOD).isAfter(now))
-                .isPresent());
+            || !Retention.isGivenUp(transaction.catalog(), made.folder(), made.catalogVersion()));
   }
 
   private Set<String> dataFiles() {

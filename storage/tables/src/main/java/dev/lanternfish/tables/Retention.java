@@ -110,6 +110,11 @@ public final class Retention {
     return Math.max(horizon(catalog), vacuumOf(catalog, folder).reached());
   }
 
+  /** Whether a VACUUM has asked to erase what a table had in a version, or that is gone anyway. */
+  static boolean isGivenUp(CatalogSnapshot catalog, String folder, long version) {
+    return version < Math.max(horizon(catalog), vacuumOf(catalog, folder).wanted());
+  }
+
   /** The latest horizon of any table. No transaction was older when it was set. */
   static long latestHorizon(CatalogSnapshot catalog) {
     return catalog.list(VACUUMS, Vacuum.class).values().stream()

@@ -58,10 +58,10 @@ class DerivedFilesTest {
     return new IndexBuilder(warehouse.storage, transaction, T, 2, () -> {});
   }
 
-  private void keepUp(Duration later) {
+  private void keepUp() {
     warehouse.commit(
         transaction -> {
-          var _ = builder(transaction).keepUp(Instant.now().plus(later));
+          var _ = builder(transaction).keepUp();
         });
   }
 
@@ -132,25 +132,49 @@ class DerivedFilesTest {
   }
 
   @Test
+  void aCodebookThatWasBeingLearnedDuringAnErasureIsLearnedAgainAtOnce() {
+    List<String> erased = warehouse.table().files();
+    warehouse.insert(vectors(1200));
+    warehouse.commit(
+        transaction ->
+            transaction.update(transaction.table(T).orElseThrow().indexes().getFirst()::drop));
+    warehouse.commit(
+        building -> {
+          builder(building).create("near", "v");
+          warehouse.commit(transaction -> transaction.replace(T, erased, List.of()));
+          warehouse.commit(transaction -> builder(transaction).forgetRemovedRows());
+          assertThat(warehouse.tables.vacuum(warehouse.table(), Duration.ZERO)).isPresent();
+        });
+    List<String> before = derived();
+
+    keepUp();
+    warehouse.collect(Instant.now());
+
+    assertThat(derived()).hasSameElementsAs(expected()).doesNotContainAnyElementsOf(before);
+  }
+
+  @Test
   void theCodebookIsLearnedAgainAfterGrowthAndADayAfterItsSampleLostAFile() {
     String first = root();
     List<String> oldest = warehouse.table().files();
     warehouse.insert(vectors(4000));
-    keepUp(Duration.ofDays(2));
+    warehouse.collect(Instant.now().plus(Duration.ofDays(2)));
+    keepUp();
     assertThat(root()).isEqualTo(first);
     warehouse.insert(vectors(1000));
-    keepUp(Duration.ZERO);
+    keepUp();
     String second = root();
     assertThat(second).isNotEqualTo(first);
 
     warehouse.commit(transaction -> transaction.replace(T, oldest, List.of()));
-    keepUp(Duration.ZERO);
+    keepUp();
     assertThat(root()).isEqualTo(second);
-    keepUp(Duration.ofDays(2));
+    warehouse.collect(Instant.now().plus(Duration.ofDays(2)));
+    keepUp();
     assertThat(root()).isNotEqualTo(second);
 
     warehouse.commit(transaction -> transaction.truncate(T));
-    keepUp(Duration.ZERO);
+    keepUp();
     vacuum();
     assertThat(derived()).isEmpty();
   }
@@ -190,7 +214,7 @@ class DerivedFilesTest {
                         files.codes(root(), codebook, warehouse.table().files().getFirst())))
         .isEmpty();
 
-    keepUp(Duration.ZERO);
+    keepUp();
 
     assertThat(derived()).containsAll(expected());
     assertThat(Verification.of(store, BackupTest.LAYOUT).problems()).isEmpty();
@@ -214,7 +238,7 @@ class DerivedFilesTest {
 
     warehouse = new Warehouse(restored);
     assertThat(derived()).hasSameElementsAs(all.subList(0, 2));
-    keepUp(Duration.ZERO);
+    keepUp();
     vacuum();
     assertThat(derived()).hasSameElementsAs(all);
   }

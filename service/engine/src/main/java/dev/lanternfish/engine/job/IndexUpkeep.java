@@ -10,7 +10,6 @@ import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Transaction;
 import dev.lanternfish.tables.VectorIndex;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -70,8 +69,7 @@ public final class IndexUpkeep {
   private void keepUp(TableName table) {
     try (Transaction transaction = services.tables().begin()) {
       if (transaction.contains(table)
-          && new IndexBuilder(services.storage(), transaction, table, THREADS, () -> {})
-              .keepUp(Instant.now())) {
+          && new IndexBuilder(services.storage(), transaction, table, THREADS, () -> {}).keepUp()) {
         transaction.commit();
       }
     } catch (SqlException e) {
