@@ -20,12 +20,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Adds an index to each {@link Distance#AMONG_BEST} whose join may miss some pairs. */
 public record MarkIndexedJoins(IndexMarks marks, Estimator estimator) {
   /** For a plan in which {@link MatchNearest} has marked the joins. */
   public Rel apply(Rel plan) {
     var lineage = new ColumnLineage(new Query(plan, List.of()));
+    Set<Term> completeJoins = conditionsOfCompleteJoins(plan);
     return IndexMarks.everywhere(
         plan,
         node ->
@@ -33,11 +36,58 @@ public record MarkIndexedJoins(IndexMarks marks, Estimator estimator) {
                 ? Rels.mapTerms(
                     join,
                     condition ->
-                        Terms.rewrite(condition, part -> mark(join, part, lineage).orElse(part)))
+                        Terms.rewrite(
+                            condition,
+                            part ->
+                                mark(join, part, lineage, completeJoins.contains(part))
+                                    .orElse(part)))
                 : node);
   }
 
-  private Optional<Term> mark(Rel.Join join, Term hint, ColumnLineage lineage) {
+  /**
+   * Those of the joins in which a missed pair would make a false row, there or further up: one that
+   * is said to have no partner.
+   */
+  private static Set<Term> conditionsOfCompleteJoins(Rel plan) {
+    return allNodes(plan)
+        .flatMap(
+            node ->
+                Stream.concat(
+                    Stream.of(node).filter(MarkIndexedJoins::showsUnmatchedRows),
+                    searchedForAbsence(node).flatMap(MarkIndexedJoins::allNodes)))
+        .flatMap(
+            node ->
+                node instanceof Rel.Join join
+                    ? Logic.conjuncts(join.condition()).stream()
+                    : Stream.empty())
+        .collect(Collectors.toSet());
+  }
+
+  private static Stream<Rel> allNodes(Rel rel) {
+    return SharedQueries.relations(rel).stream().flatMap(each -> Rels.allNodes(each).stream());
+  }
+
+  private static boolean showsUnmatchedRows(Rel node) {
+    return node instanceof Rel.Join join
+        && join.kind() != JoinKind.INNER
+        && join.kind() != JoinKind.SEMI;
+  }
+
+  /** The inputs in which a missing row can add a row to this node's. */
+  private static Stream<Rel> searchedForAbsence(Rel node) {
+    return switch (node) {
+      case Rel.Join join when join.kind() == JoinKind.FULL -> Stream.of(join.left(), join.right());
+      case Rel.Join join when join.kind() == JoinKind.RIGHT -> Stream.of(join.left());
+      case Rel.Join join when showsUnmatchedRows(join) -> Stream.of(join.right());
+      // By now an EXCEPT is an aggregate that counts the rows from each branch of a union.
+      case Rel.Aggregate counts
+          when counts.calls().stream().anyMatch(call -> call.filter() != null) ->
+          Rels.nodes(counts).stream().filter(Rel.SetOperation.class::isInstance);
+      default -> Rels.subqueries(node).stream().map(Term.Subquery::query);
+    };
+  }
+
+  private Optional<Term> mark(Rel.Join join, Term hint, ColumnLineage lineage, boolean complete) {
     if (!(hint instanceof Term.Call(String name, List<Term> given, _)
         && name.equals(Distance.AMONG_BEST)
         && given.size() == 5
@@ -48,11 +98,8 @@ public record MarkIndexedJoins(IndexMarks marks, Estimator estimator) {
         && given.get(3) instanceof Term.Literal(_, Long count))) {
       return Optional.empty();
     }
-    JoinKind kind = join.kind();
-    // Elsewhere a missed pair would make a false row: one that is said to have no partner.
-    if (!(kind == JoinKind.INNER
-        || kind == JoinKind.SEMI
-        || (kind == JoinKind.LEFT && bound.isInfinite()))) {
+    // Without a bound, the next best takes the place of a missed partner.
+    if (complete && !bound.isInfinite()) {
       return Optional.empty();
     }
     List<Term> searchedFirst =

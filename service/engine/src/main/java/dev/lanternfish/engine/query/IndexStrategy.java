@@ -28,18 +28,23 @@ record IndexStrategy(StatementScope scope, Subplans subplans, Consumer<String> r
     implements Strategy {
   @Override
   public PlannedQuery prepare(PlannedQuery plan) {
-    return mark(plan, this::evaluate);
+    return mark(plan, scope.workload().job(), this::evaluate);
   }
 
   @Override
   public PlannedQuery preview(PlannedQuery plan) {
-    return mark(plan, UnaryOperator.identity());
+    return mark(plan, scope.workload().job(), UnaryOperator.identity());
   }
 
   @Override
   public void explain(PlannedQuery plan) {}
 
-  private PlannedQuery mark(PlannedQuery plan, UnaryOperator<Term> evaluate) {
+  /** Makes the remarks that a job with this plan will make. */
+  void previewJob(PlannedQuery plan) {
+    var _ = mark(plan, true, UnaryOperator.identity());
+  }
+
+  private PlannedQuery mark(PlannedQuery plan, boolean inJob, UnaryOperator<Term> evaluate) {
     String recall = scope.caller().settings().get(Setting.VECTOR_RECALL);
     // A materialized view holds what its query gives, whoever refreshes it.
     if (Double.parseDouble(recall) == 1 || scope.refresh() != null) {
@@ -51,7 +56,7 @@ record IndexStrategy(StatementScope scope, Subplans subplans, Consumer<String> r
         new IndexMarks(column -> codebook(catalog, column), Double.parseDouble(recall), used::add);
     // A job scans in pieces, each of which must stand by itself.
     PlannedQuery searching =
-        scope.workload().job()
+        inJob
             ? plan
             : plan.resume(
                 Phase.NORMALIZE, rel -> new MarkIndexedSearches(marks).apply(rel, evaluate));

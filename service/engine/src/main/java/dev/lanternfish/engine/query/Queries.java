@@ -217,6 +217,11 @@ public final class Queries {
     return strategies.explain(plan, this::describe);
   }
 
+  /** Says if an index will make a job's result approximate, since its run has no client to tell. */
+  public void remarkOnJob(PlannedQuery plan) {
+    new IndexStrategy(scope, strategies, scope::remark).previewJob(plan);
+  }
+
   /** As {@link #explain}, for a plan that {@link #select} would run. */
   public List<String> explainSelect(PlannedQuery plan) {
     List<String> lines = new ArrayList<>(explain(plan));

@@ -164,7 +164,9 @@ public final class Writes {
     if (!(statement instanceof DataStatement.CreateTableAs create && skips(create))) {
       checkTarget(statement, bound);
     }
-    new Executions(scope).lookUpDescribed(plan(bound));
+    PlannedQuery plan = plan(bound);
+    new Executions(scope).lookUpDescribed(plan);
+    queries.remarkOnJob(plan);
   }
 
   private void checkTarget(DataStatement statement, BoundStatement bound) {

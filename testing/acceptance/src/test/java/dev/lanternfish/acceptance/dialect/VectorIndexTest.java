@@ -31,6 +31,8 @@ class VectorIndexTest {
 
   private static final String SOUGHT = "(SELECT v FROM t WHERE id = %d)";
 
+  private static final String PAIRED = "SELECT a.id FROM few a JOIN t b ON a.v <=> b.v < 0.2";
+
   /** Vectors of unequal lengths around 30 topics. */
   private static String rows(int first, int last) {
     return """
@@ -154,6 +156,15 @@ class VectorIndexTest {
       strings = {
         "SELECT id FROM few a WHERE NOT EXISTS (SELECT FROM t b WHERE a.v <=> b.v < 0.2)",
         "SELECT a.id, b.id FROM few a LEFT JOIN t b ON a.v <=> b.v < 0.2",
+        "SELECT a.id, n.id FROM few a LEFT JOIN LATERAL (SELECT id FROM t b WHERE a.v <=> b.v < 0.2 ORDER BY a.v <=> b.v, id LIMIT 1) n ON true",
+        "SELECT id FROM few a WHERE NOT EXISTS (SELECT FROM t b WHERE a.v <=> b.v < 0.2 LIMIT 1) OR topic = 1",
+        "SELECT id FROM few a WHERE (SELECT count(*) FROM t b WHERE a.v <=> b.v < 0.2) = 0",
+        "SELECT id FROM few WHERE id NOT IN (" + PAIRED + ")",
+        "SELECT id FROM few EXCEPT " + PAIRED,
+        "SELECT few.id, p.id FROM (" + PAIRED + ") p FULL JOIN few ON p.id = few.id",
+        "WITH p AS MATERIALIZED ("
+            + PAIRED
+            + ") SELECT id FROM few WHERE NOT EXISTS (SELECT FROM p WHERE p.id = few.id)",
         "SELECT id FROM t ORDER BY v <=> array_fill(1::real, '{40}') DESC, id LIMIT 50"
       })
   void whatAMissWouldFalsifyStaysExact(String query) throws Exception {
@@ -269,6 +280,30 @@ class VectorIndexTest {
       sql.run("SUBMIT JOB pairs AS CREATE TABLE pairs AS " + pairs);
       sql.run("WAIT FOR JOB pairs");
       assertThat(share(exact, sql.rows("TABLE pairs"))).isStrictlyBetween(0.3, 1.0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      AS CREATE TABLE told AS ? | true
+      SCHEDULE '0 0 29 2 *' AS DELETE FROM few WHERE -id IN (?) | true
+      AS CREATE MATERIALIZED VIEW exact_pairs AS ? | false
+      AS CREATE TABLE exact_search AS SELECT id FROM t ORDER BY v <=> array_fill(1::real, '{40}') LIMIT 5 | false
+      """)
+  void submittingAJobSaysWhetherItIsApproximate(String job, boolean approximate) throws Exception {
+    try (Sql sql = cluster.connect();
+        var statement = sql.connection().createStatement()) {
+      sql.run("SET vector_recall = 0.5");
+      statement.execute("SUBMIT JOB told " + job.replace("?", PAIRED));
+      if (job.startsWith("AS")) {
+        sql.run("WAIT FOR JOB told");
+      }
+      sql.run("DROP JOB told");
+      assertThat(String.valueOf(statement.getWarnings()).contains("approximate"))
+          .isEqualTo(approximate);
     }
   }
 
