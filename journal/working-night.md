@@ -29,4 +29,5 @@ The deadline was met at 50.9% of the live price. The analysts' p50 was 2.0 s and
 - A job with a deadline lists its calls again if a worker is lost meanwhile. With a slow owner it did not finish that in its 100 s, and bought everything live.
 - Useful quota use counts every answered request of the other statements, so it includes the calls that their searches make beyond a LIMIT.
 - In a run on MinIO in which every worker and coordinator was killed at once, one search of the vector index took 131 s with its retries. The nodes were back after 25 to 55 s. The cause was not traced.
+  An independent tester (a model) could not repeat it in four such restarts of five nodes, one with `ai_embed` beside jobs under a per-minute limit, and one beside 16 scans. The slowest search took 37 s, and none took over 7 s more than `cluster up`.
 - With the slow worker left out, the scaled-down run still used only about half of its quota. Only an idle machine can show whether the other work was the cause.
