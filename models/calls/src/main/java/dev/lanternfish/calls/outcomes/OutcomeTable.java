@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,11 @@ public final class OutcomeTable implements Flusher.Flushable {
   private @Nullable Home home;
 
   private boolean claiming;
-  private boolean closed;
+
+  /**
+   * Null until it is closed. All calls share it, since a stack trace for each would stall the loop.
+   */
+  private @Nullable CompletionException ended;
 
   OutcomeTable(
       Messages.TableId id,
@@ -84,7 +89,7 @@ public final class OutcomeTable implements Flusher.Flushable {
   }
 
   private @Nullable Home readyHome(int shard) {
-    return !closed
+    return !isClosed()
             && home != null
             && home.loadOf(shard) instanceof CompletableFuture<Void> load
             && load.state() == Future.State.SUCCESS
@@ -98,7 +103,7 @@ public final class OutcomeTable implements Flusher.Flushable {
   }
 
   public boolean isClosed() {
-    return closed;
+    return ended != null;
   }
 
   /**
@@ -117,26 +122,34 @@ public final class OutcomeTable implements Flusher.Flushable {
   }
 
   private CompletableFuture<@Nullable Outcome> offer(Messages.Offer offer) {
-    if (closed) {
-      return failedFuture(new EpochEnded());
+    if (ended != null) {
+      return failedFuture(ended);
     }
-    int shard = offer.key().shard();
-    if (home != null && home.loadOf(shard) instanceof CompletableFuture<Void> load) {
+    if (home != null && home.loadOf(offer.key().shard()) instanceof CompletableFuture<Void> load) {
       return load.state() == Future.State.SUCCESS
           ? home.enter(offer)
           : load.thenCompose(_ -> offer(offer));
     }
     var pending = new Pending(offer, new CompletableFuture<>());
-    if (otherHomes.get(shard) instanceof Peer other) {
+    enqueue(pending);
+    return pending.winner();
+  }
+
+  private void enqueue(Pending pending) {
+    if (otherHomes.get(pending.offer().key().shard()) instanceof Peer other) {
       unsent.put(other, pending);
     } else {
       homeless.add(pending);
     }
     services.flusher().soon(this);
-    return pending.winner();
   }
 
+  /** One that must wait on keeps its future, or each retry would add a link to a chain of them. */
   private void offerAgain(Pending pending) {
+    if (!isClosed() && !isHere(pending.offer().key().shard())) {
+      enqueue(pending);
+      return;
+    }
     offer(pending.offer())
         .whenComplete(
             (winner, failure) -> {
@@ -205,7 +218,7 @@ public final class OutcomeTable implements Flusher.Flushable {
   }
 
   private void granted(Messages.Grant grant, BitSet wanted) {
-    if (closed || grant.ended()) {
+    if (isClosed() || grant.ended()) {
       close();
       return;
     }
@@ -241,7 +254,7 @@ public final class OutcomeTable implements Flusher.Flushable {
   }
 
   void close() {
-    closed = true;
+    ended = new CompletionException(new EpochEnded());
     offerHomelessAgain();
   }
 }

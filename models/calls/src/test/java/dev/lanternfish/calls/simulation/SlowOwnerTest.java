@@ -3,11 +3,23 @@ package dev.lanternfish.calls.simulation;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.outcomes.EpochEnded;
+import dev.lanternfish.calls.outcomes.OutcomeKey;
+import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.cluster.Resource;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.statement.Workload;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** An owner that runs for 50 ms in every 500, or that loads its answers slowly. */
@@ -53,6 +65,31 @@ class SlowOwnerTest extends Simulated {
       assertThat(job.replays).isZero();
       assertThat(gateway.arrivals.size()).isEqualTo(texts.size());
     }
+  }
+
+  @Test
+  void callsThatWaitedLongForAHomeAreGivenUpCheaply() {
+    var statement =
+        new StatementContext(
+            "query",
+            "gone",
+            new Workload("default", 1, "ana", false),
+            Instant.EPOCH,
+            ZoneOffset.UTC,
+            ModelSettings.DEFAULT);
+    // No coordinator names a home, so the worker asks every 50 ms until it closes the table.
+    OutcomeTable table =
+        world.workers.getFirst().homes.table(statement, 1, new CacheNamespace(1, "main", "pool"));
+    var waiting =
+        IntStream.range(0, 300).mapToObj(i -> table.find(new OutcomeKey(i, i, i))).toList();
+
+    // Simulated time does not show computing, so the bytes allocated stand for it.
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    world.time.run(15);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100L << 20);
+    assertThat(waiting).allMatch(call -> call.exceptionNow() instanceof EpochEnded);
   }
 
   @Test
