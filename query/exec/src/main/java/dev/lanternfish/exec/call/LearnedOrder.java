@@ -118,6 +118,12 @@ final class LearnedOrder implements Intake {
   private int leftInRound;
   private long takenInRounds;
 
+  /** The turns of the oldest row that fell to rows without a text, and so come again. */
+  private long turnsToRepeat;
+
+  /** How many rows have started since the last with a text. As many may start at once. */
+  private long runWithoutText;
+
   /**
    * @param textsOf gives the text that each row of a page would be asked about, if any
    */
@@ -175,7 +181,7 @@ final class LearnedOrder implements Intake {
           case SETTING_ASIDE -> pool.setPageAside() ? phase : Phase.FILLING_POOL;
           case FILLING_POOL -> fill(now);
           case RANKING -> rank();
-          case ASKING -> leftInRound == 0 ? Phase.AWAITING_ANSWERS : phase;
+          case ASKING -> leftInRound <= 0 ? Phase.AWAITING_ANSWERS : phase;
         };
     return phase != before
         || phase == Phase.RANKING
@@ -217,6 +223,7 @@ final class LearnedOrder implements Intake {
     leftInRound = Math.clamp(size, SMALLEST_ROUND, LARGEST_ROUND);
     roundAnswers = 0;
     roundPasses = 0;
+    turnsToRepeat = 0;
     memoryIsShort = false;
     fillDeadline = now + LONGEST_FILL_NANOS;
     return poor && poolWasFull ? Phase.SETTING_ASIDE : Phase.FILLING_POOL;
@@ -246,7 +253,8 @@ final class LearnedOrder implements Intake {
     return switch (phase) {
       case TRIAL -> asked >= TRIAL_ROWS && awaitsTrial() ? 0 : pool.rows();
       case PLAIN -> pool.rows();
-      case ASKING -> Math.min(leftInRound, pool.rows());
+      case ASKING ->
+          leftInRound <= 0 ? 0 : (int) Math.min(Math.max(leftInRound, runWithoutText), pool.rows());
       case AWAITING_ANSWERS, SETTING_ASIDE, FILLING_POOL, RANKING -> 0;
     };
   }
@@ -298,12 +306,17 @@ final class LearnedOrder implements Intake {
     order.noteLearned();
     List<byte[]> rows = new ArrayList<>();
     for (long bytes = 0; rows.size() < count && bytes < CallOperator.PAGE_BYTES; ) {
-      boolean oldest = ranked.isEmpty() || (takenInRounds + 1) % ROWS_PER_OLDEST == 0;
+      boolean oldest =
+          turnsToRepeat > 0 || ranked.isEmpty() || (takenInRounds + 1) % ROWS_PER_OLDEST == 0;
       if (pool.take(oldest ? pool.oldestRow() : ranked.remove(), codec) instanceof byte[] row) {
         takenByScore.set(rows.size(), !oldest);
         rows.add(row);
         bytes += row.length;
-        takenInRounds++;
+        if (turnsToRepeat > 0) {
+          turnsToRepeat--;
+        } else {
+          takenInRounds++;
+        }
       }
     }
     leftInRound -= rows.size();
@@ -322,6 +335,11 @@ final class LearnedOrder implements Intake {
           openBytes += example.excerpt.length();
         }
         asked++;
+        runWithoutText = 0;
+      } else if (phase == Phase.ASKING) {
+        leftInRound++;
+        turnsToRepeat++;
+        runWithoutText++;
       }
     }
     takenTexts = List.of();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.memory.DiskBuffer;
 import dev.lanternfish.exec.page.PageCodec;
@@ -198,7 +199,7 @@ final class SearchPool implements AutoCloseable {
       }
       lastPage = entry.getKey();
       BitSet taken = entry.getValue().taken;
-      List<@Nullable Slice> texts = textsOf.apply(entry.getValue().page);
+      List<@Nullable Slice> texts = textsToScore(entry.getValue().page);
       for (int position = taken.nextClearBit(0);
           position < texts.size() && unscored > 0;
           position = taken.nextClearBit(position + 1), unscored--) {
@@ -207,6 +208,17 @@ final class SearchPool implements AutoCloseable {
         }
       }
       return true;
+    }
+
+    /**
+     * None if one fails. The search may never need that row, so its page waits to be the oldest.
+     */
+    private List<@Nullable Slice> textsToScore(Page page) {
+      try {
+        return textsOf.apply(page);
+      } catch (SqlException _) {
+        return List.of();
+      }
     }
 
     private void offer(Candidate candidate) {

@@ -4,6 +4,7 @@ import static dev.lanternfish.core.type.SqlType.BIGINT;
 import static dev.lanternfish.core.type.SqlType.BOOLEAN;
 import static dev.lanternfish.core.type.SqlType.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
@@ -55,6 +56,7 @@ class LearnedOrderTest {
   private LongPredicate looksLikely = id -> passes.test(id);
   private LongPredicate isNull = _ -> false;
   private LongPredicate straggles = _ -> false;
+  private Ask ask = ASK;
   private String padding = "";
   private FirstInput first = new FirstInput();
   private ClientDemand demand = ClientDemand.all();
@@ -81,7 +83,7 @@ class LearnedOrderTest {
   }
 
   private void start(int rows, long limit) {
-    ModelCall search = search(List.of(new Step(List.of(ASK), ANSWER)), false, limit);
+    ModelCall search = search(List.of(new Step(List.of(ask), ANSWER)), false, limit);
     order = new SearchOrder();
     order.allowLearning();
     caller = new FakeCaller((_, text) -> new Answer.Value(passes.test(idOf(text))));
@@ -165,6 +167,32 @@ class LearnedOrderTest {
     looksLikely = id -> id > 1000;
     assertThat(find(20_000, 1)).containsExactly(500L);
     assertThat(asked().indexOf(500L)).isLessThanOrEqualTo(4 * 500);
+  }
+
+  @Test
+  void aTextThatCannotBeComputedFailsOnlyASearchThatGetsToIt() throws Exception {
+    Expr id = new ColumnRef(0, BIGINT);
+    Expr distance = Functions.call("-", List.of(id, new Expr.Constant(BIGINT, 3000L)));
+    Expr failsAt3000 =
+        Functions.call("<=", List.of(Functions.call("/", List.of(id, distance)), id));
+    Expr text =
+        new Expr.Special(
+            Expr.Form.CASE, List.of(failsAt3000, BODY, new Expr.Constant(TEXT, null)), TEXT);
+    ask = new Ask(SITE, null, List.of(text, ASK.arguments().getLast()));
+    assertThat(find(5000, 5)).hasSize(5);
+    everythingIsFreed();
+
+    first = new FirstInput();
+    assertThatThrownBy(() -> find(5000, 100)).hasMessageContaining("division by zero");
+  }
+
+  /** Each round ranks the whole pool, so rounds of a few dozen rows would take minutes. */
+  @Test
+  void aSearchPassesOverLongRunsOfRowsWithoutAText() throws Exception {
+    isNull = id -> id >= 200 && id % 1000 > 0;
+    passes = id -> id == 499_000;
+    assertThat(find(500_000, 2)).containsExactly(499_000L);
+    assertThat(asked()).hasSize(699);
   }
 
   @Test
