@@ -50,6 +50,8 @@ class RecallSiteTest {
         "SELECT id FROM # m GROUP BY id HAVING count(*) = 1",
         "SELECT FROM (SELECT count(*) OVER (PARTITION BY id) + 1 AS n FROM # m) c WHERE n = 2",
         "SELECT FROM (SELECT count(*) AS n FROM # m UNION ALL SELECT 1) c WHERE n = 0",
+        "SELECT FROM (SELECT id, count(*) AS n FROM # m GROUP BY 1) c, LATERAL (SELECT WHERE n = 1) l",
+        "SELECT FROM (SELECT count(*) AS n FROM # m) c, generate_series(n, 9)",
         "WITH m AS # SELECT FROM m a, m b WHERE a.id = b.id",
         "SELECT estimate_count() FROM tickets JOIN teams ON @",
         "SELECT ai_error(@) FROM tickets JOIN teams ON @",

@@ -1,8 +1,10 @@
 package dev.lanternfish.planner.matching;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Recall;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.Likeness;
 import dev.lanternfish.plan.JoinKind;
@@ -16,6 +18,7 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.HashMap;
 import java.util.List;
@@ -111,13 +114,45 @@ public final class ModelJoin {
   public Rel downTo(long depth) {
     SketchedPairs pairs = sketched();
     Rel matches = matching(depth == ALL ? pairs.all() : pairs.downTo(depth));
-    if (!isExists()) {
-      return matches;
+    return isExists() ? firstOfEach(List.of(pairs.leftRow()), matches, pairs) : matches;
+  }
+
+  /**
+   * All the rows of an EXISTS. As in the plain order, left rows that its condition cannot tell
+   * apart share one search, so their pairs are made and sorted once.
+   */
+  Rel inOrderOfLikeness() {
+    List<Variable> read =
+        List.copyOf(
+            Sets.intersection(Terms.variables(join.condition()), Rels.variables(join.left())));
+    if (!Sharing.canCopy(join.left())
+        || Rels.hasCalls(join.left())
+        || !read.stream().map(Term::type).allMatch(ModelJoin::isPlainKey)) {
+      return downTo(ALL);
     }
-    // FirstOfEachGroup stops a row's calls at its first match.
+    Map<Variable, Variable> renamed = new HashMap<>();
+    Rel rows = Rels.copy(join.left(), renamed);
+    List<Assignment> keys =
+        read.stream().map(key -> new Assignment(key, Terms.substitute(key, renamed))).toList();
+    SketchedPairs pairs =
+        between(new Rel.Aggregate(rows, keys, List.of()), join.right()).sketched();
+    Rel found = Rels.copy(firstOfEach(List.copyOf(read), matching(pairs.all()), pairs), renamed);
+    return Rels.rejoin(
+        join,
+        join.left(),
+        found,
+        read.stream().map(key -> Logic.notDistinct(key, Terms.substitute(key, renamed))).toList());
+  }
+
+  private static boolean isPlainKey(SqlType type) {
+    return !type.hasSpellings() && type.kind() != Kind.JSON && type.kind() != Kind.ARRAY;
+  }
+
+  /** FirstOfEachGroup stops a group's calls at its first match. */
+  private static Rel firstOfEach(List<Term> group, Rel matches, SketchedPairs pairs) {
     Variable number = new Variable("match", SqlType.BIGINT);
     return new Rel.Filter(
-        RowNumbers.add(matches, List.of(pairs.leftRow()), pairs.order(), number),
+        RowNumbers.add(matches, group, pairs.order(), number),
         Logic.compare(number, "=", Terms.bigint(1)));
   }
 

@@ -31,7 +31,7 @@ public record OrderByLikeness(Estimator estimator, boolean isJob) {
                 .flatMap(call -> ModelJoin.of(node, call).stream())
                 .filter(search -> search.isExists() && search.isRepeatable() && isWanted(search))
                 .findFirst()
-                .map(search -> search.downTo(ModelJoin.ALL))
+                .map(ModelJoin::inOrderOfLikeness)
                 .orElse(node));
   }
 

@@ -14,6 +14,7 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.estimate.EstimateSite;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -145,6 +146,7 @@ public final class RecallPlacement {
       case Rel.Filter _, Rel.Generate _ -> !testsTotals(node);
       case Rel.Join join ->
           !testsTotals(join)
+              && Collections.disjoint(Rels.free(join.right()), totals)
               && switch (join.kind()) {
                 case INNER -> true;
                 case LEFT, SINGLE -> input.equals(join.left());

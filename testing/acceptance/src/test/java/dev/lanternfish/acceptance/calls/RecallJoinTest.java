@@ -172,6 +172,21 @@ class RecallJoinTest {
   }
 
   @Test
+  void anExactExistsRanksThePartnersOfEqualRowsOnce() throws Exception {
+    sql.run(
+        "CREATE TEMP TABLE copies AS SELECT tickets.* FROM tickets, generate_series(1, 50) WHERE id BETWEEN 470 AND 489");
+    sql.run("INSERT INTO copies (id) VALUES (-1); SET small_table_rows = 0");
+    String query = EXISTS.formatted(EXACT).replace("tickets", "copies");
+    assertThat(sql.rows(query))
+        .containsExactlyInAnyOrderElementsOf(
+            sql.rows("SELECT id, issue FROM copies WHERE issue < 40"));
+    assertThat(explain("ANALYZE " + query))
+        .containsPattern("likeness_between[^\\]]*actual rows " + 21 * 40 + "\\)")
+        .as("the pairs are sorted where they are made")
+        .doesNotContainPattern("Sort by[^\\]]*\\], \\[ *Receive");
+  }
+
+  @Test
   void explainPricesItWithoutACall() throws Exception {
     assertThat(explain(JOIN))
         .contains("calls 24000", "embedding: calls 640", "calibration: calls 1160");
