@@ -295,7 +295,9 @@ public final class Estimator {
     Estimate left = of(join.left());
     Estimate right = of(join.right());
     double matchesPerRow =
-        right.rows() * Selectivity.ofJoin(Logic.conjuncts(join.condition()), left, right);
+        right.rows()
+            * Selectivity.ofJoin(Logic.conjuncts(join.condition()), left, right)
+            * (sampler == null ? 1 : new SampledKeys(this).shareOfForeignKeyMatches(join));
     double pairs = Math.max(left.rows() * matchesPerRow, 1);
     double rows =
         switch (join.kind()) {

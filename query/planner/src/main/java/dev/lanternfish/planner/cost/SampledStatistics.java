@@ -77,6 +77,11 @@ public record SampledStatistics(StatisticsSource source, StatementContext contex
           / Math.max(1, values.size());
     }
 
+    /** The pairs of equal values, with a table that was sampled whole. */
+    double pairsWith(Tally all) {
+      return weight * values.stream().mapToLong(all.values::count).sum();
+    }
+
     /** A sample that found nothing may just have missed it. */
     public double rows() {
       return values.isEmpty() ? (weight - 1) / 2 : values.size() * weight;

@@ -72,6 +72,9 @@ class PricesTest {
         "SELECT ai_sentiment(c->>'body') FROM threads JOIN labels ON label = 'the label ' || id % 50, jsonb_array_elements(comments) c",
         "SELECT ai_classify(body, (SELECT array_agg(DISTINCT label) FROM t)) FROM t",
         "SELECT ai_classify(body, (SELECT array_agg(label) FILTER (WHERE id <= 5) FROM t)) FROM few",
+        "SELECT ai_sentiment(t.body) FROM t JOIN few USING (id)",
+        "SELECT ai_sentiment(t.body) FROM few JOIN t USING (label)",
+        "SELECT ai_sentiment(body) FROM t WHERE id IN (SELECT id FROM few)",
         "SELECT ai_filter(a.body, b.label) FROM few a, few b",
         "SELECT ai_filter(body, unnest(ARRAY(SELECT label FROM few))) FROM few",
         "SELECT ai_sentiment(body) FROM files WHERE id % 4 = 0"
