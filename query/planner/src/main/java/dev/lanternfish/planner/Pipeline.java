@@ -27,6 +27,7 @@ import dev.lanternfish.planner.calls.SubqueryByRow;
 import dev.lanternfish.planner.calls.UnmatchedToAnti;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.estimate.EstimateSite;
+import dev.lanternfish.planner.estimate.NarrowStrata;
 import dev.lanternfish.planner.lists.BreakListTies;
 import dev.lanternfish.planner.lists.CollectedLists;
 import dev.lanternfish.planner.lists.SortQuestionLists;
@@ -130,6 +131,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("SimplifySubqueries", SimplifySubqueries::apply),
         each("DropConstantKeys", DropConstantKeys::apply),
         each("PushDownLimits", PushDownLimits::apply),
+        each("NarrowStrata", NarrowStrata::apply),
         whole("RecallPlacement", RecallPlacement::check));
   }
 

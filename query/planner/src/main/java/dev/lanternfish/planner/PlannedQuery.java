@@ -155,11 +155,11 @@ public final class PlannedQuery {
    * descendants. It reads no sample, since every statement's record holds these lines.
    */
   public List<String> explainAnalyze(
-      List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite) {
+      List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite, CallStats samples) {
     return Stream.concat(
             text.lines(rowsByNode).stream(),
             new CallReport(sites, Map.of(), List.of())
-                .measured(callsBySite, text.showsRows()).stream())
+                .measured(callsBySite, samples, text.showsRows()).stream())
         .toList();
   }
 }

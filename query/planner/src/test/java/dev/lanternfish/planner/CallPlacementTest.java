@@ -278,7 +278,7 @@ class CallPlacementTest {
   void onlyExplainReadsASample() {
     int before = Quillfield.SAMPLES.get();
     PlannedQuery job = Quillfield.plan(JOB, false, Long.MAX_VALUE);
-    job.explainAnalyze(List.of(), Map.of());
+    job.explainAnalyze(List.of(), Map.of(), CallStats.ZERO);
     assertThat(Quillfield.SAMPLES).hasValue(before);
     job.explain(_ -> OptionalDouble.empty());
     assertThat(Quillfield.SAMPLES).hasValueGreaterThan(before);
@@ -288,7 +288,8 @@ class CallPlacementTest {
   void explainAnalyzeGivesTheFiguresOfEachSite() {
     List<String> lines =
         Quillfield.plan(JOB, false, Long.MAX_VALUE)
-            .explainAnalyze(List.of(), Map.of(1, new CallStats(9, 1, 2, 3, 4, 50, 60, 0.5)));
+            .explainAnalyze(
+                List.of(), Map.of(1, new CallStats(9, 1, 2, 3, 4, 50, 60, 0.5)), CallStats.ZERO);
     assertThat(lines)
         .anyMatch(line -> line.startsWith("  #0 ai_summarize on small: calls 0,"))
         .contains(

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Drops the rows whose draws are above their stratum's rate, as near the scans as can be. */
 record Drawing(Population population, RowOrigins.Traced traced) {
@@ -74,6 +75,7 @@ record Drawing(Population population, RowOrigins.Traced traced) {
           && drawn.size() == 1
           && OriginDraws.isDrawOfScan(drawn.getFirst().variable())
           && traced.keys().contains(drawn.getFirst().variable())
+          && !mayBeNull(drawn.getFirst().variable())
           && scan.variables().stream()
               .anyMatch(
                   column -> used.contains(column) && column.type().layout() == Layout.BYTES)) {
@@ -85,5 +87,21 @@ record Drawing(Population population, RowOrigins.Traced traced) {
       }
     }
     return traced.keys().size() > 1 ? draws : List.of();
+  }
+
+  /** Whether an outer join gives rows in which this variable's scan has no part. */
+  private boolean mayBeNull(Variable draw) {
+    return Rels.nodes(traced.rel()).stream()
+        .flatMap(node -> node instanceof Rel.Join join ? optionalSides(join) : Stream.empty())
+        .anyMatch(side -> Rels.variables(side).contains(draw));
+  }
+
+  private static Stream<Rel> optionalSides(Rel.Join join) {
+    return switch (join.kind()) {
+      case INNER -> Stream.empty();
+      case RIGHT -> Stream.of(join.left());
+      case FULL -> Stream.of(join.left(), join.right());
+      default -> Stream.of(join.right());
+    };
   }
 }

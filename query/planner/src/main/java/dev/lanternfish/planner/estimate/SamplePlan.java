@@ -174,8 +174,15 @@ final class SamplePlan {
           }
         });
     Steps groups = new Steps(steps.groupBy(keys));
-    // Otherwise one failed row would make the sample grow to its limit.
-    population.labels().forEach(label -> groups.filter(Logic.not(Logic.isNull(label.variable()))));
+    // One failed row with a NULL label would make the sample grow to its limit. So such groups
+    // count
+    // only where there are no others, and then only the largest.
+    Term part = call("least", parts.toArray(Term[]::new));
+    Term labelled =
+        Logic.and(
+            population.labels().stream()
+                .map(label -> Logic.not(Logic.isNull(label.variable())))
+                .toList());
     Assignment stratum =
         Assignment.of(
             "stratum",
@@ -183,7 +190,7 @@ final class SamplePlan {
     List<Term> outputs =
         List.of(
             stratum.variable(),
-            groups.total("min", call("least", parts.toArray(Term[]::new))),
+            Logic.coalesce(groups.total("min", part, labelled), groups.total("max", part)),
             groups.total("bool_and", Logic.and(allServe)));
     return new Query(groups.groupBy(List.of(stratum)), outputs);
   }

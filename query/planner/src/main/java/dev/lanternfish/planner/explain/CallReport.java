@@ -51,8 +51,12 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes, L
     return lines;
   }
 
-  public List<String> measured(Map<Integer, CallStats> bySite, boolean withEstimates) {
-    if (sites.isEmpty()) {
+  /**
+   * @param samples what the plan's preliminary steps paid
+   */
+  public List<String> measured(
+      Map<Integer, CallStats> bySite, CallStats samples, boolean withEstimates) {
+    if (sites.isEmpty() && samples.calls() == 0) {
       return estimated();
     }
     List<String> lines = new ArrayList<>(List.of("Model calls:"));
@@ -62,8 +66,10 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes, L
               + usage(bySite.getOrDefault(site.site().id(), CallStats.ZERO))
               + (withEstimates ? ", estimated calls " + NodeText.count(site.calls()) : ""));
     }
-    lines.add(
-        "  total: " + usage(bySite.values().stream().reduce(CallStats.ZERO, CallStats::plus)));
+    if (samples.calls() > 0) {
+      lines.add("  samples taken first: " + usage(samples));
+    }
+    lines.add("  total: " + usage(bySite.values().stream().reduce(samples, CallStats::plus)));
     return lines;
   }
 

@@ -456,10 +456,17 @@ public final class TrackedStatement {
   /** The lines of the plans that have run, with their real figures so far. */
   public List<String> analyzedPlan() {
     List<String> lines = new ArrayList<>();
+    CallStats samples = CallStats.ZERO;
     for (Run run : runs) {
-      if (!run.aside()) {
+      if (run.purpose().kind() == Purpose.Kind.SAMPLE) {
+        samples =
+            run.stats().get().callsBySite().values().stream()
+                .map(CallStats::paidPart)
+                .reduce(samples, CallStats::plus);
+      } else if (!run.aside()) {
         ExecutionStats stats = run.stats().get();
-        lines.addAll(run.plan().explainAnalyze(stats.rowsByNode(), stats.callsBySite()));
+        lines.addAll(run.plan().explainAnalyze(stats.rowsByNode(), stats.callsBySite(), samples));
+        samples = CallStats.ZERO;
       }
     }
     lines.addAll(remarks);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -27,6 +28,8 @@ class EstimatesTest {
   private static final String SCORE = "ai_score(body, 'How urgent?')";
   private static final String LABEL = "ai_classify(body, ARRAY['a', 'b', 'c'])";
   private static final String SHARE = "estimate_share(" + ANGRY + ", error => 0.05)";
+  private static final String GROWING =
+      "SELECT estimate_share(" + ANGRY + ", relative_error => 0.3) FROM tickets";
   private static final long SAMPLE = 405;
 
   /** The number from which the fake model derives its answers. */
@@ -136,6 +139,8 @@ class EstimatesTest {
           region | estimate_share(ANGRY, error => 0.05) | avg(ANGRY::int) | 0.05 | CSV
           LABEL | estimate_share(ANGRY, error => 0.05) | avg(ANGRY::int) | 0.05 | tickets
           team | estimate_share(ANGRY, error => 0.05) | avg(ANGRY::int) | 0.05 | tickets JOIN teams ON k = id % 7
+          team | estimate_share(ANGRY IS NOT FALSE, error => 0.1) | avg((ANGRY IS NOT FALSE)::int) | 0.1 | (SELECT id AS k, region AS team FROM tickets WHERE id > 50) a LEFT JOIN tickets ON k = 2 * id
+          team | estimate_share(ANGRY IS NOT FALSE, error => 0.1) | avg((ANGRY IS NOT FALSE)::int) | 0.1 | tickets FULL JOIN (SELECT id AS k, region AS team FROM tickets WHERE id > 50) a ON k = 2 * id
           region | estimate_avg(SCORE, error => 5) | avg(SCORE) | 5 | tickets
           region | estimate_avg(score, error => 8) | avg(score) | 8 | moods WHERE angry
           region | estimate_avg(CASE LABEL WHEN 'a' THEN 1 WHEN 'b' THEN 3 END, error => 0.2, bounds => ARRAY[1, 3]) | avg(CASE LABEL WHEN 'a' THEN 1 WHEN 'b' THEN 3 END) | 0.2 | tickets
@@ -303,6 +308,73 @@ class EstimatesTest {
         sql.number(withRule("SELECT count(*) FROM tickets WHERE id BETWEEN 6 AND 100 AND ANGRY"));
     assertThat(sql.number(end.apply("estimate_low"))).isCloseTo(sure, within(1e-9));
     assertThat(sql.number(end.apply("estimate_high"))).isCloseTo(sure + 5, within(1e-9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT CASE WHEN SCORE > 100 THEN 1 END, estimate_share(ANGRY, error => 0.05) FROM tickets GROUP BY 1",
+        "SELECT LABEL, CASE WHEN SCORE > 100 THEN 1 END, estimate_count(relative_error => 0.2) FROM tickets GROUP BY 1, 2"
+      })
+  void aLabelThatIsAlwaysNullDoesNotMakeTheSampleGrow(String query) throws Exception {
+    assertThat(coldCalls(withModel(query))).isLessThan(3000);
+  }
+
+  /** In the shape, @ is a query of an estimate by region. */
+  private void assertAsksOnlyAboutEurope(String shape) throws Exception {
+    coldCalls(
+        shape.replace(
+            "@",
+            """
+            SELECT region, estimate_share(ai_filter(id || ' [tag:' || coalesce(region, 'none') || ']', 'Is it?'),
+              relative_error => 0.3) AS share
+            FROM tickets GROUP BY 1"""));
+    assertThat(cluster.gateway().stats().tags).containsOnlyKeys("eu");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "@ HAVING region = 'eu'",
+        "SELECT * FROM (@ ORDER BY 1) e (place) WHERE place IN ('eu', 'mars') AND share > 0",
+        "WITH e AS (@) SELECT share FROM e WHERE region = 'eu'"
+      })
+  void aGrowingSampleSkipsTheGroupsWhoseKeysAnOuterFilterDrops(String shape) throws Exception {
+    assertAsksOnlyAboutEurope(shape);
+  }
+
+  @Test
+  @KnownBug("Z1448")
+  void aGrowingSampleSkipsTheGroupsThatALimitDrops() throws Exception {
+    assertAsksOnlyAboutEurope("@ ORDER BY 1 LIMIT 1");
+  }
+
+  @Test
+  void explainPricesOnlyTheGroupsThatAnOuterFilterKeeps() throws Exception {
+    String query = "SELECT region, %s FROM tickets WHERE id %% 10 >= 3 GROUP BY 1".formatted(SHARE);
+    String one = query + " HAVING region = 'eu'";
+    assertThat(sql.rows("EXPLAIN " + one)).asString().contains("total: calls " + SAMPLE + ",");
+    assertThat(sql.rows(one)).hasSize(1).isSubsetOf(sql.rows(query));
+  }
+
+  @Test
+  void explainAnalyzeCountsTheCallsOfAGrowingSample() throws Exception {
+    sql.run("CLEAR MODEL CACHE");
+    cluster.gateway().reset();
+    assertThat(sql.rows("EXPLAIN ANALYZE " + GROWING))
+        .asString()
+        .contains("total: calls " + cluster.gateway().stats().arrivals + ",");
+  }
+
+  @Test
+  @KnownBug("Z1449")
+  void aGrowingSampleIsBoughtInBatchesUnderADeadline() throws Exception {
+    sql.run("ALTER GATEWAY main SET (batch = 'on', batch_poll = '1s')");
+    sql.run("CLEAR MODEL CACHE");
+    sql.run("SUBMIT JOB patient DEADLINE '8 hours' AS CREATE TABLE patient AS " + GROWING);
+    sql.run("WAIT FOR JOB patient");
+    assertThat(sql.number("SELECT batched_calls FROM system.jobs WHERE name = 'patient'"))
+        .isPositive();
   }
 
   @Test
