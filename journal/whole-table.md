@@ -66,7 +66,9 @@ Samples of 5 ms in both workers, one run each, on an overloaded machine. Making 
 | **The whole calls thread** | 7,922 | 7,624 |
 | The answer store's thread prefetches a page's slots before it looks up or records | 1,604 | 1,174 |
 
-Three more were built and removed. The run above still had the last.
+In turn with the old code, the job took 161 and 168 s of CPU against 193 and 181, and lasted 45 and 52 s against 61 and 48. The profile explains only about 3%, so the rest may be the machine.
+
+Three more were built and removed. The profile above still had the last.
 
 | Tried | Result |
 |---|---|
@@ -74,5 +76,5 @@ Three more were built and removed. The run above still had the last.
 | Prefetching the outcomes' slots for a pack's replies | Slower: 450 samples where about 320 were expected. Each key is several dependent reads away |
 | A lane's open calls in blocks of 16 ids | 209 to 171 samples, and no less collection |
 
-What is left is thin: no step has over 7% of the thread. An open call is about 30 objects, which are out of the cache when its reply comes. Each young collection copies about 75 MB, in a pause of 50 to 90 ms.
+What is left is thin: no step has over 8% of the thread. An open call is about 30 objects, which are out of the cache when its reply comes. Each young collection copies about 75 MB, in a pause of 50 to 90 ms.
 The target of 36 s needs several calls threads in a worker, and arrays in place of those objects.
