@@ -23,10 +23,9 @@ record SampledSets(Estimator estimator) {
     List<Term> value = List.of(call.arguments().getFirst());
     Estimate.Values each = input.of(value.getFirst());
     Optional<SampledStatistics.Tally> tally = estimator.tally(members, filter, value);
+    // Without a sample, a guess at the filter could make the price too low.
     double rows =
-        tally
-            .map(SampledStatistics.Tally::rows)
-            .orElse(input.rows() * Selectivity.of(filter, input) * (1 - each.nullFraction()));
+        tally.map(SampledStatistics.Tally::rows).orElse(input.rows() * (1 - each.nullFraction()));
     double distinct = tally.map(all -> all.distinct(1)).orElse(input.distinct(value));
     double count = Math.min(rows / groups, call.distinct() ? distinct : rows);
     double bytes = tally.map(SampledStatistics.Tally::bytesPerRow).orElse(each.bytes());
