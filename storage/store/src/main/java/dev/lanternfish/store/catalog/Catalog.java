@@ -45,6 +45,7 @@ public final class Catalog {
   private final ObjectStore store;
   private final CatalogLog log;
   private final LogReader reader;
+  private final SharedReads<CatalogSnapshot> reads;
   private final Sleeper sleeper;
   private final Migration migration;
   private final UUID writer = UUID.randomUUID();
@@ -70,6 +71,7 @@ public final class Catalog {
     this.store = store;
     this.log = new CatalogLog(store);
     this.reader = new LogReader(store, log);
+    reads = new SharedReads<>(reader::catchUp);
     this.sleeper = sleeper;
     this.migration = migration;
     turns = new Turns(sleeper);
@@ -100,7 +102,7 @@ public final class Catalog {
     if (unansweredSince == null) {
       unansweredSince = sleeper.nanoTime();
     }
-    CatalogSnapshot current = reader.catchUp();
+    CatalogSnapshot current = reads.get();
     unansweredSince = null;
     long number = current.version() + 1;
     if (number != undecided.get()) {

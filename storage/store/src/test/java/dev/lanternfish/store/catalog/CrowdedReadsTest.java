@@ -1,0 +1,75 @@
+package dev.lanternfish.store.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.reflect.Reflection;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Many statements read the catalog while the store is slow. */
+class CrowdedReadsTest {
+  private final InMemoryStore store = new InMemoryStore();
+  private final Catalog writer = new Catalog(store);
+  private final AtomicInteger headReads = new AtomicInteger();
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile CompletableFuture<Void> reply = CompletableFuture.completedFuture(null);
+
+  private final Catalog reader =
+      new Catalog(
+          Reflection.newProxy(
+              ObjectStore.class,
+              (_, method, arguments) -> {
+                Object result = method.invoke(store, arguments);
+                if (method.getName().equals("cell")) {
+                  CompletableFuture<Void> own = reply;
+                  headReads.incrementAndGet();
+                  own.join();
+                }
+                return result;
+              }));
+
+  private CompletableFuture<Long> readVersion() {
+    return CompletableFuture.supplyAsync(
+        () -> reader.snapshot().version(), task -> threads.add(Thread.startVirtualThread(task)));
+  }
+
+  private long commit() {
+    return writer.commit(latest -> Change.NONE.put("key", latest.version())).version();
+  }
+
+  @Test
+  void aThousandReadersShareAFewRequests() {
+    long version = commit();
+    reply = new CompletableFuture<>();
+
+    var reads = Stream.generate(this::readVersion).limit(1000).toList();
+    await().until(() -> threads.stream().allMatch(each -> each.getState() == Thread.State.WAITING));
+    reply.complete(null);
+
+    assertThat(reads).allMatch(read -> read.join() == version);
+    assertThat(headReads).hasValueLessThan(100);
+  }
+
+  @Test
+  void aReaderNeitherWaitsForNorUsesAnEarlierRead() {
+    commit();
+    CompletableFuture<Void> lost = new CompletableFuture<>();
+    reply = lost;
+    var early = readVersion();
+    await().until(() -> headReads.get() == 1);
+    reply = CompletableFuture.completedFuture(null);
+
+    long version = commit();
+
+    assertThat(readVersion().join()).isEqualTo(version);
+    assertThat(early).isNotDone();
+    lost.complete(null);
+  }
+}
