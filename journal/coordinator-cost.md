@@ -46,7 +46,8 @@ With the default eight workers and 100 users, async-profiler saw this between 15
 | Sessions, sending rows and the rest | 14% | queries |
 
 The eight workers together used about 2.5 times the coordinator's time. Of theirs, the calls' loop took 38%, the JIT 13%, requests between nodes 12%, the scan 11% and the control plane 8%.
-With three workers and a table of 100,000 rows, a query cost the coordinator 32 ms at first, 15 ms after 4,600 queries and 11 to 12 ms from 14,000 to 23,000. The workers' cost fell from 48 ms to 13 to 17. So a warm core runs about 90 a second, and tripling 55 needs less work in every row above.
+With three workers and a table of 100,000 rows, a query cost the coordinator 32 ms at first, 15 ms after 4,600 queries and 11 to 12 ms from 14,000 to 23,000. The workers' cost fell from 48 ms to 13 to 17.
+A later run with 60 users and 300,000 rows stayed at 17 ms after 14,000 queries, and the cause of that difference was not found. So a warm core runs 60 to 90 a second, and tripling 55 needs less work in every row above.
 
 | Tried | Result | Kept |
 |---|---|---|
@@ -56,6 +57,7 @@ With three workers and a table of 100,000 rows, a query cost the coordinator 32 
 | A statement and its site are encoded once for all owners | Frames rose from 1.2% to 1.6%, with three owners | No |
 | A small lane's paid answers wait 20 ms for others | Neither replication nor the coordinator's messages got cheaper | No |
 | `TieredStopAtLevel=1` on the coordinator | 19.6 ms for 21.0 after 1,000 queries, where the default goes on to 11 | No |
+| C2's thresholds a fifth to a third as high, on the coordinator | 5% less up to 10,000 queries, and 1 to 2% after | No |
 
 The first five together took a query from 19.7, 17.1 and 16.6 ms to 18.8, 17.2 and 16.2 ms on the coordinator, and from 23.6, 20.7 and 21.9 ms to 22.8, 20.7 and 20.5 ms on three workers. That is within the noise.
 Not tried: sending the lease, the first grant and the outcome table's shards with a lane's opening. Each is now a round trip from every owner.
