@@ -25,12 +25,16 @@ was gone, which the simulation found at seed 396 ([Z1371](bugs/Z1371-repeated-co
 A cancel cannot recall a request. Every way of stopping a job goes through `JobEntry.stop`, so that is where a stored attempt turns the error into 08007.
 
 An export is the same problem with another kind of evidence: the version of the file that it replaces, and the hash of what it sent.
+A takeover removes the unfinished uploads of earlier runs, which stops a late rename in a folder. That was the only fence at first, but a small S3 object is one PUT, and has nothing to remove.
+So every export now checks that version just before it finishes, and on S3 the PUT or the completion also carries `If-Match` or `If-None-Match`. The check alone leaves a gap, and the condition alone cannot see a rewrite with the same bytes.
+Sending small files in parts was the other option, but removing them needs a permission that is often withheld.
+A first attempt reads the version after its rows are written. Reading it before would turn any change during a long upload into 08007.
 
 **What cannot be closed.**
 - A catalog forgets a table that is dropped or renamed, and then looks as if our creation never arrived. We look for the metadata file that a commit leaves, and for a purge of our
   manifest list. A catalog that leaves neither would get the table again. So would any, from a frozen coordinator that wakes after the table was created and dropped.
 - A reader that takes a new exported file away between a lost reply and the same run's next try gets it a second time.
-- A takeover removes the unfinished uploads of earlier runs. A small S3 object is one PUT, which has none, so a frozen coordinator can still send it.
+- A late PUT still lands if the key looks to S3 as it did before: without a file again, or rewritten with the old bytes.
 
 These are [Z1466](bugs/Z1466-write-that-leaves-no-trace-is-repeated.md). The list had two more, which an independent tester (a model) showed could be 08007: a job that is resumed
 from a backup ([Z1460](bugs/Z1460-restored-job-repeats-its-write.md)), and a file that is gone at a takeover ([Z1461](bugs/Z1461-export-is-repeated-at-a-takeover.md)).

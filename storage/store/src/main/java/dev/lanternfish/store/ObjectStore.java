@@ -109,6 +109,16 @@ public interface ObjectStore extends AutoCloseable {
     /** Makes the object durable and visible. */
     public abstract void finish();
 
+    /**
+     * Finishes, but fails if the store can tell, in the same step, that another writer has put
+     * other content under the key. S3 can, and a directory cannot.
+     *
+     * @param replaced what {@link ObjectStore#stat} found, or null if it found nothing
+     */
+    public void finishReplacing(@Nullable Listed replaced) {
+      finish();
+    }
+
     /** The heap that it holds. */
     public long retainedBytes() {
       return 0;

@@ -6,10 +6,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -61,11 +63,33 @@ final class S3Upload extends ObjectStore.Upload {
 
   @Override
   public void finish() {
+    publish(_ -> {});
+  }
+
+  @Override
+  public void finishReplacing(ObjectStore.@Nullable Listed replaced) {
+    publish(
+        options -> {
+          // MinIO ends the connection after a 412 without saying so.
+          options.putHeader("Connection", "close");
+          if (replaced == null) {
+            options.putHeader("If-None-Match", "*");
+          } else if (replaced.tag() != null) {
+            options.putHeader("If-Match", '"' + replaced.tag() + '"');
+          }
+        });
+  }
+
+  private void publish(Consumer<AwsRequestOverrideConfiguration.Builder> condition) {
     if (uploadId == null) {
       request(
           () ->
               client.putObject(
-                  put -> put.bucket(bucket).key(key).contentMD5(S3Store.md5(part, filled)),
+                  put ->
+                      put.bucket(bucket)
+                          .key(key)
+                          .contentMD5(S3Store.md5(part, filled))
+                          .overrideConfiguration(condition),
                   body()));
       return;
     }
@@ -80,6 +104,7 @@ final class S3Upload extends ObjectStore.Upload {
                           .bucket(bucket)
                           .key(key)
                           .uploadId(uploadId)
+                          .overrideConfiguration(condition)
                           .multipartUpload(upload -> upload.parts(parts))));
       failure =
           StoreException.unclear(

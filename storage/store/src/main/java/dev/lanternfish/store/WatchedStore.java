@@ -167,6 +167,11 @@ public final class WatchedStore implements ObjectStore {
       }
 
       @Override
+      public void finishReplacing(@Nullable Listed replaced) {
+        tell(() -> upload.finishReplacing(replaced));
+      }
+
+      @Override
       public long retainedBytes() {
         return upload.retainedBytes();
       }

@@ -12,10 +12,13 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.S3Client;
 
 class S3StoreTest extends ObjectStoreContract {
@@ -77,6 +80,29 @@ class S3StoreTest extends ObjectStoreContract {
       store.discardUploads("", "old"::equals);
       live.finish();
       assertThatThrownBy(old::finish).hasMessageContaining("NoSuchUpload");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 6 << 20})
+  void anUploadReplacesOnlyTheVersionThatItExpects(int size) {
+    try (ObjectStore store = emptyStore()) {
+      replace(store, null, size);
+      ObjectStore.Listed first = store.stat("key").orElseThrow();
+      replace(store, first, size + 1);
+
+      assertThatThrownBy(() -> replace(store, first, size + 2))
+          .hasMessageContaining("PreconditionFailed");
+      assertThatThrownBy(() -> replace(store, null, size + 3))
+          .hasMessageContaining("PreconditionFailed");
+      assertThat(store.stat("key").orElseThrow().size()).isEqualTo(size + 1);
+    }
+  }
+
+  private static void replace(ObjectStore store, ObjectStore.@Nullable Listed old, int size) {
+    try (ObjectStore.Upload upload = store.create("key")) {
+      upload.write(new byte[size], 0, size);
+      upload.finishReplacing(old);
     }
   }
 

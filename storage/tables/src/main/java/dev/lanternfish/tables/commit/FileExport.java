@@ -3,6 +3,7 @@ package dev.lanternfish.tables.commit;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.CountingOutputStream;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.commit.OutsideWrite.Outcome;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A job's COPY TO. Finishing the upload is the commit, and the file's content is the evidence. */
@@ -69,7 +71,7 @@ public final class FileExport implements OutsideWrite {
 
   @Override
   public OutsideWrite.State read() {
-    ObjectStore.Listed found = file.store().stat(file.key()).orElse(null);
+    ObjectStore.Listed found = stat(file);
     return new OutsideWrite.State() {
       @Override
       public Outcome outcomeOf(@Nullable CommitAttempt open) {
@@ -87,33 +89,51 @@ public final class FileExport implements OutsideWrite {
 
       @Override
       public OutsideWrite.Request prepare(@Nullable CommitAttempt open) {
-        return upload(version(found));
+        // An open attempt was judged on this state, so the next must compete for the same one.
+        // Without one, the file may change freely while the rows are written.
+        return upload(() -> open == null ? stat(file) : found);
       }
     };
   }
 
-  private Unfinished upload(@Nullable String replaced) {
+  private static ObjectStore.@Nullable Listed stat(Location file) {
+    return file.store().stat(file.key()).orElse(null);
+  }
+
+  private Unfinished upload(Supplier<ObjectStore.@Nullable Listed> toReplace) {
     ObjectStore.Upload upload = file.export();
     try {
       var hashed = new HashingOutputStream(Hashing.sha256(), upload);
       var counted = new CountingOutputStream(hashed);
       content.accept(counted);
+      ObjectStore.Listed replaced = toReplace.get();
       return new Unfinished(
+          file,
+          replaced,
           upload,
           new CommitAttempt.File(
-              file.uri(), replaced, counted.getCount(), hashed.hash().toString()));
+              file.uri(), version(replaced), counted.getCount(), hashed.hash().toString()));
     } catch (RuntimeException | Error e) {
       upload.close();
       throw e;
     }
   }
 
-  private record Unfinished(ObjectStore.Upload upload, CommitAttempt attempt)
+  private record Unfinished(
+      Location file,
+      ObjectStore.@Nullable Listed replaced,
+      ObjectStore.Upload upload,
+      CommitAttempt attempt)
       implements OutsideWrite.Request {
     @Override
     public void send() {
       try {
-        upload.finish();
+        // The store's own condition covers the moment after this check, but sees only content.
+        if (!Objects.equals(stat(file), replaced)) {
+          throw new OutsideCommit.Setback(
+              SqlState.IO_ERROR, "another writer has changed \"" + file.uri() + "\"");
+        }
+        upload.finishReplacing(replaced);
       } catch (StoreException e) {
         throw e.isUnclear() ? e : new OutsideCommit.Failure(e.state(), e.getMessage());
       }

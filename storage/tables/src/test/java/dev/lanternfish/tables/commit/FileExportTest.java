@@ -75,7 +75,31 @@ class FileExportTest implements OutsideCommit.Host {
   }
 
   @Test
+  void aFileThatChangesWhileTheRowsAreWrittenIsReplaced() {
+    FileExport overtaken =
+        new FileExport(
+            file,
+            out -> {
+              bucket.put(file.key(), "another's".getBytes(UTF_8));
+              new PrintStream(out, true, UTF_8).print("ours");
+            });
+    new OutsideCommit(this, Duration.ZERO, null).commit(overtaken);
+    assertThat(file.read()).asString(UTF_8).isEqualTo("ours");
+  }
+
+  @Test
   @KnownBug("Z1466")
+  void aRepeatedRequestDoesNotBringBackANewFileThatAReaderTookAway() {
+    try (OutsideWrite.Request frozen = export.read().prepare(null)) {
+      frozen.send();
+      bucket.delete(file.key());
+      // As an HTTP client does when the reply was lost.
+      var _ = catchThrowable(frozen::send);
+    }
+    assertThat(bucket.stat(file.key())).isEmpty();
+  }
+
+  @Test
   void aCoordinatorThatWakesLateDoesNotReplaceANewerFile() {
     try (OutsideWrite.Request frozen = export.read().prepare(null)) {
       new OutsideCommit(this, Duration.ZERO, frozen.attempt()).commit(export);
