@@ -79,3 +79,10 @@ A thread without privileges cannot raise its priority again, so the pool has two
 
 The worst waits stayed at 4 s whatever the priorities. The guess had been planning, but `system.queries` showed the small queries queued for memory: [Z1521](bugs/Z1521-one-users-scans-fill-the-pool.md).
 A larger reserve for small statements would overdraw the heap. So one user's busy scans now stop well short of the pool, since they would only wait for the cores.
+
+| In the runs above, with background threads | quota used | analysts' p99 | another user's sum, at worst |
+|---|---|---|---|
+| Before | 76.4%, 88.0%, 91.5% | 8.1, 4.4, 7.1 s | 2.8, 2.8, 4.6 s |
+| After, and with no profiler attached | 92.3%, 97.7% | 3.0, 2.0 s | 1.2, 0.2 s |
+
+Groups of weight 1, 3 and 6 then finished 13%, 35% and 52% of the scans, at worst 9.5 points off. Workers that share their cores were up to 10.5 off before.
