@@ -17,6 +17,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -248,6 +249,19 @@ class LearnedOrderTest {
     pageRows = 50;
     assertThat(find(20_000, 50)).hasSize(50).doesNotHaveDuplicates();
     assertThat(caller.calls()).isLessThan(2000);
+  }
+
+  /** The plain order takes 40,000 calls. */
+  @Test
+  @KnownBug(value = "Z1451", intermittent = true)
+  void aLongSearchOfWideRowsStillSavesCallsAfterAReplay() throws Exception {
+    padding = " ".repeat(3000);
+    pageRows = 100;
+    find(60_000, 150);
+    everythingIsFreed();
+
+    assertThat(find(60_000, 400)).hasSize(400).doesNotHaveDuplicates();
+    assertThat(caller.calls()).isLessThan(20_000);
   }
 
   @Test
