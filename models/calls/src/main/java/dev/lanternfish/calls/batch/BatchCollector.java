@@ -3,12 +3,14 @@ package dev.lanternfish.calls.batch;
 import dev.lanternfish.calls.request.Overlap;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.ScratchFile;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.batch.BatchApi;
+import dev.lanternfish.gateway.batch.BatchException;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
@@ -48,6 +50,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
   private long pendingBytes;
   private CallStats bill = CallStats.ZERO;
   private int answers;
+  private int firstUnbilled;
 
   BatchCollector(BatchTask task, Delivery.Sink sink, Path scratch) {
     this.task = task;
@@ -71,11 +74,44 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
   }
 
   /** Once it has all the result lines. Blocks. */
-  BatchTask.Receipt deliver(ObjectStore store) {
-    BatchLines.read(store, task.file(), this::match);
+  BatchTask.Report deliver(ObjectStore store) {
+    String loss = null;
+    try {
+      BatchLines.read(store, task.file(), this::match);
+    } catch (SqlException e) {
+      if (!BatchLines.isLost(e)) {
+        throw e;
+      }
+      loss = e.getMessage();
+      chargeUnmatched();
+    }
     flush();
     sink.finish();
-    return new BatchTask.Receipt(bill, answers);
+    return new BatchTask.Report(
+        null,
+        new BatchTask.Receipt(bill, answers),
+        loss == null ? null : BatchException.Kind.MISSING,
+        loss);
+  }
+
+  /** A reply whose request is lost answers nothing, but the provider has billed it. */
+  private void chargeUnmatched() {
+    long input = Math.ceilDiv(task.file().inputTokens(), lengths.length);
+    long output = Math.ceilDiv(task.file().outputCaps(), lengths.length);
+    for (int request = firstUnbilled; request < lengths.length; request++) {
+      if (lengths[request] > 0) {
+        byte[] reply = replies.read(offsets[request], lengths[request]);
+        charge(provider.usage(model.gateway().api(), reply, input, output));
+      }
+    }
+  }
+
+  private void charge(TokenUsage reported) {
+    TokenUsage usage = reported.in(Tier.BATCH);
+    bill =
+        bill.plus(
+            new CallStats(
+                1, 0, 0, 0, 0, usage.inputTokens(), usage.outputTokens(), usage.cost(model)));
   }
 
   private void match(BatchLine line, int request) {
@@ -92,11 +128,8 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
             .decode(
                 new Reply(
                     200, Duration.ZERO, false, replies.read(offsets[request], lengths[request])));
-    TokenUsage usage = outcome.usage().in(Tier.BATCH);
-    bill =
-        bill.plus(
-            new CallStats(
-                1, 0, 0, 0, 0, usage.inputTokens(), usage.outputTokens(), usage.cost(model)));
+    charge(outcome.usage());
+    firstUnbilled = request + 1;
     if (copies[request] == 1
         && task.keepAnswers()
         && outcome instanceof Outcome.Answered answered) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
@@ -71,6 +73,11 @@ final class BatchLines {
         position += block.capacity();
       }
     }
+  }
+
+  /** Whether a read failed since the file is damaged or missing. */
+  static boolean isLost(SqlException failure) {
+    return failure.state() == SqlState.DATA_CORRUPTED || failure.state() == SqlState.UNDEFINED_FILE;
   }
 
   private static Slice encode(List<BatchLine> block) {

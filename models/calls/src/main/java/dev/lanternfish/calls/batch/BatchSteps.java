@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.batch.BatchTask.Report;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.gateway.batch.BatchApi;
 import dev.lanternfish.gateway.batch.BatchException;
@@ -33,7 +32,7 @@ public record BatchSteps(
     } catch (BatchException e) {
       return Report.failed(e.kind(), e.getMessage());
     } catch (SqlException e) {
-      if (e.state() == SqlState.DATA_CORRUPTED || e.state() == SqlState.UNDEFINED_FILE) {
+      if (BatchLines.isLost(e)) {
         return Report.failed(Kind.MISSING, e.getMessage());
       }
       throw e;
@@ -67,7 +66,7 @@ public record BatchSteps(
       case COLLECT -> {
         try (var collector = new BatchCollector(task, sinks.get(), scratch)) {
           api.results(task.tag(), requireNonNull(id), collector);
-          yield new Report(null, collector.deliver(store), null, null);
+          yield collector.deliver(store);
         }
       }
       case DELETE -> {

@@ -60,7 +60,10 @@ public record BatchTask(
    */
   public record Receipt(CallStats bill, int answers) {}
 
-  /** How a step has ended. It has a fault and a cause, or else whatever the step gives. */
+  /**
+   * How a step has ended. It has a fault and a cause, or else whatever the step gives. A COLLECT
+   * whose file of requests is lost has both a fault and a receipt.
+   */
   public record Report(
       @Nullable RemoteBatch batch,
       @Nullable Receipt receipt,

@@ -141,6 +141,10 @@ final class AnthropicMessages implements ChatApi {
         reply.get(MODEL).asText(""));
   }
 
+  static TokenUsage usage(byte[] body, long estimatedInput, long estimatedOutput) {
+    return usage(REPLY.read(body), estimatedInput, estimatedOutput);
+  }
+
   /** Here the cache's tokens are no part of {@code input_tokens}. */
   private static TokenUsage usage(
       JsonFields.Values reply, long estimatedInput, long estimatedOutput) {

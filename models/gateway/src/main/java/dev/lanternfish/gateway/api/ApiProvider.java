@@ -6,6 +6,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
+import dev.lanternfish.gateway.provider.TokenUsage;
 
 /** Speaks the API that the model's gateway names. */
 public final class ApiProvider implements Provider {
@@ -25,6 +26,15 @@ public final class ApiProvider implements Provider {
           case ANTHROPIC -> new AnthropicMessages(model);
         };
     return new ChatPrompt(model, question, shape, dialect, api);
+  }
+
+  @Override
+  public TokenUsage usage(
+      Gateway.Api api, byte[] reply, long estimatedInput, long estimatedOutput) {
+    return switch (api) {
+      case OPENAI -> OpenAiChat.usage(reply, estimatedInput, estimatedOutput);
+      case ANTHROPIC -> AnthropicMessages.usage(reply, estimatedInput, estimatedOutput);
+    };
   }
 
   @Override

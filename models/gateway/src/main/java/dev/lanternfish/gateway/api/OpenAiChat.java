@@ -130,6 +130,11 @@ final class OpenAiChat implements ChatApi {
     };
   }
 
+  /** A reply with embeddings has its counts in the same fields. */
+  static TokenUsage usage(byte[] body, long estimatedInput, long estimatedOutput) {
+    return USAGE.read(REPLY.read(body), estimatedInput, estimatedOutput);
+  }
+
   @Override
   public @Nullable Completion read(byte[] body, long estimatedInput) {
     JsonFields.Values reply = REPLY.read(body);

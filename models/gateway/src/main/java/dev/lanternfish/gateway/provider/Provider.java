@@ -11,6 +11,9 @@ import dev.lanternfish.core.model.Question;
 public interface Provider {
   Prompt prompt(Model model, Question question);
 
+  /** What a successful reply says that it cost, for when its request is lost. */
+  TokenUsage usage(Gateway.Api api, byte[] reply, long estimatedInput, long estimatedOutput);
+
   /** Whether requests set this field themselves, so that a model's parameters may not. */
   boolean reserves(Gateway.Api api, String field);
 }

@@ -176,23 +176,24 @@ public record BatchEntry(
     if (report.batch() instanceof RemoteBatch remote) {
       return seen(remote, now);
     }
-    if (report.receipt() instanceof Receipt paid) {
-      return new BatchEntry(queryId, round, gateway, file, demand, attempt, refusal, paid)
+    Kind fault = report.fault();
+    boolean gone = fault == Kind.MISSING && !mayLag;
+    BatchEntry judged = gone ? refused("its results are gone: " + report.cause()) : this;
+    if (report.receipt() instanceof Receipt paid && (fault == null || gone)) {
+      return new BatchEntry(
+              queryId, round, gateway, file, judged.demand, attempt, judged.refusal, paid)
           .troubledBy(null)
           .in(Phase.DELETING, now);
     }
-    Kind fault = report.fault();
     BatchEntry noted = fault == null ? this : troubledBy(report.cause());
     boolean lasting = fault == Kind.REFUSED || fault == Kind.MISSING;
-    boolean gone = fault == Kind.MISSING && !mayLag;
     return switch (phase()) {
       case SENDING ->
           fault == Kind.IN_DOUBT
               ? noted.in(Phase.IN_DOUBT, now)
               : (lasting ? refused(report.cause()) : noted).in(Phase.DISCARDING, now);
       case IN_DOUBT -> gone ? noted.in(Phase.DISCARDING, now) : noted;
-      case OPEN, COLLECTING ->
-          gone ? refused("its results are gone: " + report.cause()).in(Phase.DELETING, now) : noted;
+      case OPEN, COLLECTING -> gone ? judged.in(Phase.DELETING, now) : noted;
       case DISCARDING -> fault == null || lasting ? in(Phase.WAITING, now) : noted;
       case DELETING ->
           fault == null || fault == Kind.MISSING ? troubledBy(null).in(Phase.ENDED, now) : noted;

@@ -501,7 +501,6 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug("Z1502")
   void aBatchWhoseRequestsAreDamagedStillCountsInTheBill() throws SQLException {
     configure(Map.of("batch_stall_every", 1, "share_done_at_cancel", 1));
     submitAndAwaitBatches();
