@@ -71,7 +71,7 @@ public final class Catalog {
     this.store = store;
     this.log = new CatalogLog(store);
     this.reader = new LogReader(store, log);
-    reads = new SharedReads<>(reader::catchUp);
+    reads = new SharedReads<>(this::readAndSettle);
     this.sleeper = sleeper;
     this.migration = migration;
     turns = new Turns(sleeper);
@@ -102,7 +102,11 @@ public final class Catalog {
     if (unansweredSince == null) {
       unansweredSince = sleeper.nanoTime();
     }
-    CatalogSnapshot current = reads.get();
+    return reads.get();
+  }
+
+  private CatalogSnapshot readAndSettle() {
+    CatalogSnapshot current = reader.catchUp();
     unansweredSince = null;
     long number = current.version() + 1;
     if (number != undecided.get()) {

@@ -17,8 +17,9 @@ import org.junit.jupiter.api.Test;
 class CrowdedReadsTest {
   private final InMemoryStore store = new InMemoryStore();
   private final Catalog writer = new Catalog(store);
-  private final AtomicInteger headReads = new AtomicInteger();
+  private final AtomicInteger slowRequests = new AtomicInteger();
   private final List<Thread> threads = new ArrayList<>();
+  private volatile String slowRequest = "cell";
   private volatile CompletableFuture<Void> reply = CompletableFuture.completedFuture(null);
 
   private final Catalog reader =
@@ -26,13 +27,12 @@ class CrowdedReadsTest {
           Reflection.newProxy(
               ObjectStore.class,
               (_, method, arguments) -> {
-                Object result = method.invoke(store, arguments);
-                if (method.getName().equals("cell")) {
+                if (method.getName().equals(slowRequest)) {
                   CompletableFuture<Void> own = reply;
-                  headReads.incrementAndGet();
+                  slowRequests.incrementAndGet();
                   own.join();
                 }
-                return result;
+                return method.invoke(store, arguments);
               }));
 
   private CompletableFuture<Long> readVersion() {
@@ -46,7 +46,19 @@ class CrowdedReadsTest {
 
   @Test
   void aThousandReadersShareAFewRequests() {
-    long version = commit();
+    assertThatACrowdReads(commit());
+  }
+
+  @Test
+  void aThousandReadersShareTheSettlingOfACommitInDoubt() {
+    long inDoubt = commit() + 1;
+    reader.settleBeforeReading(inDoubt);
+    slowRequest = "putIfAbsent";
+
+    assertThatACrowdReads(inDoubt);
+  }
+
+  private void assertThatACrowdReads(long version) {
     reply = new CompletableFuture<>();
 
     var reads = Stream.generate(this::readVersion).limit(1000).toList();
@@ -54,7 +66,7 @@ class CrowdedReadsTest {
     reply.complete(null);
 
     assertThat(reads).allMatch(read -> read.join() == version);
-    assertThat(headReads).hasValueLessThan(100);
+    assertThat(slowRequests).hasValueLessThan(100);
   }
 
   @Test
@@ -63,7 +75,7 @@ class CrowdedReadsTest {
     CompletableFuture<Void> lost = new CompletableFuture<>();
     reply = lost;
     var early = readVersion();
-    await().until(() -> headReads.get() == 1);
+    await().until(() -> slowRequests.get() == 1);
     reply = CompletableFuture.completedFuture(null);
 
     long version = commit();
