@@ -11,7 +11,7 @@ Only the chosen one of each was built. The others lost on paper.
 |---|---|---|
 | Where a batch enters | As a slow transmitter: every waiting row would hold memory for hours, and a lost owner would lose its batch | The job fills the stored answers, and then runs as usual. A fault in it can cost money, but not a row |
 | How to find what is lacking | Running the whole plan with NULL for a missing answer: later calls would be asked about NULLs and partial groups, and the job would write files | A copy of the plan that ends at one step. Its depth gives the round |
-| Where repeats are dropped | A shuffle through the store: about 1,250 runs times 1,000 ranges to read for 40 GB | At the key's owner, in Bloom filters. A false positive is bought live |
+| Where repeats are dropped | A shuffle through the store: about 1,250 runs times 1,000 ranges to read for 40 GB | At the key's owner, by a part of each key. A false positive is bought live |
 | Who drives | The job's run: nobody would collect after `DROP JOB`, or keep one queue's limit over several jobs | The leader, from the catalog alone |
 | Anthropic's lost replies | One undecided creation at a time: a stalled one would stop all the others, and someone else's batch could still match | A candidate counts only once its results carry our ids |
 
@@ -43,6 +43,15 @@ Its 256 MB, the 64 characters of an id, and that errored or expired lines are fr
 Two runs of `bench job --rows 40000000 --repeats 0 --workers 8 --worker-memory 8g --bad-night` on 32 cores sent no batch. Each had to end within 15 minutes.
 
 - With `--quota 60000 --deadline 720`, the live calls alone need 667 s, and the job said that it had no time to wait.
-- With `--quota 120000 --deadline 780`, they need 333 s, yet the benchmark printed no reason. The whole command took 837 s, so those cores cannot fill that quota. The cause was not traced.
+- With `--quota 120000 --deadline 780`, they need 333 s, yet the benchmark printed no reason.
 
-A run with `--quota 60000 --deadline 1800` would be a fairer test.
+The cause was the listing. Each owner wrote its lines as JSON with Deflate, on one thread, and the job then set twice that time aside for its last pass, on top of the time to buy every row live. Nothing was left, so it withdrew every batch, and did not say so. It now does.
+
+| Change | By itself |
+|---|---|
+| Lines in binary blocks with Zstandard, with the question once a block | Writing a line went from 20 to 5 microseconds, in one profile each on a busy machine. The second run above still sent no batch |
+| The last pass is allowed time only for the share that batches have answered | Not measured apart |
+| Hash sets of 46 bits in place of the Bloom filters, which were a sixth of the calls thread | Not measured apart |
+
+With all three, `--quota 300000 --deadline 760` committed after 562 s, at 52.4% of the live price. The run at 120,000 was not repeated after the last two, so the higher quota may be what made room.
+Eight hours at 15,000 requests/s would scale to 570,000.

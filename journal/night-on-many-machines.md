@@ -8,3 +8,17 @@ On one machine of 32 cores, [the night](working-night.md) used 44.7% of its quot
 3. Does anything grow too fast with 80 workers and a table of billions of rows: the leader's work, planning, the fan-out of a small query, or the whole-table job's sample?
 
 The first two need only 12 workers on 16 machines, so that runs first. The third needs 80.
+
+All machines had four cores, but for the gateways' and the client's in the larger cluster, which had eight. Two workers shared a machine. Traffic went through tunnels that use the machines' own cores, and processors differ by up to a factor of two. Each figure is one run.
+
+## 12 workers on 16 machines
+At 14dc257b: 50 million tickets, a job of 10 million at 30,000 requests/s, and MinIO on four machines. A worker was slow throughout. A worker, the leader and a gateway died, one of the store's disks was slow for 45 s, and a machine with two workers lost power.
+
+Both jobs' rows were right, and no limit was passed. But the benchmark failed, since the feed and the analysts got errors from the store. Only 47.2% of the quota was useful, the analysts' p99 was 114 s, and the second job was 294 s late, at 70.3% of the live price.
+
+Before the slow disk, spells of 10 s used 23% to 94% of the quota. After it, the store did not recover for the rest of the run: [Z1433](bugs/Z1433-readers-keep-a-slow-store-down.md).
+
+## 80 workers on 64 machines
+10 billion tickets, of which only the job's 40 million have whole texts, on MinIO over 16 machines. Loading them took 739 s, with MinIO's cores full. The quota was 60,000 requests/s.
+
+**With 300 scans,** `SUBMIT JOB` had not committed after two minutes, and the run was stopped. MinIO's cores were full, one write took up to 7 s, and nobody could log in. This showed the second half of Z1433.

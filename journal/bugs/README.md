@@ -162,6 +162,18 @@ A fourth read the changes from 5e44a2d9 to d20fa891, but for `RenewedAnswersTest
 | The restored limits of 3 s | Those cases took at most 0.7 s on a busy machine |
 | The rest | They only add checks, or follow a signature. None was seen to leave anything on a shared cluster that harms another test |
 
+## Tests of the newest features
+
+Independent testers (models) each had half an hour on a real cluster.
+
+| Tried | Found |
+|---|---|
+| Estimates, the learned order, `recall`, `EXISTS` and `EXPLAIN`'s prices | Z1440 to Z1451 |
+| Writes to catalogs, PostgreSQL, exports and `VARIADIC` | Z1460 to Z1467 |
+| The fixes of Z1310, Z1311, Z1290, Z1291, Z1330, Z1430, Z473 and M8, and batches' files | Z1500 to Z1502 |
+| The vector index | Z1540 to Z1542 |
+| Attachments | Z1560 to Z1568 |
+
 ## What the fixes cost
 
 [The reference job](../earlier-benchmarks.md#the-reference-job) takes the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
