@@ -37,6 +37,7 @@ The attachments are part of the call's first argument. As a further argument the
 | A gateway 80 ms away, with one HTTP/2 connection for each worker | 380 requests/s |
 | The same, with more connections while large bodies wait for a window (kept) | 870 requests/s. On loopback it showed no gain |
 | 100,000 images at 2855c37f, on a quieter machine | 108.7 s: 96.3% in steady state, and 92.0% from submit to commit; 2.3 ms of CPU each. In the stall, 13.2 GB of open images, and a live heap from 75 to 105 MB |
+| 100,000 images at 0dbd8cd6, on 32 idle cores | 106.5 s: 96.7% in steady state, and 93.9% from submit to commit; 2.1 ms of CPU each. In the stall, the live heap went from 75 to 108 MB |
 
 **The aim of 95% holds in steady state, but not from submit to commit.** The heap still grows by about 2 kB for each open request. SHA-256 was the largest item in a worker's profile, at about a tenth.
 

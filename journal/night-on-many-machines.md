@@ -22,3 +22,18 @@ Before the slow disk, spells of 10 s used 23% to 94% of the quota. After it, the
 10 billion tickets, of which only the job's 40 million have whole texts, on MinIO over 16 machines. Loading them took 739 s, with MinIO's cores full. The quota was 60,000 requests/s.
 
 **With 300 scans,** `SUBMIT JOB` had not committed after two minutes, and the run was stopped. MinIO's cores were full, one write took up to 7 s, and nobody could log in. This showed the second half of Z1433.
+
+**Without scans,** and with that fixed, the job used 96% to 98% of the quota from 25 s to 431 s. That held through a slow worker, which was left out after 4 s, a killed worker, a dead gateway and a slow disk. Later a machine lost power.
+The kill of the leader did not happen, probably because its script could not log in to ask who led.
+
+The rest went badly, since the store's cores were still full:
+
+- The job had made its 25.5 million calls after 514 s, but committed only after about 1,050, just as the analysts were stopped: [Z1434](bugs/Z1434-commits-stall-on-a-busy-store.md). Meanwhile it started over at least twice, and moved once between live coordinators.
+- It had 40 million distinct ids and no NULL. Its values and the gateways' peaks were not checked, since the benchmark was stopped.
+- The job with a deadline was never accepted.
+- Before any fault, the analysts' median was 4 to 14 s. It was 2 to 5 s once the job's calls had ended.
+
+## The answers so far
+1. The job keeps its pace of calls without the scans. Small queries do not, and the limit is the store's rate of requests, which nothing shares fairly.
+2. Yes, with 12 workers and a power cut of workers. The store's machines did not lose power.
+3. Requests to the store grow with the workers. The whole-table job was not run.

@@ -10,3 +10,4 @@ Each statement read the head by itself, and each that saw a newer entry also tri
 Statements of one process now share a read that begins after they ask. One at a time was rejected, since one lost request would then stall all of them for 15 s. The wait before another read doubles with each that is open.
 
 The first fix shared only the read. On 64 machines, thread dumps then showed over 100 statements on each coordinator writing the same empty entry, to settle one commit in doubt. That step is now shared too.
+The run on 16 machines was not repeated. On 64, commits still stalled: [Z1434](Z1434-commits-stall-on-a-busy-store.md).

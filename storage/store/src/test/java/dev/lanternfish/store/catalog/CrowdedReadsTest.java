@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +58,27 @@ class CrowdedReadsTest {
     slowRequest = "putIfAbsent";
 
     assertThatACrowdReads(inDoubt);
+  }
+
+  @Test
+  @KnownBug("Z1434")
+  void readersOfOneProcessDoNotRaceToWriteOneKey() {
+    reader.settleBeforeReading(commit() + 1);
+    slowRequest = "putIfAbsent";
+    reply = new CompletableFuture<>();
+    try {
+      var _ = readVersion();
+      await().until(() -> slowRequests.get() == 1);
+
+      var _ = readVersion();
+
+      await()
+          .during(Duration.ofSeconds(8))
+          .failFast(() -> slowRequests.get() > 1)
+          .until(() -> slowRequests.get() == 1);
+    } finally {
+      reply.complete(null);
+    }
   }
 
   private void assertThatACrowdReads(long version) {
