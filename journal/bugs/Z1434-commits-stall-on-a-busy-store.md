@@ -1,7 +1,7 @@
 # Z1434. Commits stall for minutes on a busy distributed MinIO
-Status: open
+Status: fixed
 Found by: a working night on 64 machines
-Test: `CrowdedReadsTest.readersOfOneProcessDoNotRaceToWriteOneKey`
+Test: `WritePriorityTest.processesThatReadWithoutAPauseStarveNoCommitAndMissNone`, `CrowdedReadsTest.readersOfOneProcessDoNotRaceToWriteOneKey`
 
 With 80 workers and 1,000 analysts, the catalog took about 30 commits in 17 minutes, with gaps of up to three. A job had made all its calls after 514 s, and committed after about 1,050, with no reason in `waiting_for`.
 A second job was never accepted. [The run](../night-on-many-machines.md) has more.

@@ -20,6 +20,7 @@ import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.batch.BatchDriver;
 import dev.lanternfish.engine.batch.BatchWorkers;
+import dev.lanternfish.engine.coordination.CommitNotices;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.coordination.Periodic;
@@ -132,6 +133,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             new BuiltInCatalog());
     calls.reportTo(limits);
     lostCommits = new LostCommits(catalog, coordinators);
+    CommitNotices.exchange(catalog.writePriority(), coordinators);
     jobs = new Jobs(services);
     schedules = new Schedules(services, jobs);
     batches =

@@ -33,8 +33,7 @@ import org.slf4j.LoggerFactory;
  * A map from key to JSON that any number of processes share through a store. A commit is a
  * put-if-absent of the log's next number, so commits are serial, atomic and durable.
  *
- * <p>Thread-safe, and it starts no thread: one committing thread writes a single entry for all who
- * are waiting.
+ * <p>Thread-safe. One committing thread writes a single entry for all who are waiting.
  */
 public final class Catalog {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
@@ -46,6 +45,7 @@ public final class Catalog {
   private final CatalogLog log;
   private final LogReader reader;
   private final SharedReads<CatalogSnapshot> reads;
+  private final WritePriority writes;
   private final Sleeper sleeper;
   private final Migration migration;
   private final UUID writer = UUID.randomUUID();
@@ -60,6 +60,9 @@ public final class Catalog {
   /** The number of the last entry that is known to have been sent with no word of its fate. */
   private final AtomicLong undecided = new AtomicLong();
 
+  /** The last number that settling found or made taken. Only repairs use it, one at a time. */
+  private long settled;
+
   /** When the first read began that has had no answer since, or null. */
   private volatile @Nullable Long unansweredSince;
 
@@ -70,8 +73,10 @@ public final class Catalog {
   public Catalog(ObjectStore store, Sleeper sleeper, Migration migration) {
     this.store = store;
     this.log = new CatalogLog(store);
-    this.reader = new LogReader(store, log);
-    reads = new SharedReads<>(this::readAndSettle);
+    var roundTrips = new RoundTrips(sleeper);
+    writes = new WritePriority(store.isRemote(), roundTrips);
+    reader = new LogReader(store, log, writes, roundTrips);
+    reads = new SharedReads<>(this::readAndSettle, writes, roundTrips);
     this.sleeper = sleeper;
     this.migration = migration;
     turns = new Turns(sleeper);
@@ -90,6 +95,11 @@ public final class Catalog {
    */
   public void takeTurnsIf(Predicate<CatalogSnapshot> hasOtherWriters) {
     this.hasOtherWriters = hasOtherWriters;
+  }
+
+  /** For processes that read the catalog all the time to tell each other of their writes. */
+  public WritePriority writePriority() {
+    return writes;
   }
 
   /** Of a catalog that {@link Catalogs} has opened. */
@@ -136,17 +146,29 @@ public final class Catalog {
   /** Writes an empty entry, unless another comes first, and returns the newest catalog. */
   private CatalogSnapshot takeNextNumber(CatalogSnapshot current) {
     Entry empty = reader.entryAfter(current, Change.NONE);
-    Entry winner = decide(current.version() + 1, empty);
+    long number = current.version() + 1;
+    boolean won =
+        writes.repair(
+            _ -> settled < number && cached().version() < number && settleWith(number, empty));
     CatalogSnapshot newest = reader.catchUp();
-    if (winner.id().equals(empty.id()) && newest.version() > current.version()) {
-      checkpointIfDue(log.apply(winner, current));
+    if (won && newest.version() > current.version()) {
+      checkpointIfDue(log.apply(empty, current));
     }
     return newest;
   }
 
-  /** Throws unless the store answers, and still holds a catalog. Costs one read. */
+  private boolean settleWith(long number, Entry empty) {
+    Entry winner = writes.write(() -> decide(number, empty));
+    settled = number;
+    return winner.id().equals(empty.id());
+  }
+
+  /**
+   * Throws unless the store answers, and still holds a catalog. Every node asks, so it reads the
+   * first entry, which outlasts pruning, and stays away from the keys that commits write.
+   */
   public void checkStore() {
-    if (Head.read(store).isEmpty()) {
+    if (store.get(CatalogLog.entryKey(1)).isEmpty() && Head.read(store).isEmpty()) {
       throw StoreException.missing(store.uri(Head.KEY));
     }
   }
@@ -331,14 +353,14 @@ public final class Catalog {
       }
       Entry entry = reader.entryAfter(base, combined.and(StoreIdentity.recordWriter(base, writer)));
       try {
-        Entry winner = decide(base.version() + 1, entry);
-        CatalogSnapshot result = confirm(base, winner);
-        if (winner.id().equals(entry.id())) {
+        Race race = writes.write(() -> race(base, entry));
+        if (race.won() instanceof CatalogSnapshot result) {
           Metrics.counter("lanternfish.catalog.entries").increment();
           turns.won(start);
           checkpointIfDue(result);
           return result;
         }
+        confirm(base, race.winner(), reader::confirmRead);
       } catch (Error e) {
         settleBeforeReading(base.version() + 1);
         throw unknownOutcome(SqlException.from(e).getMessage(), e);
@@ -354,6 +376,15 @@ public final class Catalog {
     }
   }
 
+  /** The entry that took a number and, if that is ours, the catalog after it. */
+  private record Race(Entry winner, @Nullable CatalogSnapshot won) {}
+
+  private Race race(CatalogSnapshot base, Entry entry) {
+    Entry winner = decide(base.version() + 1, entry);
+    return new Race(
+        winner, winner.id().equals(entry.id()) ? confirm(base, winner, reader::confirmWon) : null);
+  }
+
   /** Confirming the winner has just read the head, so the loser saves two round trips. */
   private CatalogSnapshot afterLostRace() {
     CatalogSnapshot known = cached();
@@ -366,10 +397,11 @@ public final class Catalog {
    * A number under the floor proves nothing: its first winner may have been this very entry, or
    * another. So the commit is never made again.
    */
-  private CatalogSnapshot confirm(CatalogSnapshot base, Entry winner) {
+  private CatalogSnapshot confirm(
+      CatalogSnapshot base, Entry winner, Predicate<CatalogSnapshot> takeUp) {
     try {
       CatalogSnapshot result = log.apply(winner, base);
-      if (untilAnswered(new Patience(sleeper), () -> reader.confirm(result))) {
+      if (untilAnswered(new Patience(sleeper), () -> takeUp.test(result))) {
         return result;
       }
     } catch (SqlException e) {

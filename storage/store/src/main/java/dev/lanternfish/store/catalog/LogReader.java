@@ -12,6 +12,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ final class LogReader {
 
   private final ObjectStore store;
   private final CatalogLog log;
+  private final WritePriority writes;
+  private final RoundTrips roundTrips;
   private final AtomicReference<CatalogSnapshot> newest;
 
   /** The highest that is known. It is noted before a snapshot of its version is handed out. */
@@ -34,9 +37,11 @@ final class LogReader {
 
   private record Raise(long version, @Nullable Instant at) {}
 
-  LogReader(ObjectStore store, CatalogLog log) {
+  LogReader(ObjectStore store, CatalogLog log, WritePriority writes, RoundTrips roundTrips) {
     this.store = store;
     this.log = log;
+    this.writes = writes;
+    this.roundTrips = roundTrips;
     newest = new AtomicReference<>(log.newestCheckpoint().orElse(CatalogSnapshot.EMPTY));
   }
 
@@ -61,7 +66,7 @@ final class LogReader {
         while (end.version() < head.get().version()) {
           end = log.apply(log.require(end.version() + 1), end);
         }
-        if (confirm(start.version() + 1, end, behind ? head() : head.get())) {
+        if (confirmRead(start.version() + 1, end, behind ? head() : head.get())) {
           return cached();
         }
       }
@@ -81,12 +86,30 @@ final class LogReader {
     return catchUp();
   }
 
-  /** Takes up a version whose last entry was just won or read. False if that was pruned. */
-  boolean confirm(CatalogSnapshot next) {
+  /** Takes up a version whose last entry was just won. False if that was pruned. */
+  boolean confirmWon(CatalogSnapshot next) {
+    return confirm(next.version(), next, headBefore(next), head -> raise(head, next));
+  }
+
+  /** The same for another's entry. */
+  boolean confirmRead(CatalogSnapshot next) {
+    return confirmRead(next.version(), next, headBefore(next));
+  }
+
+  /** The entry's writer gets the first chance to raise the head. */
+  private boolean confirmRead(long firstRead, CatalogSnapshot end, Head seen) {
+    Predicate<Head> raise = head -> writes.write(() -> raise(head, end));
+    return seen.version() >= end.version()
+        ? confirm(firstRead, end, seen, raise)
+        : writes.repair(waited -> confirm(firstRead, end, waited ? headBefore(end) : seen, raise));
+  }
+
+  /** The head, checked to be of the log that a version is about to be taken from. */
+  private Head headBefore(CatalogSnapshot next) {
     CatalogSnapshot known = cached();
     Head head = head();
     requireSameLog(head, known, next);
-    return confirm(next.version(), next, head);
+    return head;
   }
 
   /**
@@ -108,9 +131,9 @@ final class LogReader {
     return own.isPresent() && !own.equals(StoreIdentity.of(checkpoint));
   }
 
-  private boolean confirm(long firstRead, CatalogSnapshot end, Head seen) {
+  private boolean confirm(long firstRead, CatalogSnapshot end, Head seen, Predicate<Head> raise) {
     for (Head head = seen; head.floor() < firstRead; head = head()) {
-      if (head.version() >= end.version() || raise(head, end)) {
+      if (head.version() >= end.version() || raise.test(head)) {
         advance(end);
         return true;
       }
@@ -128,7 +151,7 @@ final class LogReader {
   }
 
   Head head() {
-    Head head = store.require(Head.KEY, () -> Head.read(store));
+    Head head = store.require(Head.KEY, () -> roundTrips.measure(() -> Head.read(store)));
     note(new Raise(head.version(), head.raisedAt()));
     return head;
   }

@@ -13,21 +13,26 @@ import org.jspecify.annotations.Nullable;
  * Lets callers share a read of the store that begins after their calls. So a store that slows down
  * gets fewer requests, and not one from each statement that has piled up. Thread-safe.
  *
- * <p>The next read starts when another ends, or after a wait that doubles with each open one, so
- * that one lost request holds nobody else up.
+ * <p>One read is open at a time, and it starts after the writes that are under way. Only a read
+ * that takes far longer than is usual is not waited for, since its request may be lost.
  */
 final class SharedReads<T> {
-  private static final Duration SHORTEST_WAIT = Duration.ofMillis(10);
-  private static final int MOST_DOUBLINGS = 8;
+  private static final Duration SHORTEST_WAIT = Duration.ofMillis(500);
+  private static final int MOST_DOUBLINGS = 3;
+  private static final int ROUND_TRIPS_PER_WAIT = 12;
 
   private record Next<T>(CompletableFuture<Void> start, CompletableFuture<T> result) {}
 
   private final Supplier<T> read;
+  private final WritePriority writes;
+  private final RoundTrips roundTrips;
   private int open;
   private @Nullable Next<T> next;
 
-  SharedReads(Supplier<T> read) {
+  SharedReads(Supplier<T> read, WritePriority writes, RoundTrips roundTrips) {
     this.read = read;
+    this.writes = writes;
+    this.roundTrips = roundTrips;
   }
 
   /** Blocks. */
@@ -46,20 +51,32 @@ final class SharedReads<T> {
     }
   }
 
-  /** Null if no read is open, and the caller is to make its own. */
+  /** Null if nothing is under way, and the caller is to make its own. */
   private synchronized @Nullable CompletableFuture<T> joinNext() {
     if (next != null) {
       return next.result;
-    } else if (open == 0) {
+    } else if (open == 0 && writes.whenClear().isDone()) {
       open++;
       return null;
     }
     var start = new CompletableFuture<Void>();
     // It has a thread of its own, so that one caller's cancel fails no other.
-    next = new Next<>(start, start.thenApplyAsync(_ -> readForAll(), Thread::startVirtualThread));
-    long wait = SHORTEST_WAIT.toNanos() << Math.min(open - 1, MOST_DOUBLINGS);
-    var _ = start.completeOnTimeout(null, wait, TimeUnit.NANOSECONDS);
+    next =
+        new Next<>(
+            start,
+            start
+                .thenCompose(_ -> writes.whenClear())
+                .thenApplyAsync(_ -> readForAll(), Thread::startVirtualThread));
+    var _ = start.completeOnTimeout(null, waitForOpenReads().toNanos(), TimeUnit.NANOSECONDS);
     return next.result;
+  }
+
+  private Duration waitForOpenReads() {
+    return open == 0
+        ? Duration.ZERO
+        : roundTrips.times(
+            ROUND_TRIPS_PER_WAIT,
+            SHORTEST_WAIT.multipliedBy(1L << Math.min(open - 1, MOST_DOUBLINGS)));
   }
 
   private T readForAll() {

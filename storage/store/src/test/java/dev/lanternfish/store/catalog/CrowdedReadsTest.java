@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
@@ -61,7 +60,6 @@ class CrowdedReadsTest {
   }
 
   @Test
-  @KnownBug("Z1434")
   void readersOfOneProcessDoNotRaceToWriteOneKey() {
     reader.settleBeforeReading(commit() + 1);
     slowRequest = "putIfAbsent";

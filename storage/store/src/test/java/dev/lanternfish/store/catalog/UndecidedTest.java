@@ -82,10 +82,13 @@ class UndecidedTest {
     var writer = new Catalog(store);
     CatalogSnapshot first = writer.commit(_ -> Change.NONE.put("n", 1));
     CatalogSnapshot second = writer.commit(_ -> Change.NONE.put("n", 2));
-    var reader = new LogReader(store, new CatalogLog(store));
+    var roundTrips = new RoundTrips(Sleeper.SYSTEM);
+    var reader =
+        new LogReader(
+            store, new CatalogLog(store), new WritePriority(false, roundTrips), roundTrips);
     reader.catchUp();
 
-    assertThat(reader.confirm(first)).isTrue();
+    assertThat(reader.confirmWon(first)).isTrue();
     assertThat(reader.cached().version()).isEqualTo(second.version());
   }
 }
