@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -63,6 +64,7 @@ public final class Transaction implements AutoCloseable {
   private final StagedChanges staged;
   private final ReadSet reads;
   private @Nullable String claimant;
+  private Predicate<SqlException> triesAgain = _ -> false;
   private @Nullable Deferred deferred;
 
   /** The folders of the tables that it has made, until those may have been committed. */
@@ -411,6 +413,14 @@ public final class Transaction implements AutoCloseable {
     claimant = job;
   }
 
+  /**
+   * Has a job's commit made again after each failure that the test passes. The test may wait. After
+   * 08007, it must have seen in a new snapshot that the commit did not happen.
+   */
+  public void retryCommitIf(Predicate<SqlException> test) {
+    triesAgain = test;
+  }
+
   public Savepoint savepoint() {
     stageDeferred();
     return new Savepoint(staged.mark());
@@ -474,12 +484,24 @@ public final class Transaction implements AutoCloseable {
   private CatalogSnapshot commitWith(BiFunction<CatalogSnapshot, CatalogSnapshot, Change> last) {
     Set<String> made = ownFolders;
     ownFolders = new HashSet<>();
+    SqlException doubt = null;
     try {
-      return committer().commit(last);
-    } catch (SqlException e) {
-      if (e.state() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
-        ownFolders = made;
+      while (true) {
+        try {
+          return committer().commit(last);
+        } catch (SqlException e) {
+          doubt = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN ? e : doubt;
+          if (!triesAgain.test(e)) {
+            throw e;
+          }
+        }
       }
+    } catch (SqlException e) {
+      // A later failure does not say that the attempt in doubt failed too.
+      if (doubt != null) {
+        throw doubt;
+      }
+      ownFolders = made;
       throw e;
     } finally {
       staged.clear();

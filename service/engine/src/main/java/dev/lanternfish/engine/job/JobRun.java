@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.StagedOutsideWrite;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
@@ -31,6 +32,7 @@ import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.commit.OutsideCommit;
@@ -39,7 +41,9 @@ import java.time.InstantSource;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -59,6 +63,9 @@ final class JobRun {
   private static final double IDLE_SAVE_SECONDS = 60;
 
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+
+  /** A commit that takes longer is shown as a wait. */
+  private static final Duration SLOW_COMMIT = Duration.ofSeconds(2);
 
   private final Services services;
   private final JobEntry job;
@@ -243,6 +250,8 @@ final class JobRun {
           LOG.info("Job {} asks again: {}", job.name(), error.getMessage());
           forgetFailures = true;
         } else if (AssignmentFailure.passes(error)) {
+          // A commit in doubt may have landed.
+          job.requireHeld(new CatalogView(services.catalog().cached()));
           files.startAgain();
           tracked.waitFor("the store: " + error.getMessage());
         } else if (isSetback(error) && ++setbacks <= MAX_SETBACKS) {
@@ -325,7 +334,8 @@ final class JobRun {
       // A job that wrote no row still commits its receipt.
       work.change(_ -> {});
       Edit receipt = receipt();
-      work.commit(
+      commit(
+          work,
           catalog -> {
             receipt.apply(catalog);
             if (recheck != null && recheck.leftOut() > 0) {
@@ -334,6 +344,46 @@ final class JobRun {
             }
           });
     }
+  }
+
+  /** Keeps the finished work for as long as the store takes. */
+  private void commit(SqlTransaction work, Edit last) {
+    var slow = new CompletableFuture<String>();
+    var _ =
+        slow.completeOnTimeout(
+                "the store: the job's commit is slow",
+                SLOW_COMMIT.toMillis(),
+                TimeUnit.MILLISECONDS)
+            .thenAccept(tracked::waitFor);
+    work.changeTables()
+        .retryCommitIf(
+            failure -> {
+              slow.cancel(false);
+              return awaitAnotherCommit(failure);
+            });
+    try {
+      work.commit(last);
+    } finally {
+      slow.cancel(false);
+    }
+  }
+
+  /**
+   * Whether to try a failed commit again. It waits for a read of the catalog, which settles a
+   * commit in doubt: if that landed, the job is no longer held.
+   */
+  private boolean awaitAnotherCommit(SqlException failure) {
+    SqlException latest = failure;
+    while (AssignmentFailure.passes(latest) || latest instanceof Catalog.OutracedException) {
+      tracked.waitFor("the store: " + latest.getMessage());
+      tracked.pause(RETRY_PAUSE);
+      try {
+        return job.held(new CatalogView(services.catalog().snapshot())).isPresent();
+      } catch (SqlException e) {
+        latest = e;
+      }
+    }
+    return false;
   }
 
   private void markCommitted(CatalogView catalog) {

@@ -66,7 +66,6 @@ public final class Jobs {
   private final ProgressSaver saver = new ProgressSaver(this::saveProgress);
   private final Takeovers takeovers = new Takeovers(System::nanoTime);
   private volatile long confirmedNanos = System.nanoTime() - FRESHNESS.toNanos();
-  private volatile long answeredNanos = confirmedNanos;
   private volatile long vouchedNanos = confirmedNanos;
 
   /** When it last heard of a change that it could not read. */
@@ -96,7 +95,6 @@ public final class Jobs {
     services.catalog().snapshot();
     apply();
     confirmedNanos = asked;
-    answeredNanos = System.nanoTime();
     cancels.record();
   }
 
@@ -152,6 +150,7 @@ public final class Jobs {
     // While the store is down nobody claims a job, and that is no holder's fault. To a
     // coordinator that is cut off, every holder seems dead.
     if (closed || !readsCatalog() || coordinators.isCutOff()) {
+      takeovers.excuseLiveHolders();
       return;
     }
     takeovers
@@ -348,7 +347,7 @@ public final class Jobs {
    * A store that answers slowly is slow for the others too, so it is no reason to give up a job.
    */
   private boolean reachesStore() {
-    return System.nanoTime() - answeredNanos < FRESHNESS.toNanos();
+    return services.catalog().wasReadWithin(FRESHNESS);
   }
 
   private boolean isOurs(JobEntry job) {

@@ -49,10 +49,12 @@ final class Takeovers {
   private final Queue<Peer> presumedDead = EvictingQueue.create(100);
 
   private long lookedNanos;
+  private long excusedNanos;
 
   Takeovers(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
     lookedNanos = nanoTime.getAsLong();
+    excusedNanos = lookedNanos;
   }
 
   /**
@@ -74,12 +76,22 @@ final class Takeovers {
       Watched each = watched.computeIfAbsent(job.name(), _ -> new Watched(job, now));
       boolean dead = each.refused || !view.coordinators().contains(job.holder());
       boolean entitled = view.leader() || (each.refused && !presumedDead.contains(job.holder()));
-      if (entitled && now - each.claimedNanos > (dead ? PATIENCE_WITH_DEAD : PATIENCE).toNanos()) {
+      long unclaimed = now - each.claimedNanos;
+      boolean overdue =
+          dead
+              ? unclaimed > PATIENCE_WITH_DEAD.toNanos()
+              : Math.min(unclaimed, now - excusedNanos) > PATIENCE.toNanos();
+      if (entitled && overdue) {
         due.add(each.job);
       }
     }
     due.stream().map(JobEntry::holder).distinct().forEach(presumedDead::add);
     return due;
+  }
+
+  /** This coordinator is no better off than they may be, so their time begins again. */
+  synchronized void excuseLiveHolders() {
+    excusedNanos = nanoTime.getAsLong();
   }
 
   /** A holder has answered, with the jobs that it runs. */

@@ -63,6 +63,16 @@ class TakeoversTest {
   }
 
   @Test
+  void aStoreThatIsSlowForTheLeaderTooExcusesOnlyALiveHolder() {
+    for (int round = 0; round < 5; round++) {
+      assertThat(dueAfter(3, JOB, LEADER)).isEmpty();
+      takeovers.excuseLiveHolders();
+    }
+    takeovers.refused(HOLDER);
+    assertThat(dueAfter(0, JOB, LEADER)).containsExactly(JOB);
+  }
+
+  @Test
   void timeSpentFrozenIsNotHeldAgainstTheHolder() {
     dueAfter(0, JOB, LEADER);
     nanos += SECONDS.toNanos(60);

@@ -66,6 +66,9 @@ public final class Catalog {
   /** When the first read began that has had no answer since, or null. */
   private volatile @Nullable Long unansweredSince;
 
+  /** When a read was last answered, or null. */
+  private volatile @Nullable Long answeredAt;
+
   /** Whether the thread that holds the writing lock is owed an interrupt. */
   private boolean interrupted;
 
@@ -118,6 +121,7 @@ public final class Catalog {
   private CatalogSnapshot readAndSettle() {
     CatalogSnapshot current = reader.catchUp();
     unansweredSince = null;
+    answeredAt = sleeper.nanoTime();
     long number = current.version() + 1;
     if (number != undecided.get()) {
       return current;
@@ -183,6 +187,11 @@ public final class Catalog {
     return unansweredSince instanceof Long since
         ? Duration.ofNanos(sleeper.nanoTime() - since)
         : Duration.ZERO;
+  }
+
+  /** Whether any {@link #snapshot} has been answered in the last while. */
+  public boolean wasReadWithin(Duration time) {
+    return answeredAt instanceof Long at && sleeper.nanoTime() - at < time.toNanos();
   }
 
   /** The newest version that this process has seen, without asking the store. */
@@ -367,11 +376,7 @@ public final class Catalog {
       }
       Metrics.counter("lanternfish.catalog.lost.races").increment();
       if (patience.isSpent()) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "could not commit within "
-                + Patience.LIMIT.toSeconds()
-                + " s: other commits kept coming first");
+        throw new OutracedException();
       }
     }
   }
@@ -480,6 +485,16 @@ public final class Catalog {
 
   private static StoreException unreadable(long number) {
     return StoreException.unclear("the store does not return catalog entry " + number, null);
+  }
+
+  /** A commit lost every race for the log's next number, though it conflicted with nothing. */
+  public static final class OutracedException extends SqlException {
+    private OutracedException() {
+      super(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not commit within %d s: other commits kept coming first"
+              .formatted(Patience.LIMIT.toSeconds()));
+    }
   }
 
   /** One caller's commit. Its fields are guarded by the writing lock. */
