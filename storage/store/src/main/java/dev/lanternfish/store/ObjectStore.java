@@ -69,6 +69,11 @@ public interface ObjectStore extends AutoCloseable {
   /** Removes an object or a cell, if there is one. */
   void delete(String key);
 
+  /** Removes those of the objects that exist, in few requests. A failure may leave any of them. */
+  default void deleteAll(List<String> keys) {
+    keys.forEach(this::delete);
+  }
+
   /** Opens an object for reads at any position. A missing one fails here or at the first read. */
   Reader open(String key);
 

@@ -35,6 +35,7 @@ final class Compactor {
   /** How long a file that could not be read is left out, so that the others are still merged. */
   private static final Duration SET_ASIDE = Duration.ofHours(1);
 
+  final ManifestWriter manifests;
   private final ObjectStore store;
   private final Membership membership;
   private final LocalAnswers local;
@@ -42,7 +43,11 @@ final class Compactor {
   private final CompactionPolicy policy = CompactionPolicy.DEFAULT;
   private final Map<Long, Watched> watched = new ConcurrentHashMap<>();
   private final Map<String, Long> unreadableAtMillis = new ConcurrentHashMap<>();
-  private final Striped<ReadWriteLock> writing = Striped.lazyWeakReadWriteLock(1 << 16);
+  private final Striped<ReadWriteLock> merging = Striped.lazyWeakReadWriteLock(1 << 16);
+
+  /** Apart from {@link #merging}, which a merge holds while another thread writes its manifest. */
+  private final Striped<ReadWriteLock> writingManifest = Striped.lazyWeakReadWriteLock(1 << 16);
+
   private volatile boolean closed;
 
   private static final class Watched {
@@ -61,11 +66,12 @@ final class Compactor {
     }
   }
 
-  Compactor(ObjectStore store, Membership membership, LocalAnswers local, Retirements retirements) {
+  Compactor(ObjectStore store, AnswerStore.Node node, LocalAnswers local, Retirements retirements) {
     this.store = store;
-    this.membership = membership;
+    this.membership = node.membership();
     this.local = local;
     this.retirements = retirements;
+    manifests = new ManifestWriter(node.rpc(), membership, this::writeManifest);
   }
 
   void watch(CacheNamespace namespace, SegmentLoader loader) {
@@ -82,9 +88,11 @@ final class Compactor {
   /** Takes a namespace that was retired. Once this returns, nothing more is written for it. */
   void forget(long namespace) {
     watched.remove(namespace);
-    Lock lock = writing.get(namespace).writeLock();
-    lock.lock();
-    lock.unlock();
+    for (Striped<ReadWriteLock> locks : List.of(merging, writingManifest)) {
+      Lock lock = locks.get(namespace).writeLock();
+      lock.lock();
+      lock.unlock();
+    }
   }
 
   /** Namespaces take turns until none has anything to merge. */
@@ -145,7 +153,7 @@ final class Compactor {
         new RunMerge(
             store, namespace, inputs, nowMillis, () -> closed || retirements.isRetired(namespace));
     try {
-      write(namespace, () -> compaction.run(owners));
+      write(merging, namespace, () -> compaction.run(owners, manifests::update));
     } catch (SqlException e) {
       for (String key : Listed.keys(inputs)) {
         boolean named = String.valueOf(e.getMessage()).contains(key);
@@ -160,13 +168,27 @@ final class Compactor {
 
   /** Enters finished segments or runs in their namespace's manifest. */
   void enter(long namespace, List<String> files) {
-    write(
-        namespace,
-        () -> Manifest.update(store, namespace, files, List.of(), System.currentTimeMillis()));
+    var change = new ManifestWriter.Change(namespace, files, List.of());
+    if (closed) {
+      // A worker that is stopping has no network any more.
+      writeManifest(change);
+    } else if (!retirements.isRetired(namespace)) {
+      manifests.update(change);
+    }
   }
 
-  private void write(long namespace, Runnable work) {
-    Lock lock = writing.get(namespace).readLock();
+  private void writeManifest(ManifestWriter.Change change) {
+    long id = change.namespace();
+    write(
+        writingManifest,
+        id,
+        () ->
+            Manifest.update(
+                store, id, change.added(), change.removed(), System.currentTimeMillis()));
+  }
+
+  private void write(Striped<ReadWriteLock> locks, long namespace, Runnable work) {
+    Lock lock = locks.get(namespace).readLock();
     lock.lock();
     try {
       if (!retirements.isRetired(namespace)) {

@@ -62,9 +62,7 @@ public final class DiskAnswers implements AnswerDisk {
           SqlState.IO_ERROR, "cannot keep answers in " + directory + ": " + e.getMessage(), e);
     }
     runs = new RunCache(store, directory, limits.diskBytes() / 2);
-    upkeep =
-        new Upkeep(
-            store, node.membership(), local, runs, () -> node.loop().execute(this::announceIndex));
+    upkeep = new Upkeep(store, node, local, runs, () -> node.loop().execute(this::announceIndex));
     node.membership().watch(Resource.DISK, thread);
   }
 

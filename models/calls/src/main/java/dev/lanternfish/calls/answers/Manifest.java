@@ -67,11 +67,17 @@ record Manifest(List<String> files, List<Long> removed) {
   /** Fails if the file is damaged or, if it is the newest version, names a file that is missing. */
   static void verify(ObjectStore store, String key, long nowMillis) {
     Manifest manifest = read(store, key).orElse(EMPTY).with(List.of(), List.of(), nowMillis);
-    List<String> missing =
-        manifest.files().stream().filter(file -> store.stat(file).isEmpty()).toList();
-    String prefix = key.substring(0, key.lastIndexOf('/') + 1);
-    if (!missing.isEmpty()
-        && versions(store, prefix).stream().noneMatch(other -> other.compareTo(key) > 0)) {
+    Set<String> unlisted = new LinkedHashSet<>(manifest.files());
+    manifest.files().stream()
+        .map(Manifest::folderOf)
+        .distinct()
+        .forEach(folder -> store.list(folder).forEach(file -> unlisted.remove(file.key())));
+    // A merge writes a new version before it deletes anything.
+    if (unlisted.isEmpty() || isReplaced(store, key)) {
+      return;
+    }
+    List<String> missing = unlisted.stream().filter(file -> store.stat(file).isEmpty()).toList();
+    if (!missing.isEmpty() && !isReplaced(store, key)) {
       throw new SqlException(
           SqlState.UNDEFINED_FILE,
           "%s: restore what is missing, or delete \"%s\" to go on without those answers"
@@ -81,6 +87,14 @@ record Manifest(List<String> files, List<Long> removed) {
                       .collect(Collectors.joining(", ")),
                   store.uri(key)));
     }
+  }
+
+  private static boolean isReplaced(ObjectStore store, String key) {
+    return versions(store, folderOf(key)).stream().anyMatch(other -> other.compareTo(key) > 0);
+  }
+
+  private static String folderOf(String key) {
+    return key.substring(0, key.lastIndexOf('/') + 1);
   }
 
   /** An error that names the files which the namespace should have and lacks. Blocks. */

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
@@ -55,6 +56,10 @@ final class RunMerge {
    * @param owners tells which shards belong in one run
    */
   List<Runnable> steps(IntFunction<?> owners) {
+    return steps(owners, this::updateManifest);
+  }
+
+  private List<Runnable> steps(IntFunction<?> owners, Consumer<ManifestWriter.Change> manifest) {
     Map<Object, BitSet> byOwner = new LinkedHashMap<>();
     BitSet shards = new BitSet();
     inputs.forEach(input -> shards.or(input.name().possibleShards()));
@@ -64,7 +69,8 @@ final class RunMerge {
     List<Runnable> steps = new ArrayList<>();
     steps.add(this::open);
     byOwner.values().forEach(owned -> steps.add(() -> write(owned)));
-    steps.add(() -> Manifest.update(store, namespace, outputs, Listed.keys(inputs), nowMillis));
+    steps.add(
+        () -> manifest.accept(new ManifestWriter.Change(namespace, outputs, Listed.keys(inputs))));
     for (List<String> some : Lists.partition(Listed.keys(inputs), FILES_AT_ONCE)) {
       steps.add(() -> Concurrently.forEach(some, FILES_AT_ONCE, store::delete));
     }
@@ -72,10 +78,18 @@ final class RunMerge {
   }
 
   void run(IntFunction<?> owners) {
-    for (Runnable step : steps(owners)) {
+    run(owners, this::updateManifest);
+  }
+
+  void run(IntFunction<?> owners, Consumer<ManifestWriter.Change> manifest) {
+    for (Runnable step : steps(owners, manifest)) {
       checkNotStopped();
       step.run();
     }
+  }
+
+  private void updateManifest(ManifestWriter.Change change) {
+    Manifest.update(store, namespace, change.added(), change.removed(), nowMillis);
   }
 
   private void open() {

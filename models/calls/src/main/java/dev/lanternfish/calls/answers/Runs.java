@@ -64,7 +64,9 @@ final class Runs implements AutoCloseable {
     }
     try {
       Optional<SqlException> missing = Manifest.missingFiles(store, namespace);
-      refresh();
+      if (lacksFiles || missing.isPresent()) {
+        refresh();
+      }
       if (!lacksFiles) {
         missing.ifPresent(error -> LOG.warn("answers are missing: {}", error.getMessage()));
       }

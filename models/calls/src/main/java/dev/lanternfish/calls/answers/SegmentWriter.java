@@ -2,14 +2,17 @@ package dev.lanternfish.calls.answers;
 
 import dev.lanternfish.calls.answers.ValueFiles.Spool;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
@@ -39,12 +42,20 @@ final class SegmentWriter {
   /** Answers that the disk refused. */
   private record Unspooled(long namespace, long series, List<Entry> entries) {}
 
+  private record Part(long namespace, Segment.Name name) {
+    String key() {
+      return CacheNamespace.prefix(namespace) + name;
+    }
+  }
+
   private final ObjectStore store;
   private final LocalAnswers local;
   private final LongPredicate retired;
   private final LongConsumer onUpload;
   private final Map<Integer, Uploaded> uploaded = new HashMap<>();
   private final Queue<Unspooled> unspooled = new ConcurrentLinkedQueue<>();
+  private final BlockingQueue<Part> replacedParts = new LinkedBlockingQueue<>();
+  private final Object deleting = new Object();
   private final Map<String, Long> finished = new ConcurrentHashMap<>();
   private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong segments = new AtomicLong();
@@ -158,7 +169,7 @@ final class SegmentWriter {
       so.parts.removeAll(replaced);
       // If the disk has damaged an answer, its part has the only sound copy.
       if (Entry.size(entries) == spool.size()) {
-        replaced.forEach(part -> delete(spool.namespace(), part));
+        replaced.forEach(part -> replacedParts.add(new Part(spool.namespace(), part)));
       }
     }
     if (spool.complete()) {
@@ -200,10 +211,20 @@ final class SegmentWriter {
     return name;
   }
 
-  /** A failure leaves parts that expire in time. */
-  private void delete(long namespace, Segment.Name part) {
-    store.delete(CacheNamespace.prefix(namespace) + part);
-    local.index.forget(namespace, part);
+  /** Apart from the uploads, which must not wait for it. A failure leaves parts to a compaction. */
+  void deleteReplaced() {
+    synchronized (deleting) {
+      List<Part> due = new ArrayList<>();
+      replacedParts.drainTo(due);
+      try {
+        if (!due.isEmpty()) {
+          store.deleteAll(due.stream().map(Part::key).toList());
+        }
+        due.forEach(part -> local.index.forget(part.namespace(), part.name()));
+      } catch (StoreException e) {
+        LOG.debug("could not delete the parts of a merged series", e);
+      }
+    }
   }
 
   private synchronized void noteFailing(boolean now, String reason) {

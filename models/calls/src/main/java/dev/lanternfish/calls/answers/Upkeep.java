@@ -1,7 +1,6 @@
 package dev.lanternfish.calls.answers;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.net.Timers;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
@@ -39,13 +38,13 @@ final class Upkeep implements AutoCloseable {
   private final Runnable onIndexLost;
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(
-          6, Thread.ofPlatform().name("answers-upkeep").daemon().factory());
+          8, Thread.ofPlatform().name("answers-upkeep").daemon().factory());
   private final Set<Long> namespaces = ConcurrentHashMap.newKeySet();
   private final Set<Long> recentlyUsed = ConcurrentHashMap.newKeySet();
 
   Upkeep(
       ObjectStore store,
-      Membership membership,
+      AnswerStore.Node node,
       LocalAnswers local,
       RunCache runs,
       Runnable onIndexLost) {
@@ -54,7 +53,8 @@ final class Upkeep implements AutoCloseable {
     this.local = local;
     this.onIndexLost = onIndexLost;
     retirements = new Retirements(store);
-    compactor = new Compactor(store, membership, local, retirements);
+    compactor = new Compactor(store, node, local, retirements);
+    compactor.manifests.registerHandler();
     writer =
         new SegmentWriter(
             store,
@@ -65,6 +65,7 @@ final class Upkeep implements AutoCloseable {
     mayHaveMissedNews();
     every(Duration.ZERO, UPLOADS, writer::upload);
     every(Duration.ZERO, UPLOADS, () -> local.keepUnderCap(runs));
+    every(UPLOADS, UPLOADS, writer::deleteReplaced);
     every(CHECKS, CHECKS, this::enterFinished);
     every(CHECKS, CHECKS, compactor::compact);
     every(CHECKS, CHECKS, runs::lookForMissingFiles);
@@ -166,6 +167,7 @@ final class Upkeep implements AutoCloseable {
             guarded(
                 () -> {
                   if (writer.upload()) {
+                    writer.deleteReplaced();
                     enterFinished();
                   }
                 }));

@@ -197,7 +197,7 @@ class RunsTest {
     compactAll(NOW);
     try (Worker worker = new Worker(folder.resolve("worker"), store, 1 << 30);
         LocalAnswers local = new LocalAnswers(folder.resolve("local"), 1 << 20, 1 << 30)) {
-      new Compactor(store, worker, local, new Retirements(store)).purge(NOW + 3 * DAY);
+      new Compactor(store, worker.answers.node, local, new Retirements(store)).purge(NOW + 3 * DAY);
     }
     try (RunCache cache = cache(0)) {
       assertThat(found(cache.of(NAMESPACE), sooner)).isEmpty();

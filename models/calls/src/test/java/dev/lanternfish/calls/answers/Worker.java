@@ -50,14 +50,19 @@ final class Worker implements Membership, AutoCloseable {
   private final Spool scratch;
   private final Transport transport = new Transport("test", 1);
   private final EventLoop loop = transport.group().next();
-  private final RpcServer rpc =
-      RpcServer.start(transport, new RpcServer.Config("w", "127.0.0.1", null, 0, "for tests"));
+  private final RpcServer rpc;
   private final List<Member> others = new CopyOnWriteArrayList<>();
   private final List<Object> unreachable = new CopyOnWriteArrayList<>();
   private volatile Member leader;
-  private volatile ShardAssignment assignment = new ShardAssignment(List.of(rpc.self()));
+  private volatile ShardAssignment assignment;
 
   Worker(Path directory, ObjectStore store, long diskBytes) {
+    this("w", directory, store, diskBytes);
+  }
+
+  Worker(String name, Path directory, ObjectStore store, long diskBytes) {
+    rpc = RpcServer.start(transport, new RpcServer.Config(name, "127.0.0.1", null, 0, "for tests"));
+    assignment = new ShardAssignment(List.of(rpc.self()));
     var limits = new AnswerStore.Limits(4 << 20, 16 << 20, diskBytes);
     Rpc cuttable =
         Reflection.newProxy(
