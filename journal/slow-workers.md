@@ -62,6 +62,25 @@ Six workers, four of them owners, at 2,000 requests/s, on 8 cores that other wor
 An earlier run, of 30 s with no slow tail, used only 82% after the first 10 s, with a p99 of 3.9 s. A slow home then still saved twice before it let go.
 That run also had a dip of 12 s, long after the move, which was not explained.
 
+## A worker too slow to hand over
+Beside scans, queries still waited for 20 s after the verdict. Thread dumps showed no lock. The slow worker's calls thread got 1 to 2% of a core, and was computing in each of 15 dumps. And each step of leaving it added to that thread's queue:
+
+| step | before | now |
+|---|---|---|
+| Taking calls back | One frame for each call, sent again twice a second until answered | The link is closed |
+| A statement's outcomes | The new owners sent each look-up to the slow home, ahead of the request to hand over | They wait for the hand-over, which starts at once |
+| Answers that only it has | Questions without limit, each sent again through the leader after 3 s | Four pages at a time from each owner. A small statement waits 750 ms |
+| A small query's tasks | They stayed | It starts again elsewhere, unless it has returned rows |
+
+Five workers ran a job at 6,000 requests/s, 10 scans and 40 analysts' `LIMIT 100`, on 8 cores at a load of 50 to 105. The changes were measured only together.
+
+| | found after | queries that had waited went on after | of which failed with 40001 |
+|---|---|---|---|
+| Before, two runs | 20 s; 16 s | 10 to 17 s more; 2 to 12 s more | 38 of 40; 6 of 40 |
+| After | 20 s | 4 to 8 s more | none of 38 |
+
+Dropping the worker from the cluster would be simpler, but fails every query that has returned a row. Nearly every query with 100 calls still waits until the verdict, which a busy machine delays.
+
 ## Wrong guesses
 - **A starved worker would stall while idle too.** Beside 30 busy loops it stalled for 50 to 100% of the time as an owner, and not at all once it was left out.
   With a probation of 15 s it came back while still starved. The first is now a minute, and each further one four times as long.

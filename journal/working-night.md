@@ -43,7 +43,7 @@ After the fixes, one run with `--rows 2200000 --text-bytes 250 --quota 6000 --wo
 | The other 120 s, in which the leader and a gateway died | 76 to 95% | 2.7 to 6.9 s |
 
 ## Open
-- The analysts' p99 comes from the slow worker. Queries pile up until it is left out, and most end only 10 to 20 s after that. Their tasks stay on it, and a home has 10 s to hand over. Which of those holds them was not traced.
+- The analysts' p99 comes from the slow worker. Queries pile up until it is left out, and most end only 10 to 20 s after that. That second part is [now shorter](slow-workers.md#a-worker-too-slow-to-hand-over).
 - In the full-size run, the job's last tenth used 26% of the quota. The scaled-down run did not show that.
 - A job with a deadline lists its calls again if a worker is lost meanwhile. With a slow owner it did not finish that in its 100 s, and bought everything live.
 - Useful quota use counts every answered request of the other statements, so it includes the calls that their searches make beyond a LIMIT.

@@ -23,6 +23,7 @@ import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.calls.send.HttpTransmitter;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.DailySpending;
+import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.calls.spending.Ledgers;
 import dev.lanternfish.calls.wire.Detours;
 import dev.lanternfish.calls.wire.Flusher;
@@ -207,7 +208,13 @@ public final class CallService implements ModelCalls, AutoCloseable {
 
       @Override
       public Optional<String> waitingFor() {
-        return ledger.waitingFor();
+        return ledger
+            .waitingFor()
+            .or(
+                () ->
+                    directory
+                        .slowHome()
+                        .map(home -> new Holdup(Holdup.Kind.SLOW, home).describe()));
       }
 
       @Override

@@ -47,6 +47,9 @@ final class Placement {
 
   final List<TaskSpec> tasks;
 
+  /** Completes if its node is found slow while it runs. */
+  final CompletableFuture<Void> slowed = new CompletableFuture<>();
+
   private final ScheduledStatement statement;
   private final Reserve reserve;
   private final Splits splits;
@@ -94,7 +97,14 @@ final class Placement {
   void start() {
     statement.runsOn(node);
     statement.scheduler.placements.put(id, this);
+    noteIfSlow();
     poll();
+  }
+
+  void noteIfSlow() {
+    if (statement.workers.isSlow(node)) {
+      slowed.complete(null);
+    }
   }
 
   private void poll() {

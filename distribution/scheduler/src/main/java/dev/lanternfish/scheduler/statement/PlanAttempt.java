@@ -43,6 +43,9 @@ final class PlanAttempt implements Placement.Splits {
   /** Completes only if it fails before it is stopped, or loses the counts of its calls. */
   final CompletableFuture<AssignmentFailure> failure = new CompletableFuture<>();
 
+  /** Completes if a worker is found slow while it runs tasks of this attempt. */
+  final CompletableFuture<Void> slowed = new CompletableFuture<>();
+
   private final ScheduledStatement statement;
   private final Reserve reserve;
   private final List<Stage> stages;
@@ -155,6 +158,7 @@ final class PlanAttempt implements Placement.Splits {
     placement
         .ended()
         .thenAcceptAsync(report -> onEnded(placement, report), Thread::startVirtualThread);
+    placement.slowed.thenAccept(slowed::complete);
     placement.start();
   }
 

@@ -41,6 +41,13 @@ public final class Scheduler implements StatementRunner {
   public Scheduler(TaskHost host) {
     this.host = host;
     host.node()
+        .cluster()
+        .membership()
+        .onChange(
+            _ ->
+                Thread.startVirtualThread(
+                    () -> placements.values().forEach(Placement::noteIfSlow)));
+    host.node()
         .rpc()
         .handle(
             TaskMethods.NEXT_SPLIT,

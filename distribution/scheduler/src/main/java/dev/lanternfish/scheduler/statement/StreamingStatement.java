@@ -49,7 +49,7 @@ final class StreamingStatement implements Execution {
 
   private volatile @Nullable PlanAttempt attempt;
 
-  /** Completes when the attempt should make way for other statements. */
+  /** Completes when the attempt should make way for other statements, or leave a slow worker. */
   private volatile CompletableFuture<Void> evicted = new CompletableFuture<>();
 
   private volatile boolean queued;
@@ -57,6 +57,7 @@ final class StreamingStatement implements Execution {
   private volatile long returnedRows;
 
   private boolean opened;
+  private boolean leftSlowWorker;
   private volatile Reserve reserve = Reserve.NONE;
   private int losses;
   private long callsAtLastLoss;
@@ -137,14 +138,25 @@ final class StreamingStatement implements Execution {
     return !whole.failure.isDone();
   }
 
-  /** Drops the attempt of a statement that is held, unless it has returned rows meanwhile. */
+  /** Drops an attempt that is held or on a slow worker, unless it has returned rows meanwhile. */
   private void makeWay(PlanAttempt current) {
     evicted = new CompletableFuture<>();
-    if (statement.isHeld() && mayBeginAgain()) {
+    boolean moves = current.slowed.isDone() && mayLeaveSlowWorker();
+    leftSlowWorker |= moves;
+    if (moves || (statement.isHeld() && mayBeginAgain())) {
       current.discard();
       files.clear();
       attempt = null;
     }
+  }
+
+  /** A large statement would lose too much work. Once only, since it may be what slows workers. */
+  private boolean mayLeaveSlowWorker() {
+    return isSmall() && statement.replayable && !leftSlowWorker;
+  }
+
+  private boolean isSmall() {
+    return reserve == Reserve.SMALL || reserve == Reserve.ADMINISTRATOR;
   }
 
   /** One that calls models may not, since its open requests would be paid for twice. */
@@ -202,9 +214,7 @@ final class StreamingStatement implements Execution {
     statement.checkCancelled();
     List<Peer> workers = awaitWorkers();
     // One that was refused tries workers at random, since others may have room.
-    if (!queued
-        && statement.callsModels()
-        && (reserve == Reserve.SMALL || reserve == Reserve.ADMINISTRATOR)) {
+    if (!queued && statement.callsModels() && isSmall()) {
       workers = statement.scheduler.forFewCalls(workers);
     }
     PlanAttempt tried = new PlanAttempt(statement, reserve, workers);
@@ -214,6 +224,7 @@ final class StreamingStatement implements Execution {
     }
     attempt = tried;
     cancelled.thenRun(tried::discard);
+    tried.slowed.thenRun(() -> evicted.complete(null));
     // The reader may be stalled, and the calls must not wait for it to learn of the failure.
     tried.failure.thenAccept(
         failure -> {

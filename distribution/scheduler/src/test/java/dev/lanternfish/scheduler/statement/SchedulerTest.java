@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
@@ -292,6 +293,25 @@ class SchedulerTest {
     assertThat(rows.join()).hasSize(5);
     assertAllRows(read(start(numbers, root -> root), TYPES));
     assertThat(healthy.dataFilesRead).hasSize(FILES);
+  }
+
+  @Test
+  void aSmallQueryLeavesAWorkerThatIsFoundSlow() {
+    CompletableFuture<Void> stuck = new CompletableFuture<>();
+    TestNode slow = addWorker();
+    slow.beforeDataFile =
+        () -> {
+          stuck.complete(null);
+          released.join();
+        };
+    CompletableFuture<List<List<Object>>> rows =
+        read(start(new Limit(numbers, 0, 5), root -> new Limit(root, 0, 5)), TYPES);
+    stuck.join();
+    addWorker();
+    cluster.setSlowedBy(slow.host.node().cluster().membership().self(), Resource.PROCESSOR);
+    assertThat(rows.join()).hasSize(5);
+    // It did not have to wait until the worker's store counted as silent.
+    assertThat(scheduler.cutOffFromStore).isEmpty();
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,12 @@ final class PeerWriters implements Flusher.Flushable {
   private static final long LONGEST_WAIT_IF_SMALL_NANOS = SECONDS.toNanos(20);
   private static final long SHRINK_EVERY_NANOS = SECONDS.toNanos(1);
   private static final int KEYS_PER_REQUEST = 128;
+
+  /** More questions would leave a slow peer no time to upload its answers and end its claim. */
+  private static final int MOST_REQUESTS_IF_SLOW = 4;
+
+  /** A small statement would rather pay again than wait longer for a slow peer. */
+  private static final long WAIT_FOR_SLOW_NANOS = MILLISECONDS.toNanos(750);
 
   static final Method<Claim, Void> CLAIM =
       new Method<>("answers.claim", Claim.class, Void.class, PATIENCE);
@@ -97,6 +104,7 @@ final class PeerWriters implements Flusher.Flushable {
     @Nullable BitSet settling;
 
     long lastClaim;
+    int openRequests;
     List<Inquiry> unsent = new ArrayList<>();
   }
 
@@ -316,12 +324,26 @@ final class PeerWriters implements Flusher.Flushable {
       otherWorkers().stream().filter(told::add).forEach(peer -> tell(peer, claim));
     }
     untold = false;
-    peerWriters.forEach(
-        (peer, peerWriter) -> {
-          List<Inquiry> due = peerWriter.unsent;
-          peerWriter.unsent = new ArrayList<>();
-          Lists.partition(due, KEYS_PER_REQUEST).forEach(some -> send(peer, peerWriter, some));
-        });
+    peerWriters.forEach(this::sendDue);
+  }
+
+  private void sendDue(Peer peer, PeerWriter peerWriter) {
+    if (peerWriter.unsent.isEmpty() || isFull(peer, peerWriter)) {
+      return;
+    }
+    List<Inquiry> due = peerWriter.unsent;
+    peerWriter.unsent = new ArrayList<>();
+    for (List<Inquiry> some : Lists.partition(due, KEYS_PER_REQUEST)) {
+      if (isFull(peer, peerWriter)) {
+        peerWriter.unsent.addAll(some);
+      } else {
+        send(peer, peerWriter, some);
+      }
+    }
+  }
+
+  private boolean isFull(Peer peer, PeerWriter peerWriter) {
+    return peerWriter.openRequests >= MOST_REQUESTS_IF_SLOW && membership.isSlow(peer);
   }
 
   private void tell(Peer peer, Claim claim) {
@@ -360,9 +382,14 @@ final class PeerWriters implements Flusher.Flushable {
 
   private void send(Peer peer, PeerWriter peerWriter, List<Inquiry> some) {
     List<CallKey> keys = some.stream().map(inquiry -> inquiry.lookup.key()).toList();
+    peerWriter.openRequests++;
     rpc.call(peer, ASK, new Question(ownClaim(), keys))
         .whenCompleteAsync(
             (reply, failure) -> {
+              peerWriter.openRequests--;
+              if (!peerWriter.unsent.isEmpty()) {
+                flusher.soon(this);
+              }
               if (failure != null) {
                 if (peerWriter == peerWriters.get(peer)) {
                   lose(peer);
@@ -398,9 +425,17 @@ final class PeerWriters implements Flusher.Flushable {
               if (failure == null) {
                 peerWriter.shards.andNot(givenUp);
                 recount();
+                stopAsking(peerWriter, givenUp);
               }
             },
             loop);
+  }
+
+  private static void stopAsking(PeerWriter peerWriter, BitSet shards) {
+    Predicate<Inquiry> isInShards = inquiry -> shards.get(inquiry.lookup.key().shard());
+    List<Inquiry> released = peerWriter.unsent.stream().filter(isInShards).toList();
+    peerWriter.unsent.removeIf(isInShards);
+    released.forEach(Inquiry::lostPeerWriter);
   }
 
   /** What it has uploaded is found in the store, and the rest among the replicas. */
@@ -412,13 +447,20 @@ final class PeerWriters implements Flusher.Flushable {
         lost.add(peer);
       }
       recount();
-      peerWriter.unsent.forEach(Inquiry::lostPeerWriter);
+      stopAsking(peerWriter, Segment.allShards());
     }
   }
 
   private void recount() {
     claimedByOthers.clear();
     peerWriters.values().forEach(peerWriter -> claimedByOthers.or(peerWriter.shards));
+  }
+
+  /** How an inquiry treats the slow peers that claim its shard. */
+  private enum SlowPeers {
+    NONE_MET,
+    AWAITED,
+    SKIPPED
   }
 
   /** One look-up's rounds of questions to the peers that claim its shard. */
@@ -430,9 +472,11 @@ final class PeerWriters implements Flusher.Flushable {
     private @Nullable Stored newest;
     private long firstWaitNanos;
     private boolean waited;
+    private boolean ended;
     private int awaited;
     private boolean overtaken;
     private boolean peerWriterLost;
+    private SlowPeers slowPeers = SlowPeers.NONE_MET;
 
     Inquiry(Lookup lookup, @Nullable Stored found, boolean certain, long epoch, Runnable again) {
       this.epoch = epoch;
@@ -444,20 +488,63 @@ final class PeerWriters implements Flusher.Flushable {
 
     void ask() {
       overtaken = false;
-      for (PeerWriter peerWriter : peerWriters.values()) {
-        if (peerWriter.shards.get(lookup.key().shard())) {
-          peerWriter.unsent.add(this);
-          awaited++;
+      boolean skipped = false;
+      for (var peer : peerWriters.entrySet()) {
+        if (!peer.getValue().shards.get(lookup.key().shard())) {
+          continue;
         }
+        if (mayPayAgain() && membership.isSlow(peer.getKey())) {
+          if (slowPeers == SlowPeers.SKIPPED) {
+            skipped = true;
+            continue;
+          }
+          limitWaitForSlowPeers();
+        }
+        peer.getValue().unsent.add(this);
+        awaited++;
       }
-      if (awaited == 0) {
-        startOver();
-      } else {
+      if (awaited > 0) {
         flusher.soon(PeerWriters.this);
+      } else if (skipped) {
+        end();
+        answer();
+      } else {
+        startOver();
       }
     }
 
+    /** An answer that was found may have been replaced, so every peer must be heard then. */
+    private boolean mayPayAgain() {
+      return newest == null && !lookup.isOneOfMany() && !lookup.needsCertainty();
+    }
+
+    private void limitWaitForSlowPeers() {
+      if (slowPeers == SlowPeers.NONE_MET) {
+        slowPeers = SlowPeers.AWAITED;
+        loop.schedule(this::goOnWithoutSlowPeers, WAIT_FOR_SLOW_NANOS);
+      }
+    }
+
+    /** Another inquiry takes over, so that late replies to this one count for nothing. */
+    private void goOnWithoutSlowPeers() {
+      if (!ended && mayPayAgain()) {
+        end();
+        var next = new Inquiry(lookup, null, certain, epoch, again);
+        next.slowPeers = SlowPeers.SKIPPED;
+        inquiries.put(lookup.key(), next);
+        next.askAgain();
+      }
+    }
+
+    private void end() {
+      ended = true;
+      inquiries.remove(lookup.key(), this);
+    }
+
     private void askAgain() {
+      if (ended) {
+        return;
+      }
       if (epoch != PeerWriters.this.epoch || needsRollCall(lookup.key().shard())) {
         startOver();
       } else {
@@ -475,7 +562,7 @@ final class PeerWriters implements Flusher.Flushable {
         newest = theirs;
       }
       overtaken |= pursued;
-      if (--awaited > 0) {
+      if (--awaited > 0 || ended) {
         return;
       }
       if (peerWriterLost) {
@@ -484,7 +571,7 @@ final class PeerWriters implements Flusher.Flushable {
         lookup.held();
         loop.schedule(this::askAgain, ASK_AGAIN_NANOS);
       } else {
-        inquiries.remove(lookup.key(), this);
+        end();
         answer();
       }
     }
@@ -499,7 +586,7 @@ final class PeerWriters implements Flusher.Flushable {
     }
 
     private void startOver() {
-      inquiries.remove(lookup.key(), this);
+      end();
       again.run();
     }
 

@@ -163,6 +163,9 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
         return Messages.Grant.ENDED;
       } else if (isOwn && !seat.lost) {
         own = seat;
+      } else if (isWanted && node.membership.isSlow(seat.worker)) {
+        // Offers would queue before the request to hand over, so the claimant waits for that.
+        node.loop.execute(this::review);
       } else if (isWanted) {
         others.add(new Messages.Elsewhere(seat.worker, served(seat).toLongArray()));
       }
@@ -229,6 +232,14 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
       }
     }
     return !closed;
+  }
+
+  /** The name of a slow worker that has yet to hand over its shards, whose calls wait for that. */
+  public synchronized Optional<String> slowHome() {
+    return seats.stream()
+        .filter(seat -> !seat.lost && !seat.shards.isEmpty() && seat.slowSince != null)
+        .findFirst()
+        .map(seat -> seat.worker.name());
   }
 
   /** A home that answers, but never saves in time, would keep every call in its shards waiting. */

@@ -196,6 +196,11 @@ final class Lane implements PendingCall.Place {
     wake();
   }
 
+  /** Whether the owner has calls whose shards are no longer its own. */
+  boolean hasStrays() {
+    return sent.values().stream().anyMatch(call -> !client.belongs(call, this));
+  }
+
   /** Moves the calls whose shards have another owner now. Says whether any are still here. */
   boolean recallStrays() {
     List<PendingCall> held = List.copyOf(unsent);

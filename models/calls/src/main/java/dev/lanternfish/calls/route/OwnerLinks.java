@@ -61,10 +61,6 @@ final class OwnerLinks {
     return routes.assignment(pool).map(ShardAssignment::owners).orElse(List.of());
   }
 
-  boolean isSlow(Peer worker) {
-    return membership.isSlow(worker);
-  }
-
   Gateway firstGateway(Pool pool) {
     return membership.routes(pool).getFirst().gateway();
   }
@@ -138,10 +134,22 @@ final class OwnerLinks {
     if (strays) {
       strays = false;
       for (OwnerLink link : List.copyOf(links.values())) {
-        for (Lane lane : link.lanes()) {
-          strays |= lane.recallStrays();
-        }
+        moveStrays(link);
       }
+    }
+  }
+
+  /**
+   * A slow worker may be many seconds behind on its link, so it is not asked to give calls back.
+   * Their new owners ask it about the requests that it has open.
+   */
+  private void moveStrays(OwnerLink link) {
+    if (membership.isSlow(link.owner()) && link.lanes().stream().anyMatch(Lane::hasStrays)) {
+      link.link.close();
+      return;
+    }
+    for (Lane lane : link.lanes()) {
+      strays |= lane.recallStrays();
     }
   }
 }

@@ -5,7 +5,6 @@ import dev.lanternfish.net.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class OwnerQueues {
   /**
    * @param unsent the calls that have no request yet, by the worker that has them
    */
-  void review(Map<Peer, Integer> unsent, List<Peer> owners, Predicate<Peer> isSlow) {
+  void review(Map<Peer, Integer> unsent, List<Peer> owners) {
     long median =
         owners.stream()
             .mapToInt(owner -> unsent.getOrDefault(owner, 0))
@@ -49,14 +48,9 @@ final class OwnerQueues {
             .orElse(null);
     starvedReviews = longest != null && longest.equals(before) ? starvedReviews + 1 : 0;
     holdup =
-        unsent.keySet().stream()
-            .filter(isSlow)
-            .findFirst()
-            .map(worker -> new Holdup(Holdup.Kind.SLOW, worker.name()))
-            .orElse(
-                longest != null && starvedReviews >= REVIEWS_BEFORE_BLAME
-                    ? new Holdup(Holdup.Kind.BEHIND, longest.name())
-                    : null);
+        longest != null && starvedReviews >= REVIEWS_BEFORE_BLAME
+            ? new Holdup(Holdup.Kind.BEHIND, longest.name())
+            : null;
   }
 
   /** The calls beyond their owners' windows. Any thread. */

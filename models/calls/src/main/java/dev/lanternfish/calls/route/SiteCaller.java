@@ -165,8 +165,7 @@ final class SiteCaller implements Lane.Client {
     lanes.values().stream()
         .filter(lane -> lane.queued() > 0)
         .forEach(lane -> unsent.put(lane.wire.owner(), lane.queued()));
-    queues.review(
-        unsent, services.owners().ownersOf(site.model().pool()), services.owners()::isSlow);
+    queues.review(unsent, services.owners().ownersOf(site.model().pool()));
     if (queues.holdup().isPresent()) {
       liveTally().watchHoldups(holdup);
     } else if (tally instanceof SiteTally last) {

@@ -111,6 +111,15 @@ final class BudgetBook {
     }
   }
 
+  /** Whether an account was last granted too little for its next request. */
+  boolean isShort(long now) {
+    return shares.values().stream()
+        .filter(share -> now - share.heardAt() <= SILENCE)
+        .anyMatch(
+            share ->
+                share.claim().needed() instanceof Amount needed && !needed.fits(share.ceiling()));
+  }
+
   /** A part of the budget, or all that is left of the day's money. */
   double stake() {
     return budget.cost() < Double.MAX_VALUE

@@ -5,10 +5,11 @@ public record Holdup(Kind kind, String owner) {
   // How the descriptions begin.
   public static final String SLOW_OWNER = "a slow owner";
   public static final String STORED_ANSWERS = "stored answers";
+  public static final String BUDGET = "its budget";
 
   /** The one that explains most comes first. */
   public enum Kind {
-    /** The leader has found it slow, and it has yet to give the calls back. */
+    /** The leader has found it slow, and it has yet to hand over the statement's outcomes. */
     SLOW,
     LOADING,
     /** Its queue is long while other owners have run dry. */

@@ -161,12 +161,19 @@ final class StatementLedger {
   }
 
   /** While a sound owner waits for permits, it is the quota that sets the pace. */
-  private Optional<Holdup> holdup(long now) {
-    boolean quotaBinds = healths(now).anyMatch(Health::usesItsPermits);
+  private Optional<String> holdup(long now) {
+    if (healths(now).anyMatch(Health::usesItsPermits)) {
+      return Optional.empty();
+    }
+    // Calls queue at an owner that lacks budget, through no fault of its own.
+    if (budget.isShort(now)) {
+      return Optional.of(Holdup.BUDGET + ": what is left is reserved");
+    }
     return healths(now)
         .flatMap(health -> health.holdups().stream())
-        .filter(holdup -> quotaBinds ? holdup.kind() == Holdup.Kind.SLOW : holdup.keepsCalls())
-        .min(Comparator.comparing(Holdup::kind).thenComparing(Holdup::owner));
+        .filter(Holdup::keepsCalls)
+        .min(Comparator.comparing(Holdup::kind).thenComparing(Holdup::owner))
+        .map(Holdup::describe);
   }
 
   Optional<String> objection() {
@@ -187,7 +194,7 @@ final class StatementLedger {
             () ->
                 Optional.ofNullable(
                     waitsForPermits ? "its gateway's quota has no room for a request" : null))
-        .or(() -> holdup(now).map(Holdup::describe));
+        .or(() -> holdup(now));
   }
 
   /** Takes an account's last report. */

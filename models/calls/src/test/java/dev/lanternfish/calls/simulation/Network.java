@@ -28,7 +28,6 @@ import java.util.function.BiFunction;
 /** Calls and links between nodes, with random delays. Messages pass in their real encodings. */
 final class Network {
   private static final int LINK_BYTES = 1 << 20;
-  private static final long STARVED_PERIOD = Timeline.nanos(0.5);
 
   /** What each link carries in a second. */
   double bytesPerSecond = 1e9;
@@ -39,8 +38,10 @@ final class Network {
   /** The names of the methods whose calls never arrive. */
   Set<String> lost = Set.of();
 
-  /** The nodes that run only for the first 50 ms of each half second. */
+  /** The nodes that run only for the first tenth of each {@link #starvedPeriod}. */
   Set<Peer> starved = Set.of();
+
+  long starvedPeriod = Timeline.nanos(0.5);
 
   long requestBytes;
   long mostQueuedBytes;
@@ -71,8 +72,8 @@ final class Network {
 
   /** How long after that time the node next runs. */
   long pauseOf(Peer node, long at) {
-    long phase = at % STARVED_PERIOD;
-    return starved.contains(node) && phase >= STARVED_PERIOD / 10 ? STARVED_PERIOD - phase : 0;
+    long phase = at % starvedPeriod;
+    return starved.contains(node) && phase >= starvedPeriod / 10 ? starvedPeriod - phase : 0;
   }
 
   private long delayTo(Peer node) {

@@ -128,6 +128,38 @@ class SlowOwnerTest extends Simulated {
   }
 
   @Test
+  void aNewQueryDoesNotWaitForASlowWorkerThatIsSecondsBehind() {
+    world.job(rows("row", 25_000)).start();
+    world.time.run(2);
+    world.network.starvedPeriod = Timeline.nanos(8);
+    world.control.setSlowedBy(starve().member, Resource.PROCESSOR);
+
+    Run query = world.query(rows("asked", 100)).start();
+    assertThat(query.finish().assertRight().seconds).isLessThan(2.5);
+  }
+
+  @Test
+  void aSlowWorkerIsSentNoOffersAndFewQuestionsWhileItHandsOver() {
+    Run job = world.job(rows("row", 25_000)).with(run -> run.window = 6000).start();
+    world.time.run(2);
+    World.Node victim = starve();
+    world.time.run(4);
+    world.network.starvedPeriod = Timeline.nanos(30);
+    world.network.called.clear();
+    world.control.setSlowedBy(victim.member, Resource.PROCESSOR);
+    world.time.run(2.5);
+
+    assertThat(world.network.called.get("outcomes.enter")).doesNotContain(victim.member.name());
+    assertThat(world.network.called.get("answers.ask-rival"))
+        .filteredOn(victim.member.name()::equals)
+        .as("at most four from each other owner")
+        .hasSizeBetween(1, 8);
+    assertThat(job.table.slowHome()).contains(victim.member.name());
+    world.network.starved = Set.of();
+    job.finish().assertRight();
+  }
+
+  @Test
   void aQueryHasNoOverflow() {
     starve();
     Run query = world.query(rows("row", 2000)).start();

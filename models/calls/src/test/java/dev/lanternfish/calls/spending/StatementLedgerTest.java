@@ -90,6 +90,22 @@ class StatementLedgerTest {
   }
 
   @Test
+  void anOwnerThatLacksBudgetIsNotCalledSlow() {
+    Health behind = Health.IDLE.with(null, Set.of(new Holdup(Holdup.Kind.BEHIND, "worker-2")));
+    hear(1, behind, 0);
+    dailyHold = new DailySpending.Hold(0, 10, "daily_model_cost");
+    var next = new Amount(1, 100, 1);
+    var claim = new Reports.Claim(Amount.ZERO, Amount.ZERO, Amount.ZERO, next, next);
+    var stuck = new Reports.Report("q", 2, List.of(), claim);
+    ledger.grant("worker-2", stuck, 2, 0);
+    assertThat(ledger.waitingFor(0)).contains("its budget: what is left is reserved");
+
+    dailyHold = new DailySpending.Hold(10, 10, "daily_model_cost");
+    ledger.grant("worker-2", stuck, 2, 0);
+    assertThat(ledger.waitingFor(0).orElseThrow()).startsWith("a slow owner");
+  }
+
+  @Test
   void nodesAreToldWhileADailyLimitBindsTheStatement() {
     assertThat(hear(1, Health.IDLE, 0).costLimited()).isFalse();
     dailyHold = new DailySpending.Hold(0, 10, "daily_model_cost of \"ana\"");

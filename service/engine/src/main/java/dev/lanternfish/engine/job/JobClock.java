@@ -20,6 +20,7 @@ final class JobClock {
     WORKERS("a worker"),
     SLOW_OWNER(Holdup.SLOW_OWNER),
     STORED_ANSWERS(Holdup.STORED_ANSWERS),
+    BUDGET(Holdup.BUDGET),
     MEMORY("memory"),
     QUEUE(Admission.WAIT),
     BATCHES("batches"),
