@@ -174,7 +174,8 @@ public final class Node implements AutoCloseable {
       GatewayHistory history = own(new GatewayHistory(rpc, cluster.membership(), catalog));
       endpoints.serveConsole(new Console(coordinator, history, cluster.membership(), rpc));
     }
-    endpoints.readyUnless(own(new Readiness(cluster.membership(), catalog, tls))::obstacle);
+    Runnable readStore = () -> storage.store().probe(catalog::checkStore);
+    endpoints.readyUnless(own(new Readiness(cluster.membership(), readStore, tls))::obstacle);
     LOG.info(
         "{} serves nodes on port {} and HTTP on {}{}",
         config.name(),

@@ -4,7 +4,6 @@ import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.pgwire.ServerTls;
-import dev.lanternfish.store.catalog.Catalog;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
@@ -31,10 +30,10 @@ final class Readiness implements AutoCloseable {
   private volatile long answeredNanos = System.nanoTime();
   private volatile boolean refused;
 
-  Readiness(Membership membership, Catalog catalog, @Nullable Supplier<ServerTls> tls) {
+  Readiness(Membership membership, Runnable readStore, @Nullable Supplier<ServerTls> tls) {
     this.membership = membership;
     this.tls = tls;
-    probing = new Periodic("probe-store", PROBE_PAUSE, () -> probe(catalog));
+    probing = new Periodic("probe-store", PROBE_PAUSE, () -> probe(readStore));
     Gauge.builder("lanternfish.store.up", () -> readsStore() ? 1 : 0)
         .register(Metrics.globalRegistry);
   }
@@ -57,9 +56,9 @@ final class Readiness implements AutoCloseable {
     return !refused && System.nanoTime() - answeredNanos < LONGEST_SILENCE.toNanos();
   }
 
-  private void probe(Catalog catalog) {
+  private void probe(Runnable readStore) {
     try {
-      probes.record(catalog::checkStore);
+      probes.record(readStore);
       answeredNanos = System.nanoTime();
       refused = false;
     } catch (SqlException e) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import dev.lanternfish.core.statement.Requester;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,9 +15,12 @@ public final class Requests {
 
   /** The results, in order. A failure is thrown only once no request is under way. */
   public static <T, R> List<R> map(Collection<T> items, Function<? super T, R> request) {
+    Requester requester = Requester.current().orElse(null);
+    Function<T, R> onBehalf =
+        item -> requester == null ? request.apply(item) : requester.call(() -> request.apply(item));
     return items.size() <= 1
         ? items.stream().map(request).toList()
-        : items.stream().gather(Gatherers.<T, R>mapConcurrent(AT_ONCE, request)).toList();
+        : items.stream().gather(Gatherers.<T, R>mapConcurrent(AT_ONCE, onBehalf)).toList();
   }
 
   public static <T> void forEach(Collection<T> items, Consumer<? super T> request) {

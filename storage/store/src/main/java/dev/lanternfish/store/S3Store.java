@@ -49,7 +49,10 @@ public final class S3Store implements ObjectStore {
   private static final Duration BELIEF = Duration.ofMinutes(1);
 
   private static final int ATTEMPTS = 6;
-  private static final int CONNECTIONS = 128;
+
+  /** Large statements can take only half of them. */
+  private static final int CONNECTIONS = 2 * AdaptiveLimit.MOST;
+
   private static final int FORBIDDEN = 403;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;

@@ -20,7 +20,7 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 /** Holds one part in memory. An object that fits in one part is sent as a single PUT. */
 final class S3Upload extends ObjectStore.Upload {
   private static final Logger LOG = LoggerFactory.getLogger(S3Upload.class);
-  private static final int PART_BYTES = 5 << 20;
+  static final int PART_BYTES = 5 << 20;
 
   /** Metadata that tells this upload's object from an earlier one under the same key. */
   private static final String WRITER = "writer";

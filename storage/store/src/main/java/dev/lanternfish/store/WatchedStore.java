@@ -11,7 +11,10 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Tells that a store has stopped answering, long before a request to it times out. */
+/**
+ * Watches a store's delays. It tells that the store has stopped answering, long before a request
+ * times out, and passes a remote store's ranged reads and uploads through a {@link StoreGate}.
+ */
 public final class WatchedStore implements ObjectStore {
   private static final Counter ANSWERED =
       Metrics.counter("lanternfish.store.requests", "outcome", "answered");
@@ -35,6 +38,7 @@ public final class WatchedStore implements ObjectStore {
 
   private final ObjectStore store;
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
+  private final StoreGate gate = new StoreGate();
   private volatile long answeredNanos = System.nanoTime();
 
   public WatchedStore(ObjectStore store) {
@@ -46,6 +50,27 @@ public final class WatchedStore implements ObjectStore {
     long now = System.nanoTime();
     long longest = waits.stream().mapToLong(wait -> now - wait.startNanos).max().orElse(0);
     return Duration.ofNanos(Math.min(longest, now - answeredNanos));
+  }
+
+  /** Says how many nodes run statements on this store. */
+  public void shareAmong(int nodes) {
+    gate.setNodes(nodes);
+  }
+
+  /** Runs a tiny read of the same store, from which an idle node learns the best delay. */
+  public void probe(Runnable read) {
+    long start = System.nanoTime();
+    read.run();
+    gate.noteProbe(System.nanoTime() - start);
+  }
+
+  /** The wait for a turn is no silence of the store's, so it comes before {@link #ask}. */
+  private void inTurn(StoreGate.Kind kind, long bytes, Runnable request) {
+    if (store.isRemote()) {
+      gate.pass(kind, bytes, request);
+    } else {
+      request.run();
+    }
   }
 
   private <T> T ask(Supplier<T> request) {
@@ -139,7 +164,10 @@ public final class WatchedStore implements ObjectStore {
     return new Reader() {
       @Override
       public void readFully(long position, byte[] buffer, int offset, int length) {
-        tell(() -> reader.readFully(position, buffer, offset, length));
+        inTurn(
+            StoreGate.Kind.READ,
+            length,
+            () -> tell(() -> reader.readFully(position, buffer, offset, length)));
       }
 
       @Override
@@ -153,9 +181,23 @@ public final class WatchedStore implements ObjectStore {
   public Upload create(String key) {
     Upload upload = store.create(key);
     return new Upload() {
-      /** It may only fill a buffer, so its return is no answer. */
+      private long unsentBytes;
+
       @Override
       public void write(byte[] bytes, int offset, int length) {
+        unsentBytes += length;
+        // A part is sent when the first byte after it comes.
+        long sent = (unsentBytes - 1) / S3Upload.PART_BYTES * S3Upload.PART_BYTES;
+        unsentBytes -= sent;
+        if (sent > 0) {
+          inTurn(StoreGate.Kind.WRITE, sent, () -> append(bytes, offset, length));
+        } else {
+          append(bytes, offset, length);
+        }
+      }
+
+      /** It may only fill a buffer, so its return is no answer. */
+      private void append(byte[] bytes, int offset, int length) {
         try (Wait _ = new Wait(waits)) {
           upload.write(bytes, offset, length);
         }
@@ -163,12 +205,13 @@ public final class WatchedStore implements ObjectStore {
 
       @Override
       public void finish() {
-        tell(upload::finish);
+        inTurn(StoreGate.Kind.OTHER, unsentBytes, () -> tell(upload::finish));
       }
 
       @Override
       public void finishReplacing(@Nullable Listed replaced) {
-        tell(() -> upload.finishReplacing(replaced));
+        inTurn(
+            StoreGate.Kind.OTHER, unsentBytes, () -> tell(() -> upload.finishReplacing(replaced)));
       }
 
       @Override

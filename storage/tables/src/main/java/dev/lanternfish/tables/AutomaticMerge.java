@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.iceberg.FileMerger;
 import dev.lanternfish.tables.iceberg.MergePolicy;
@@ -42,7 +43,10 @@ public final class AutomaticMerge {
             name,
             groups.stream().flatMap(List::stream).map(task -> task.file().location()).toList(),
             groups.stream()
-                .map(group -> merger.merge(table.source(), table.rewriteTarget(), group))
+                .map(
+                    group ->
+                        Requester.upkeep(
+                            () -> merger.merge(table.source(), table.rewriteTarget(), group)))
                 .toList());
         transaction.require(check);
         transaction.commitMerge(name);

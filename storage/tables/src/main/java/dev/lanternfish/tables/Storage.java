@@ -310,7 +310,7 @@ public final class Storage implements Scanner, AutoCloseable {
     return store.silence();
   }
 
-  public ObjectStore store() {
+  public WatchedStore store() {
     return store;
   }
 

@@ -68,6 +68,12 @@ public final class TaskHost implements AutoCloseable {
             });
     Timers.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::dropForsaken);
     Timers.repeat(timer, Duration.ZERO, Duration.ofMillis(100), drivers::replaceStuckThreads);
+    Timers.repeat(
+        timer,
+        Duration.ZERO,
+        Duration.ofSeconds(1),
+        () ->
+            node.storage().store().shareAmong(node.cluster().membership().activeWorkers().size()));
     Metrics.gauge("lanternfish.tasks.assignments", hosted, Map::size);
     Metrics.gauge("lanternfish.tasks.buffered.bytes", node.memory(), pool -> pool.usedBytes());
   }

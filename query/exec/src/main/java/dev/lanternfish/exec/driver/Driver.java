@@ -3,6 +3,7 @@ package dev.lanternfish.exec.driver;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,10 +111,11 @@ final class Driver {
    * Runs until the deadline, the end, or a wait.
    *
    * @param wake called when something that the driver waits for has happened
+   * @param blocker see {@link Requester#blocker}
    */
-  Turn run(long deadlineNanos, Runnable wake) {
+  Turn run(long deadlineNanos, Runnable wake, Consumer<Runnable> blocker) {
     try {
-      Turn turn = work(deadlineNanos, wake);
+      Turn turn = new Requester(statement, stopped, blocker).call(() -> work(deadlineNanos, wake));
       if (turn != Turn.FINISHED) {
         return turn;
       }

@@ -1,5 +1,7 @@
 package dev.lanternfish.exec.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.statement.FairQueue;
 import dev.lanternfish.core.statement.HeadStart;
 import dev.lanternfish.core.statement.StatementContext;
@@ -108,13 +110,16 @@ public final class DriverPool implements AutoCloseable {
     long turnStartNanos;
     long lastTurnNanos;
 
+    /** Whether it has had to yield the store in this turn. Its thread is then replaced at once. */
+    boolean yielded;
+
     Ticket(Driver driver, Share share) {
       this.driver = driver;
       this.share = share;
     }
 
     boolean isComputing(long now) {
-      return Math.max(lastTurnNanos, now - turnStartNanos) < COMPUTING_NANOS;
+      return !yielded && Math.max(lastTurnNanos, now - turnStartNanos) < COMPUTING_NANOS;
     }
 
     @Override
@@ -129,6 +134,8 @@ public final class DriverPool implements AutoCloseable {
     final SequencedSet<Thread> idle = new LinkedHashSet<>();
     int threads;
     int wantedThreads;
+    int stuckThreads;
+    int yieldedThreads;
 
     Crew(String name) {
       builder = Thread.ofPlatform().name(name, 0).daemon();
@@ -145,9 +152,17 @@ public final class DriverPool implements AutoCloseable {
       long stuck =
           shares.values().stream()
               .flatMap(share -> share.running.stream())
-              .filter(ticket -> ticket.crew == this && now - ticket.turnStartNanos > STUCK_NANOS)
+              .filter(ticket -> ticket.crew == this && !ticket.yielded)
+              .filter(ticket -> now - ticket.turnStartNanos > STUCK_NANOS)
               .count();
-      wantedThreads = threadCount + (int) Math.min(stuck, MAX_EXTRA_THREADS);
+      stuckThreads = (int) Math.min(stuck, MAX_EXTRA_THREADS);
+      wantedThreads = 0;
+      startThreads();
+    }
+
+    /** Spare threads stay until the next {@link #replaceStuckThreads}, to be used again. */
+    void startThreads() {
+      wantedThreads = Math.max(wantedThreads, threadCount + stuckThreads + yieldedThreads);
       for (; threads < wantedThreads && !closed; threads++) {
         builder.start(() -> work(this));
       }
@@ -271,12 +286,26 @@ public final class DriverPool implements AutoCloseable {
       if (next.ticket instanceof Ticket ticket) {
         long start = System.nanoTime();
         ticket.driver.setHeld(ticket.share.held);
-        Driver.Turn turn = ticket.driver.run(start + SLICE_NANOS, ticket);
+        Driver.Turn turn =
+            ticket.driver.run(start + SLICE_NANOS, ticket, wait -> block(ticket, crew, wait));
         giveBack(ticket, turn, System.nanoTime() - start);
       } else {
         LockSupport.parkNanos(next.pauseNanos);
       }
     }
+  }
+
+  /** Runs a driver's wait for its turn at the store, while another thread takes its place. */
+  private void block(Ticket ticket, Crew crew, Runnable wait) {
+    synchronized (this) {
+      if (!ticket.yielded && ticket.crew == crew && ticket.share.running.contains(ticket)) {
+        ticket.yielded = true;
+        crew.yieldedThreads++;
+        crew.startThreads();
+        crew.wakeOne();
+      }
+    }
+    wait.run();
   }
 
   /** False if this thread is to end. */
@@ -321,7 +350,11 @@ public final class DriverPool implements AutoCloseable {
     share.running.remove(ticket);
     runningDrivers--;
     awakeDrivers--;
-    ticket.lastTurnNanos = Math.min(nanos, STUCK_NANOS);
+    ticket.lastTurnNanos = Math.min(nanos, ticket.yielded ? COMPUTING_NANOS : STUCK_NANOS);
+    if (ticket.yielded) {
+      ticket.yielded = false;
+      requireNonNull(ticket.crew).yieldedThreads--;
+    }
     share.unreadNanos += ticket.lastTurnNanos;
     double seconds = ticket.lastTurnNanos / 1e9;
     queue.charge(share, speed * seconds / cores, seconds / HeadStart.PROCESSOR_SECONDS);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.exec.Operator;
@@ -26,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -90,6 +92,35 @@ class DriverPoolTest {
       light.done().cancel(false);
       // A thread each would give it 100.
       assertThat(lightSlices.get()).isBetween(1L, 50L);
+    }
+  }
+
+  @Test
+  void driversThatWaitForTheirTurnAtTheStoreHoldUpNoOther() throws Exception {
+    var turn = new CompletableFuture<Void>();
+    var waiting = new CountDownLatch(20);
+    Supplier<Page> read =
+        () -> {
+          waiting.countDown();
+          Requester.current().orElseThrow().blocker().accept(turn::join);
+          return new Page(1);
+        };
+    try (DriverPool pool = new DriverPool(1)) {
+      DriverGroup scan =
+          group(
+              query("scan"),
+              new Pipeline(20)
+                  .then(_ -> new PagesSource(Stream.generate(read).limit(1).iterator())));
+      scan.start(pool);
+      assertThat(waiting.await(60, SECONDS)).isTrue();
+
+      DriverGroup small = slices(query("small"), 1, 1, new AtomicLong());
+      small.start(pool);
+      small.done().get(60, SECONDS);
+
+      assertThat(scan.done()).isNotDone();
+      turn.complete(null);
+      scan.done().get(60, SECONDS);
     }
   }
 
@@ -218,7 +249,7 @@ class DriverPoolTest {
     CompletableFuture<Void> report =
         driver.done().thenRun(driver::stop).thenRun(() -> CancellationCheck.spend(1));
 
-    driver.run(System.nanoTime() + SECONDS.toNanos(60), () -> {});
+    driver.run(System.nanoTime() + SECONDS.toNanos(60), () -> {}, Runnable::run);
 
     report.join();
   }
