@@ -41,6 +41,9 @@ RocksDB remains only to read a worker's old directory once, since the first rele
 that the answers are gone at `CLEAR MODEL CACHE`, and they would need a second way to learn when. And the wait is now short, since it goes by files and not by answers: in `bench answers --millions 10`,
 with one worker and a store 30 ms away, `DROP MODEL` took 1.1 s and left no object. Many workers mean more files, which was not measured.
 
+Later, `DROP MODEL` stopped waiting, since 1.2 billion answers on a busy store have no such bound. The catalog already listed each pending erasure, so the leader now works through that list every second,
+and `system.erasures` shows it. `CLEAR MODEL CACHE` still waits, so the recipe for erasing a customer holds.
+
 ## Result
 
 [The benchmark](../docs/internals/benchmarks.md#other-shapes) no longer slows between 10 and 40 million answers. It misses the goal of 3 s for 3,000 stored texts after a wipe,

@@ -215,6 +215,7 @@ public final class Coordinator implements Backend, AutoCloseable {
         new Periodic("merge-files", AutoOptimizer.INTERVAL, new AutoOptimizer(services)::runRound));
     tasks.add(
         new Periodic("keep-up-indexes", IndexUpkeep.INTERVAL, new IndexUpkeep(services)::runRound));
+    tasks.add(new Periodic("erase-answers", Erasures.INTERVAL, this::eraseAnswers));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
     tasks.add(new Periodic("job-history", CLEANING_INTERVAL, this::tidyJobHistory));
     Thread.ofVirtual().name("finish-upgrade").start(upgrade::take);
@@ -325,6 +326,12 @@ public final class Coordinator implements Backend, AutoCloseable {
     }
   }
 
+  private void eraseAnswers() {
+    if (services.coordinators().isLeader()) {
+      Erasures.finish(services.catalog(), services::eraseAnswers);
+    }
+  }
+
   private void tidyRecords() {
     if (services.coordinators().isLeader()) {
       services.audit().maintain(Instant.now());
@@ -371,7 +378,6 @@ public final class Coordinator implements Backend, AutoCloseable {
       jobs.deleteUnusedFiles();
       new ViewFiles(services).collect(Instant.now(), JobOwners::viewsBeingMade);
       StagedGenerations.retire(services.catalog(), _ -> false);
-      Erasures.finish(services.catalog(), services::eraseAnswers);
       new ProxyStore(services.storage().store())
           .collect(services.catalog(), ViewFiles::keptByViews);
     }

@@ -273,7 +273,8 @@ public final class ModelCommands {
             ViewFiles.keptByViews(dropped, catalog).forEach(kept -> Erasures.add(catalog, kept));
             catalog.remove(Keyspace.MODELS, drop.name());
           });
-      eraseAfterCommit(drop.name()::equals);
+      // The leader erases the answers in the background.
+      retireAfterCommit(drop.name()::equals, scope.services().tracker()::cancelRevokedEverywhere);
       if (entry.defaultOfKind() && !ModelEntry.ofKind(scope.catalog(), kind).isEmpty()) {
         notice(
             "there is no default %s model now; choose one with ALTER MODEL ... SET DEFAULT"
@@ -304,18 +305,19 @@ public final class ModelCommands {
     }
     scope.change(
         catalog -> ViewFiles.startNewViewsAfresh(catalog, JobOwners.viewsBeingMade(catalog)));
-    eraseAfterCommit(name -> clear.model() == null || name.equals(clear.model()));
+    Services services = scope.services();
+    retireAfterCommit(
+        name -> clear.model() == null || name.equals(clear.model()),
+        () -> Erasures.finish(services.catalog(), services::eraseAnswers));
     return "CLEAR MODEL CACHE";
   }
 
-  private void eraseAfterCommit(Predicate<String> models) {
+  private void retireAfterCommit(Predicate<String> models, Runnable onceRetired) {
     Services services = scope.services();
     ProxyStore proxies = new ProxyStore(services.storage().store());
     // Not in the commit, whose later steps may still give a model one of those generations.
     scope.transaction().afterCommit(_ -> StagedGenerations.retire(services.catalog(), models));
-    scope
-        .transaction()
-        .afterCommit(_ -> Erasures.finish(services.catalog(), services::eraseAnswers));
+    scope.transaction().afterCommit(_ -> onceRetired.run());
     scope
         .transaction()
         .afterCommit(_ -> proxies.collect(services.catalog(), ViewFiles::keptByViews));

@@ -6,15 +6,18 @@ import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.store.catalog.Catalog;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The namespaces of answers that are still to be deleted. The commit that retires one lists it, so
- * an erasure that is interrupted is finished by the next, or by the leader's clean-up.
+ * The namespaces of answers that are still to be deleted. The commit that retires one lists it, and
+ * it stays listed until it is erased: by the leader in the background, or by CLEAR MODEL CACHE.
  */
 public final class Erasures {
+  public static final Duration INTERVAL = Duration.ofSeconds(1);
+
   private static final Keyspace<CacheNamespace> KEYSPACE =
       Keyspace.of("erasure", CacheNamespace.class);
 
@@ -39,9 +42,13 @@ public final class Erasures {
         .map(CacheNamespace::of);
   }
 
+  public static List<CacheNamespace> pending(CatalogView catalog) {
+    return catalog.list(KEYSPACE);
+  }
+
   /** Erases all that are listed in the newest catalog that this process has seen. */
   public static void finish(Catalog log, Consumer<CacheNamespace> erase) {
-    List<CacheNamespace> due = new CatalogView(log.cached()).list(KEYSPACE);
+    List<CacheNamespace> due = pending(new CatalogView(log.cached()));
     if (due.isEmpty()) {
       return;
     }

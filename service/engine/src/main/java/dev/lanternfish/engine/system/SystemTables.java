@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.system;
 
 import com.google.common.base.Strings;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.cluster.Member;
@@ -18,6 +19,7 @@ import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Schedule;
 import dev.lanternfish.engine.job.Schedules;
+import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.StatementScope;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -63,6 +65,7 @@ final class SystemTables {
         schedules(),
         nodes(),
         usage(),
+        erasures(),
         ResourceGroupTable.table(),
         IndexTable.table(),
         BatchTable.table());
@@ -166,6 +169,12 @@ final class SystemTables {
         .instant("next_run_at", Schedule::next)
         .text("user_name", Schedule::user)
         .text("sql", Schedule::sql);
+  }
+
+  /** Everyone sees every row, since an empty table says that all is erased. */
+  private static BuiltInTable<CacheNamespace> erasures() {
+    return BuiltInTable.inSystem("erasures", scope -> Erasures.pending(scope.catalog()))
+        .text("folder", namespace -> CacheNamespace.hex(namespace.id()));
   }
 
   /** The columns that statements and jobs share. */

@@ -237,20 +237,40 @@ class RenewedAnswersTest {
         .hasMessageContaining("was dropped and created again");
   }
 
+  /** Until it is closed, a folder is in the way of the marker with which the erasure begins. */
+  private static AutoCloseable blockErasure(Path answers) throws Exception {
+    Path marker = cluster.dir().resolve("store/retired-answers").resolve(answers.getFileName());
+    Files.createFile(Files.createDirectories(marker).resolve("obstacle"));
+    return () -> Files.move(marker, cluster.dir().resolve(answers.getFileName()));
+  }
+
+  @Test
+  void aDroppedModelsErasureIsListedUntilItIsDoneThoughEveryNodeIsKilled() throws Exception {
+    String pending = "SELECT folder FROM system.erasures";
+    List<Path> files = filesOf(sql, ASK);
+    Path folder = files.getFirst().getParent();
+    try (var _ = blockErasure(folder)) {
+      sql.run("DROP MODEL m");
+      assertThat(sql.rows(pending)).contains(List.of(folder.getFileName().toString()));
+      assertThat(files).allMatch(Files::exists);
+      cluster.nodes().kill();
+    }
+
+    cluster.nodes().up();
+
+    try (Sql later = cluster.connect()) {
+      await().atMost(PATIENCE).until(() -> later.rows(pending).isEmpty());
+    }
+    assertThat(answerFiles()).noneMatch(file -> file.startsWith(folder));
+  }
+
   @Test
   void anErasureThatWasInterruptedIsFinishedByTheNext() throws Exception {
     List<Path> files = filesOf(sql, ASK);
-    Path markers = cluster.dir().resolve("store/retired-answers");
-    Path moved = cluster.dir().resolve("markers");
-    Files.move(Files.createDirectories(markers), moved);
-    Files.createFile(markers);
-    try {
+    try (var _ = blockErasure(files.getFirst().getParent())) {
       sql.run("CLEAR MODEL CACHE FOR MODEL m");
-    } finally {
-      Files.delete(markers);
-      Files.move(moved, markers);
+      assertThat(files).allMatch(Files::exists);
     }
-    assertThat(files).allMatch(Files::exists);
 
     sql.run("CLEAR MODEL CACHE FOR MODEL m");
 

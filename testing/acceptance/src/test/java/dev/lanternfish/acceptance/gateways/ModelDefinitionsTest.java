@@ -132,7 +132,7 @@ class ModelDefinitionsTest {
     sql.run("DROP MODEL doomed");
     assertThatThrownBy(() -> sql.run("WAIT FOR JOB doomed")).hasMessageContaining("was dropped");
 
-    long before = vectorSpaces();
+    long before = vectorSpacesOnceErased();
     sql.run("BEGIN");
     sql.run("CREATE TABLE embedded (v real[])");
     sql.run("CREATE MODEL brief WITH (gateway = 'main', kind = 'embedding')");
@@ -140,13 +140,13 @@ class ModelDefinitionsTest {
     assertThat(vectorSpaces()).isEqualTo(before + 1);
     sql.run("DROP MODEL brief");
     sql.run("COMMIT");
-    assertThat(vectorSpaces()).isEqualTo(before);
+    assertThat(vectorSpacesOnceErased()).isEqualTo(before);
     assertThat(sql.number("SELECT count(v) FROM embedded")).isEqualTo(1);
   }
 
   @Test
   void droppingAModelErasesWhatViewsKeptAndItsSuccessorKeepsAgain() throws Exception {
-    long before = vectorSpaces();
+    long before = vectorSpacesOnceErased();
     for (int life = 0; life < 2; life++) {
       sql.run("CREATE MODEL viewed WITH (gateway = 'main', kind = 'embedding')");
       sql.run("CREATE TABLE texts AS SELECT 'a' AS body");
@@ -162,14 +162,14 @@ class ModelDefinitionsTest {
       assertThat(arrivals()).isEqualTo(arrivals);
 
       sql.run("DROP MATERIALIZED VIEW kept; DROP TABLE texts; DROP MODEL viewed");
-      assertThat(vectorSpaces()).isEqualTo(before);
+      assertThat(vectorSpacesOnceErased()).isEqualTo(before);
     }
   }
 
   @Test
   void aViewKeepsTheAnswerOfAConstantCallUntilItsModelIsDropped() throws Exception {
     String create = "CREATE MATERIALIZED VIEW fixed AS SELECT ai_embed('a', model => 'once') AS v";
-    long before = vectorSpaces();
+    long before = vectorSpacesOnceErased();
     for (int life = 0; life < 2; life++) {
       sql.run("CREATE MODEL once WITH (gateway = 'main', kind = 'embedding')");
       assertThat(requestsOf(create)).isPositive();
@@ -183,8 +183,15 @@ class ModelDefinitionsTest {
       assertThat(sql.number("SELECT count(v) FROM fixed")).isEqualTo(1);
 
       sql.run("DROP MATERIALIZED VIEW fixed; DROP MODEL once");
-      assertThat(vectorSpaces()).isEqualTo(before);
+      assertThat(vectorSpacesOnceErased()).isEqualTo(before);
     }
+  }
+
+  private long vectorSpacesOnceErased() throws Exception {
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> sql.number("SELECT count(*) FROM system.erasures") == 0);
+    return vectorSpaces();
   }
 
   private long requestsOf(String statement) throws Exception {

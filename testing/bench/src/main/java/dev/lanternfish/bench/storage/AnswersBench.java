@@ -126,8 +126,12 @@ public final class AnswersBench implements Callable<Integer> {
       sql.run("DROP MODEL other");
       start = System.nanoTime();
       sql.run("DROP MODEL packed");
+      System.out.printf("DROP MODEL took %.2f s%n", secondsSince(start));
+      while (sql.number("SELECT count(*) FROM system.erasures") > 0) {
+        Thread.sleep(50);
+      }
       System.out.printf(
-          "DROP MODEL took %.1f s, and left %d objects%n",
+          "its erasure ended after %.1f s, and left %d objects%n",
           secondsSince(start), store.list("answers/").size());
     }
     System.out.printf(
