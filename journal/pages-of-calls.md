@@ -45,3 +45,35 @@ Side by side with ab2ea7d3 on the same overloaded cores, a third round of 400,00
 - The first benchmark alternated its statements, which kept the compilers busy, and counted a background merge of the tickets as 4 microseconds a call.
 
 What is left in the loop is spread thin. Much of it seems to be cache misses on state that was last touched when the request left.
+
+## The cap of one loop
+
+One thread still caps a worker. This is what it spends at 771d52c7, by `bench calls --workers 1 --worker-memory 8g --rows 500000`. It is one run under async-profiler, on 8 cores of a
+machine whose load average was 60 to 100. The third round made **31,000 calls a second**, for 48 microseconds of the cluster's CPU each.
+
+| The loop's microseconds a call | | Could it leave the loop? |
+|---|--:|---|
+| Settling a reply and delivering its answer | 6.0 | No |
+| Choosing a request, with its budget and permit | 2.5 | No |
+| Handling frames that arrive | 1.5 | Only their decoding |
+| Checking the answer | 0.3 | No: it updates `Dialect` and `SchemaTrust` |
+| Not attributed | 4.7 | Unknown |
+| Reading HTTP/2 | 2.6 | Yes |
+| Parsing the reply | 2.4 | Yes |
+| Writing HTTP/2 | 2.0 | Yes, if the lease is still checked just before the write |
+| Rendering the request | 1.1 | Yes, once its template is chosen |
+| Flushing frames | 0.9 | Yes |
+| **All** (the parts are rounded) | **23.8** | |
+
+The profile's windows are 2 s long, and it saw 38.5 microseconds in the whole worker, so these may be low. A stored answer took about 2 in the loop, and an embedding about 64, of which parsing was 8.
+
+The caps below are estimates from that table. They assume a core for the loop alone, and that handing work over is free. **None of the options is built.**
+
+| option | left in the loop | calls a second | what it needs |
+|---|--:|--:|---|
+| As it is | 23.8 | 42,000 | |
+| Parse on other threads | 21.4 | 47,000 | `Prompt.Decoder` split into parsing and judging. A request that is aborted between the two must be billed once |
+| Move all that is marked "Yes" | 14.8 | 68,000 | `Sender` now takes a free stream and a permit, checks the lease and writes, in one turn. With a queue after the permit, streams must be reserved and leases read across threads |
+| Several loops, by shard | 23.8 each | 42,000 each, at best | Permits, accounts, the fair queue and the answer store, divided or shared among the loops |
+
+So moving the pure work gains about 1.6 times, and only several loops would grow with the cores. Each worker has its own loop, so several workers on a large machine should do the same. That was not measured here.
