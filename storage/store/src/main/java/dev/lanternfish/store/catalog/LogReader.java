@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -54,9 +53,8 @@ final class LogReader {
   CatalogSnapshot catchUp() {
     CatalogSnapshot start = cached();
     try {
-      Ends ends = store.isRemote() && start.lastEntry() != null ? readBoth(start) : withHead(readOn(start));
-      CatalogSnapshot end = ends.log();
-      Optional<Head> head = ends.head();
+      CatalogSnapshot end = readOn(start);
+      Optional<Head> head = end.lastEntry() == null ? Head.read(store) : Optional.of(head());
       if (head.isEmpty()) {
         // Format 1 has no head, and was never pruned.
         return advance(end);
@@ -86,26 +84,6 @@ final class LogReader {
     }
     reloadCheckpoint();
     return catchUp();
-  }
-
-  /** Where the entries end, and where the head says that they do. */
-  private record Ends(CatalogSnapshot log, Optional<Head> head) {}
-
-  private Ends withHead(CatalogSnapshot end) {
-    return new Ends(end, end.lastEntry() == null ? Head.read(store) : Optional.of(head()));
-  }
-
-  /** Takes one round trip if there is no new entry. Otherwise the head is read again after them. */
-  private Ends readBoth(CatalogSnapshot start) {
-    var early = new FutureTask<>(this::head);
-    Thread.startVirtualThread(early);
-    try {
-      CatalogSnapshot end = readOn(start);
-      Head head = SharedReads.await(early);
-      return end.version() == start.version() ? new Ends(end, Optional.of(head)) : withHead(end);
-    } finally {
-      early.cancel(true);
-    }
   }
 
   /** Takes up a version whose last entry was just won. False if that was pruned. */

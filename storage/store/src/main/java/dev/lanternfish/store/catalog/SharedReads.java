@@ -5,7 +5,6 @@ import dev.lanternfish.store.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,13 +38,11 @@ final class SharedReads<T> {
   /** Blocks. */
   T get() {
     CompletableFuture<T> shared = joinNext();
-    return shared == null ? readAndHandOn() : await(shared);
-  }
-
-  /** The result of a read that another thread makes. */
-  static <R> R await(Future<R> read) {
+    if (shared == null) {
+      return readAndHandOn();
+    }
     try {
-      return read.get();
+      return shared.get();
     } catch (ExecutionException e) {
       throw SqlException.from(e.getCause() instanceof Throwable cause ? cause : e);
     } catch (InterruptedException e) {
@@ -97,9 +94,7 @@ final class SharedReads<T> {
       synchronized (this) {
         open--;
         if (next != null) {
-          // The rest leaves the keys free for a writer that has not been heard of.
-          long rest = writes.rest().toNanos();
-          var _ = next.start.completeOnTimeout(null, rest, TimeUnit.NANOSECONDS);
+          next.start.complete(null);
         }
       }
     }

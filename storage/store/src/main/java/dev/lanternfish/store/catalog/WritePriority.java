@@ -71,11 +71,6 @@ public final class WritePriority {
     return CompletableFuture.allOf(holds.values().toArray(CompletableFuture<?>[]::new));
   }
 
-  /** How long to wait between two reads. */
-  Duration rest() {
-    return remote ? roundTrips.times(1, Duration.ZERO) : Duration.ZERO;
-  }
-
   /** Runs a write with reads held back. */
   <T> T write(Supplier<T> write) {
     if (!remote) {
