@@ -9,10 +9,12 @@ import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.derived.IndexFiles;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.load.LoadRecord;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -156,9 +158,28 @@ public final class Tables {
     if (Retention.isHeldByJob(swept.catalog(), table.entry(), target)) {
       return Optional.of("a job that has not committed");
     }
+    if (hasCodebookOfRemovedFiles(swept.catalog(), table.entry(), target)) {
+      return Optional.of("a vector index that has yet to be built again");
+    }
     return swept.copiesErased()
         ? Optional.empty()
         : Optional.of("up to a day in the data cache of a node that does not answer");
+  }
+
+  /** VACUUM replaces the codebooks in its snapshot, but another may be committed while it runs. */
+  private boolean hasCodebookOfRemovedFiles(CatalogSnapshot swept, TableEntry table, long before) {
+    for (VectorIndex index : VectorIndex.inFolderOf(swept, table)) {
+      if (index.codebook(swept).orElse(null) instanceof String root
+          && FileNames.parse(root).orElseThrow().catalogVersion() < before
+          && storage.indexFiles().provenance(root).orElse(null) instanceof IndexFiles.Provenance sample) {
+        Set<String> removed = new HashSet<>(sample.files());
+        storage.store().list(FileNames.ROOT + table.folder() + "/").forEach(file -> removed.remove(file.key()));
+        if (!removed.isEmpty()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Lets the next collection do so, and returns the oldest version that is to be kept. */

@@ -101,7 +101,9 @@ class DerivedFilesTest {
 
     assertThat(derived()).containsAll(expected()).hasSizeGreaterThan(expected().size());
 
-    vacuum();
+    // The statement would first replace the codebook, and all its codes with it.
+    assertThat(warehouse.tables.vacuum(warehouse.table(), Duration.ZERO))
+        .hasValueSatisfying(holder -> assertThat(holder).contains("index"));
 
     assertThat(derived()).hasSameElementsAs(expected());
   }
@@ -151,6 +153,29 @@ class DerivedFilesTest {
     warehouse.collect(Instant.now());
 
     assertThat(derived()).hasSameElementsAs(expected()).doesNotContainAnyElementsOf(before);
+  }
+
+  @Test
+  void anErasureWarnsOfACodebookThatWasCommittedWhileItRan() {
+    List<String> erased = warehouse.table().files();
+    warehouse.insert(vectors(1200));
+    warehouse.commit(
+        transaction ->
+            transaction.update(transaction.table(T).orElseThrow().indexes().getFirst()::drop));
+    warehouse.commit(
+        building -> {
+          builder(building).create("near", "v");
+          warehouse.commit(transaction -> transaction.replace(T, erased, List.of()));
+          warehouse.commit(transaction -> builder(transaction).forgetRemovedRows());
+        });
+    String learnedFromErasedRows = root();
+
+    assertThat(warehouse.tables.vacuum(warehouse.table(), Duration.ZERO))
+        .hasValueSatisfying(holder -> assertThat(holder).contains("index"));
+
+    keepUp();
+    vacuum();
+    assertThat(derived()).doesNotContain(learnedFromErasedRows);
   }
 
   @Test
