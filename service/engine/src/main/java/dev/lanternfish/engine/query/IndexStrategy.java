@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.query;
 
 import dev.lanternfish.catalog.settings.Setting;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.prepare.Strategy;
 import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.plan.logical.Query;
@@ -28,7 +29,16 @@ record IndexStrategy(StatementScope scope, Subplans subplans, Consumer<String> r
     implements Strategy {
   @Override
   public PlannedQuery prepare(PlannedQuery plan) {
-    return mark(plan, scope.workload().job(), this::evaluate);
+    try {
+      return mark(plan, scope.workload().job(), this::evaluate);
+    } catch (SqlException e) {
+      if (!Queries.isCausedByData(e)) {
+        throw e;
+      }
+      // The exact search fails only if a row needs the sought vector.
+      scope.tracked().detach();
+      return plan;
+    }
   }
 
   @Override

@@ -135,12 +135,16 @@ public final class Queries {
               query.outputs().getFirst().type(),
               rows.isEmpty() ? null : rows.getFirst().getFirst()));
     } catch (SqlException e) {
-      if (!e.state().code().startsWith("22") && e.state() != SqlState.CARDINALITY_VIOLATION) {
+      if (!isCausedByData(e)) {
         throw e;
       }
       scope.tracked().detach();
       return Optional.empty();
     }
+  }
+
+  static boolean isCausedByData(SqlException failure) {
+    return failure.state().code().startsWith("22") || failure.state() == SqlState.CARDINALITY_VIOLATION;
   }
 
   /** Runs a query to its end, and returns its rows, of which there must be few. */

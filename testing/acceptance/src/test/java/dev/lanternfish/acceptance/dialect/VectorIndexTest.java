@@ -115,6 +115,17 @@ class VectorIndexTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id < 3", "1 / (id - 1) = 7"})
+  void aSoughtVectorThatCannotBeComputedFailsOnlyASearchWithRows(String which) throws Exception {
+    String search = "SELECT id FROM t WHERE %s ORDER BY v <=> (SELECT v FROM t WHERE %s) LIMIT 2";
+    try (Sql sql = cluster.connect()) {
+      assertThat(at(sql, 0.95, search.formatted("id < 0", which))).isEmpty();
+      assertThatThrownBy(() -> at(sql, 0.95, search.formatted("id > 0", which)))
+          .hasMessageFindingMatch("more than one row|division by zero");
+    }
+  }
+
   private static void assertRecall(Sql sql, String search) throws SQLException {
     double found = 0;
     for (int i = 1; i <= 4; i++) {
