@@ -1,5 +1,6 @@
 package dev.lanternfish.cli;
 
+import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.engine.job.JobRestore;
 import dev.lanternfish.server.StoreLayout;
 import dev.lanternfish.store.ObjectStore;
@@ -30,6 +31,7 @@ final class RestoreCommand implements Runnable {
     try (ObjectStore backup = options.openOther(from, fromEndpoint);
         ObjectStore store = options.open()) {
       Totals copied = Restore.run(backup, store, StoreLayout.CURRENT, JobRestore::pauseAll);
+      AnswerFiles.recordAll(store);
       options.print("Restored " + copied + " to " + store.uri(""));
     }
   }

@@ -5,6 +5,8 @@ import com.google.common.collect.Iterators;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** The files of answers in a store. None is ever overwritten, but they are merged into others. */
 public final class AnswerFiles {
@@ -18,6 +20,15 @@ public final class AnswerFiles {
 
   public static boolean isOurs(String key) {
     return Segment.Name.parse(key).isPresent() || Manifest.isOurs(key);
+  }
+
+  /** Enters every file in its manifest. Only for a restored store, where no series still grows. */
+  public static void recordAll(ObjectStore store) {
+    FOLDERS.stream()
+        .flatMap(folder -> SegmentListing.list(store, folder).stream())
+        .map(each -> each.file().key())
+        .collect(Collectors.groupingBy(CacheNamespace::ofFile))
+        .forEach((namespace, files) -> Manifest.update(store, namespace, files, List.of(), System.currentTimeMillis()));
   }
 
   public static boolean isManifest(String key) {

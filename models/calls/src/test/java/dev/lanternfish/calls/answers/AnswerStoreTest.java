@@ -175,6 +175,18 @@ class AnswerStoreTest {
   }
 
   @Test
+  void aRestoredSegmentIsMissedOnceItIsLost() {
+    List<Entry> old = inARun(samples.entries(1, 100));
+    String segment = fileThatReplaces(old.getFirst());
+    store.list("").stream().map(ObjectStore.Listed::key).filter(AnswerFiles::isManifest).forEach(store::delete);
+
+    AnswerFiles.recordAll(store);
+    store.delete(segment);
+
+    assertThat(Manifest.missingFiles(store, NAMESPACE.id()).orElseThrow()).hasMessageContaining(segment);
+  }
+
+  @Test
   void aRunningOwnerDoesNotTakeAMissingSegmentForACompactedOne() {
     List<Entry> old = inARun(samples.entries(1, 100));
     List<Entry> newer = List.of(replacing(old.getFirst()));
