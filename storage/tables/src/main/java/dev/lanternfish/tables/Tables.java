@@ -171,9 +171,13 @@ public final class Tables {
     for (VectorIndex index : VectorIndex.inFolderOf(swept, table)) {
       if (index.codebook(swept).orElse(null) instanceof String root
           && FileNames.parse(root).orElseThrow().catalogVersion() < before
-          && storage.indexFiles().provenance(root).orElse(null) instanceof IndexFiles.Provenance sample) {
+          && storage.indexFiles().provenance(root).orElse(null)
+              instanceof IndexFiles.Provenance sample) {
         Set<String> removed = new HashSet<>(sample.files());
-        storage.store().list(FileNames.ROOT + table.folder() + "/").forEach(file -> removed.remove(file.key()));
+        storage
+            .store()
+            .list(FileNames.ROOT + table.folder() + "/")
+            .forEach(file -> removed.remove(file.key()));
         if (!removed.isEmpty()) {
           return true;
         }

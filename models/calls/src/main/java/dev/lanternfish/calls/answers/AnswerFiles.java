@@ -28,7 +28,9 @@ public final class AnswerFiles {
         .flatMap(folder -> SegmentListing.list(store, folder).stream())
         .map(each -> each.file().key())
         .collect(Collectors.groupingBy(CacheNamespace::ofFile))
-        .forEach((namespace, files) -> Manifest.update(store, namespace, files, List.of(), System.currentTimeMillis()));
+        .forEach(
+            (namespace, files) ->
+                Manifest.update(store, namespace, files, List.of(), System.currentTimeMillis()));
   }
 
   public static boolean isManifest(String key) {

@@ -178,12 +178,16 @@ class AnswerStoreTest {
   void aRestoredSegmentIsMissedOnceItIsLost() {
     List<Entry> old = inARun(samples.entries(1, 100));
     String segment = fileThatReplaces(old.getFirst());
-    store.list("").stream().map(ObjectStore.Listed::key).filter(AnswerFiles::isManifest).forEach(store::delete);
+    store.list("").stream()
+        .map(ObjectStore.Listed::key)
+        .filter(AnswerFiles::isManifest)
+        .forEach(store::delete);
 
     AnswerFiles.recordAll(store);
     store.delete(segment);
 
-    assertThat(Manifest.missingFiles(store, NAMESPACE.id()).orElseThrow()).hasMessageContaining(segment);
+    assertThat(Manifest.missingFiles(store, NAMESPACE.id()).orElseThrow())
+        .hasMessageContaining(segment);
   }
 
   @Test

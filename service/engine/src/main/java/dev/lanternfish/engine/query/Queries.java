@@ -144,7 +144,8 @@ public final class Queries {
   }
 
   static boolean isCausedByData(SqlException failure) {
-    return failure.state().code().startsWith("22") || failure.state() == SqlState.CARDINALITY_VIOLATION;
+    return failure.state().code().startsWith("22")
+        || failure.state() == SqlState.CARDINALITY_VIOLATION;
   }
 
   /** Runs a query to its end, and returns its rows, of which there must be few. */
