@@ -21,6 +21,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import com.google.common.collect.Lists;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -53,6 +55,7 @@ public final class S3Store implements ObjectStore {
   /** Large statements can take only half of them. */
   private static final int CONNECTIONS = 2 * AdaptiveLimit.MOST;
 
+  private static final int KEYS_PER_DELETE = 1000;
   private static final int FORBIDDEN = 403;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
@@ -274,6 +277,29 @@ public final class S3Store implements ObjectStore {
   public void delete(String key) {
     request(
         "delete", uri(key), () -> client.deleteObject(it -> it.bucket(bucket).key(prefix + key)));
+  }
+
+  @Override
+  public void deleteAll(List<String> keys) {
+    for (List<String> some : Lists.partition(keys, KEYS_PER_DELETE)) {
+      if (!request("delete", uri(some.getFirst()), () -> deleteInBulk(some))) {
+        some.forEach(this::delete);
+      }
+    }
+  }
+
+  /** False if the store refused any key, or the request, which not every S3 service has. */
+  private boolean deleteInBulk(List<String> keys) {
+    List<ObjectIdentifier> objects =
+        keys.stream().map(key -> ObjectIdentifier.builder().key(prefix + key).build()).toList();
+    try {
+      return client
+          .deleteObjects(it -> it.bucket(bucket).delete(all -> all.objects(objects).quiet(true)))
+          .errors()
+          .isEmpty();
+    } catch (S3Exception e) {
+      return false;
+    }
   }
 
   @Override

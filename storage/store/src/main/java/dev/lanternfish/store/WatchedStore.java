@@ -154,6 +154,15 @@ public final class WatchedStore implements ObjectStore {
   }
 
   @Override
+  public void deleteAll(List<String> keys) {
+    if (store.isRemote()) {
+      tell(() -> store.deleteAll(keys));
+    } else {
+      keys.forEach(this::delete);
+    }
+  }
+
+  @Override
   public void discardUploads(String prefix, Predicate<String> keys) {
     store.discardUploads(prefix, keys);
   }

@@ -50,6 +50,14 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void manyObjectsAreDeletedAtOnceWhetherOrNotTheyExist() {
+    List.of("a/b c+é", "a/<&>", "a/kept").forEach(key -> store.put(key, ONE));
+    store.deleteAll(List.of());
+    store.deleteAll(List.of("a/b c+é", "a/absent", "a/<&>"));
+    assertThat(store.list("a/")).extracting(ObjectStore.Listed::key).containsExactly("a/kept");
+  }
+
+  @Test
   void aUriIsThatOfTheStoreAndThenTheKey() {
     assertThat(store.uri("a/b")).endsWith("/a/b").isEqualTo(store.uri("") + "a/b");
   }
