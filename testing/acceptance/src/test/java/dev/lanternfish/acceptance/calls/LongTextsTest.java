@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -34,6 +35,20 @@ class LongTextsTest {
             .as(node.name())
             .isFalse();
       }
+    }
+  }
+
+  /** With only stored answers allowed, the texts are computed but never sent. */
+  @Test
+  @KnownBug(value = "Z1720", intermittent = true)
+  void longTextsThatACallComputesFromShortRowsFitInMemory() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1).withModels(1000);
+        Sql sql = cluster.connect()) {
+      sql.run("CREATE TABLE ids AS SELECT id FROM generate_series(1, 16) id");
+      sql.run("SET model_cache = 'only'");
+      assertThat(
+              sql.rows("SELECT id, ai_complete(repeat('a', 15000000 - id) || '#' || id) FROM ids"))
+          .hasSize(16);
     }
   }
 }
