@@ -37,4 +37,7 @@ One upgrade from ab2ea7d3 on a directory, with the new nodes waiting, stopped SQ
 The aim was 1 s. I expected most of the loss to be the time to notice, and it was not. In one run on MinIO, the job's next run began 0.6 s after the signal,
 and made its first new call about 1.7 s later. The 190 to 340 calls in flight at a hand-over are sent again, as before.
 
+An independent tester (a model) later lost 0.9 to 1.6 s in four restarts on a directory, at 1,000 requests/s. In the three whose logs were read, the next run began within 0.3 s.
+Its open pieces then went through the 20,000 to 33,000 rows that were already answered, before they reached a new one. Five restarts of workers lost 0.5 to 2.1 s each.
+
 Closing that gap needs the old run to go on calling until the new one does. That was not tried: two runs would then share a budget, and a cancel would have to reach both.

@@ -81,6 +81,13 @@ Five workers ran a job at 6,000 requests/s, 10 scans and 40 analysts' `LIMIT 100
 
 Dropping the worker from the cluster would be simpler, but fails every query that has returned a row. Nearly every query with 100 calls still waits until the verdict, which a busy machine delays.
 
+After that change, two other faults were tried on one of three workers, once each for 40 s at 1,500 requests/s:
+
+| fault | found after | `LIMIT 100` at worst: calm; around the verdict; the last 20 s |
+|---|---|---|
+| 300 ms for each write or positioned read under its `--dir` | 7 s | 1.3; 11.8; 1.9 s |
+| A relay that delays 15% of reads as TCP's retransmissions would | 27 s | 1.9; 5.6; 3.3 s |
+
 ## Wrong guesses
 - **A starved worker would stall while idle too.** Beside 30 busy loops it stalled for 50 to 100% of the time as an owner, and not at all once it was left out.
   With a probation of 15 s it came back while still starved. The first is now a minute, and each further one four times as long.

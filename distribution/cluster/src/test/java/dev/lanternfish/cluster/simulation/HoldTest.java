@@ -5,6 +5,7 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -111,6 +112,27 @@ class HoldTest extends Scenario {
     world.machines.forEach(replaced ? Machine::replace : machine -> machine.kill(true));
     world.machines.forEach(Machine::start);
     assertThat(lost(replaced ? "all replaced" : "all restarted", 80, RATE)).isLessThan(most);
+  }
+
+  @Test
+  @KnownBug("Z1702")
+  void aNodeSpeaksForAnEarlierProcessThatExitsAfterItHasJoined() {
+    start(perSecond(RATE), 2, 20);
+    workers().forEach(worker -> worker.oldPortHeldUntil = in(5));
+    world.machines.forEach(machine -> machine.kill(false));
+    world.machines.forEach(Machine::start);
+    assertThat(lost("the old workers exit late", 20, RATE)).isLessThan(12);
+  }
+
+  @Test
+  @KnownBug("Z1703")
+  void callsSoonGoOnWhenAllNodesAreStoppedAndReplaced() {
+    start(perSecond(RATE), 2, 4);
+    world.machines.forEach(machine -> machine.node().control.drain());
+    rate(1);
+    world.machines.forEach(Machine::replace);
+    world.machines.forEach(Machine::start);
+    assertThat(lost("all stopped and replaced", 20, RATE)).isLessThan(12);
   }
 
   @Test

@@ -28,6 +28,9 @@ final class Machine {
   /** Until then, 15% of the packets between it and other nodes are lost. */
   long lossyUntil;
 
+  /** Until then, an earlier process that is stopping still has its port. */
+  long oldPortHeldUntil;
+
   /** If set, its next process is pointed at this and not at the cluster's store. */
   InMemoryStore copyOfStore;
 

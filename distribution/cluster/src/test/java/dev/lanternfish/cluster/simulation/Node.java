@@ -160,7 +160,9 @@ final class Node implements Environment {
 
   @Override
   public boolean isVacant(Peer peer) {
-    return peer.host().equals(member.peer().host()) && peer.port() != member.peer().port();
+    return world.time.now() >= machine.oldPortHeldUntil
+        && peer.host().equals(member.peer().host())
+        && peer.port() != member.peer().port();
   }
 
   @Override
