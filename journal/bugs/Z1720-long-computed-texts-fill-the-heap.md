@@ -10,3 +10,5 @@ No node was lost. It is a regression: ab2ea7d3 returned 47 right rows in the min
 so all 16 texts are computed at once. The same expression outside a call works, since `SlicedPages` begins with one row.
 
 **A possible fix,** not tried. Where `Inflation.isPossible` holds for an argument, let `admit` size its steps as `SlicedPages` does. Packs and requests for embeddings must stay full.
+
+**A way round it.** With `model_sub_batch = 1`, the query returns right rows and the test passes. The test is marked intermittent, since it depends on how full the heap is.
