@@ -15,9 +15,11 @@ import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.exec.stream.PagesSource;
+import dev.lanternfish.knownbugs.KnownBug;
 import io.trino.spi.Page;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -122,6 +125,37 @@ class DriverPoolTest {
       turn.complete(null);
       scan.done().get(60, SECONDS);
     }
+  }
+
+  @Test
+  @KnownBug("Z1770")
+  @Timeout(60)
+  void aStatementThatRunsAloneWakesNoBackgroundThread() throws Exception {
+    Set<Thread> others = Thread.getAllStackTraces().keySet();
+    try (DriverPool pool = new DriverPool(1)) {
+      Thread background =
+          Thread.getAllStackTraces().keySet().stream()
+              .filter(thread -> !others.contains(thread))
+              .filter(thread -> thread.getName().startsWith("driver-background-"))
+              .findAny()
+              .orElseThrow();
+      while (background.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+      long before = timesParked(background);
+
+      DriverGroup alone = slices(query("alone"), 2, 30, new AtomicLong());
+      alone.start(pool);
+      alone.done().get();
+
+      assertThat(timesParked(background)).isEqualTo(before);
+      // One that has been woken may still be waiting for a core.
+      assertThat(background.getState()).isEqualTo(Thread.State.TIMED_WAITING);
+    }
+  }
+
+  private static long timesParked(Thread thread) {
+    return ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId()).getWaitedCount();
   }
 
   /** The calling thread's nice value. A higher one is a lower priority. */
