@@ -8,6 +8,7 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import io.airlift.slice.Slices;
 import java.time.Duration;
 import java.util.Collections;
@@ -437,6 +438,18 @@ class GoodRowsTest extends Simulated {
     gateway.refusalWords = "Too many inputs.";
     gateway.mostInputs = 2;
     world.job(rows("row", 100)).with(run -> run.packRows = 16).finish().assertRight();
+  }
+
+  @Test
+  @KnownBug("Z1780")
+  void aRefusedRowOfAPackIsBoughtOnce() {
+    List<String> texts =
+        IntStream.range(0, 5000)
+            .mapToObj(i -> (i % 1000 == 500 ? "REFUSED " : "row ") + i)
+            .toList();
+    world.job(texts).with(run -> run.packRows = 16).finish().assertRight();
+    assertThat(texts.stream().filter(text -> text.startsWith("REFUSED")).map(gateway::requestsFor))
+        .containsOnly(1L);
   }
 
   /** It needs 400 tokens to think in, and its gateway refuses what it would cut off. */
