@@ -57,7 +57,9 @@ The rule job-progress fails if a job's progress and calls stay the same for 40 s
 - **shapes-s3: real as a user sees it.** An `UPDATE` job showed 0.99 from 44 s and ended at 177 s, beside store faults and killed coordinators. Its log shows a takeover and two conflicts,
   so it was probably redoing work. It named other writers for about 7 s, and nothing from 86 s.
 
-**nights-calm: not yet judged.** With no fault, two jobs bought 100 and 200 texts live that a batch also answered.
+**nights-calm: not yet judged.** With no fault, two jobs with a deadline of 3 s bought 100 and 200 texts live that a batch also answered.
+
+**clock: not yet judged.** Count it as a breach.
 
 ## Earlier runs of this release
 
