@@ -37,3 +37,9 @@ The rest went badly, since the store's cores were still full:
 1. The job keeps its pace of calls without the scans. Small queries do not, and the limit is the store's rate of requests, which nothing shares fairly.
 2. Yes, with 12 workers and a power cut of workers. The store's machines did not lose power.
 3. Requests to the store grow with the workers. The whole-table job was not run.
+
+## The second attempt's questions
+A store on one machine has neither the locks nor the cost of a request that a distributed one has, so again only 64 machines can say:
+
+4. Now that large statements yield the store and catalog reads wait for writes, do commits, the job and the analysts keep going beside 300 scans of 10 billion rows, with every row right, through the leader's death too?
+5. At what pace do 80 workers classify a whole table, and how long does its sample take?
