@@ -281,6 +281,7 @@ class SegmentTest {
   private List<Entry> upload(List<Entry> entries) {
     writer.add(NAMESPACE, entries);
     assertThat(writer.upload()).isTrue();
+    writer.deleteReplaced();
     return entries;
   }
 
