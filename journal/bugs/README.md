@@ -173,6 +173,8 @@ Independent testers (models) each had half an hour on a real cluster.
 | The fixes of Z1310, Z1311, Z1290, Z1291, Z1330, Z1430, Z473 and M8, and batches' files | Z1500 to Z1502 |
 | The vector index | Z1540 to Z1542 |
 | Attachments | Z1560 to Z1568 |
+| The fixes of Z1500 to Z1502, Z1292, Z1430, Z1433 and Z1540 | Z1680 to Z1682 |
+| Slow workers, rolling restarts and an upgrade | Z1700 to Z1703 |
 
 ## What the fixes cost
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Instant;
@@ -138,6 +139,27 @@ class LogSafetyTest {
     assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, Head.KEY);
     store.delete(Head.KEY);
     assertFails(catalog::snapshot, SqlState.UNDEFINED_FILE, Head.KEY);
+  }
+
+  @Test
+  @KnownBug("Z1800")
+  void aHeadThatTheStoreLostIsWrittenAgainByANodeThatKnewIt() {
+    increment(catalog, 2);
+    store.delete(Head.KEY);
+
+    increment(catalog, 1);
+
+    assertThat(countOnANewNode()).isEqualTo(3);
+  }
+
+  @Test
+  void aHeadThatIsWrittenAsTheManualSaysOpensTheWholeLog() {
+    increment(catalog, 285);
+    store.put(Head.KEY, "285-0-e39bf24c".getBytes(UTF_8));
+
+    increment(new Catalog(store), 1);
+
+    assertThat(countOnANewNode()).isEqualTo(286);
   }
 
   /** The restored log ends before, at or after the number that the writer takes. */
