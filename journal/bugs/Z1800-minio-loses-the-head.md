@@ -9,6 +9,7 @@ Test: `LogSafetyTest.aHeadThatTheStoreLostIsWrittenAgainByANodeThatKnewIt`
 So MinIO seems to undo an overwrite whose client has gone by removing the object. That is inferred from the drives, and was not repeated. Every drive listed entry 285.
 
 The head is overwritten at every commit, and promise 9 makes its absence an error. So one lost object stops the cluster. Other keys that are overwritten may be lost in the same way; that was not looked into.
+On S3, readiness probes have not read the head since [Z1434](Z1434-commits-stall-on-a-busy-store.md), so they do not notice its loss.
 
 **A way round it.** [Write a new head](../../docs/operate/storage.md#a-lost-head). The coordinators then started, the job resumed, and the table counted its 10 billion rows and 280 fed ones. That log had not been pruned.
 

@@ -168,11 +168,15 @@ public final class Catalog {
   }
 
   /**
-   * Throws unless the store answers, and still holds a catalog. Every node asks, so it reads the
-   * first entry, which outlasts pruning, and stays away from the keys that commits write.
+   * Throws unless the store answers, and still holds a catalog. Every node asks, and a remote
+   * store's readers hold up its writers. So there it reads the first entry, which outlasts pruning,
+   * and stays away from the keys that commits write.
    */
   public void checkStore() {
-    if (store.get(CatalogLog.entryKey(1)).isEmpty() && Head.read(store).isEmpty()) {
+    if (store.isRemote() && store.get(CatalogLog.entryKey(1)).isPresent()) {
+      return;
+    }
+    if (Head.read(store).isEmpty()) {
       throw StoreException.missing(store.uri(Head.KEY));
     }
   }
