@@ -2,7 +2,7 @@
 
 An independent tester (a model) checked [the promises](../docs/reference/promises.md) at 51903841, after the last fixes.
 Of 25 runs of its profiles, 25 finished: 20 passed and 5 did not. Both runs of `bench faults` passed. Nothing was rerun.
-Promise 8 was broken: a job can stand still while `waiting_for` is NULL.
+Promise 8 was broken: a job can stand still while `waiting_for` is NULL. After clock steps, schedules also ran twice in one minute.
 
 ## Method
 
@@ -57,9 +57,12 @@ The rule job-progress fails if a job's progress and calls stay the same for 40 s
 - **shapes-s3: real as a user sees it.** An `UPDATE` job showed 0.99 from 44 s and ended at 177 s, beside store faults and killed coordinators. Its log shows a takeover and two conflicts,
   so it was probably redoing work. It named other writers for about 7 s, and nothing from 86 s.
 
-**nights-calm: not yet judged.** With no fault, two jobs with a deadline of 3 s bought 100 and 200 texts live that a batch also answered.
+Two other rules failed.
 
-**clock: not yet judged.** Count it as a breach.
+- **clock: real, cause not proved.** Three schedules that run once a minute each ran twice in one minute, at 14 s and 44 s. In between, every coordinator's clock went two hours ahead and back,
+  then ten minutes behind and back. The second runs came as the clocks were put right.
+- **nights-calm: probably within promise 11.** With no fault, two jobs bought 100 and 200 texts live that a batch also answered. Their deadline of 3 s leaves 0.3 s for a cancel, and each reported 300 in `paid_twice`, an upper bound.
+  When the cancels were confirmed was not established. The rule excuses this only beside a fault, and was not loosened again.
 
 ## Earlier runs of this release
 
