@@ -43,3 +43,19 @@ A store on one machine has neither the locks nor the cost of a request that a di
 
 4. Now that large statements yield the store and catalog reads wait for writes, do commits, the job and the analysts keep going beside 300 scans of 10 billion rows, with every row right, through the leader's death too?
 5. At what pace do 80 workers classify a whole table, and how long does its sample take?
+
+## The second attempt
+It ran 51903841 on 64 machines as before, with 10 billion rows, 1,000 analysts and the 300 scans. **It failed after four minutes,** so the job's rows were not checked.
+
+| Seconds | Quota used | Analysts' median | |
+|---|---|---|---|
+| 10 to 107 | 81% to 97% | 10 to 17 s | The job was accepted at once, and the slow worker left out within 10 s. A worker was killed at 100 s |
+| 107 to 147 | 51% | 16 s | |
+| 147 to 212 | 3% to 5% | 17 to 20 s | The job stayed at 26% of its calls |
+
+- Commits no longer stalled for minutes, but came only every 2 to 22 s. No batch was created for the job with a deadline, and most of the benchmark's own logins or status queries timed out.
+- The median machine used 21% of its cores, and the store's busiest ones 75% to 100%.
+- The pause was not traced. The job had read 5.5 million stored answers by then, so it may have been redoing pieces.
+- The leader was killed at 227 s, in a commit, and MinIO lost the catalog's head: [Z1800](bugs/Z1800-minio-loses-the-head.md).
+
+So the answer to question 4 is no. Question 5 is open: the whole-table job was not run.

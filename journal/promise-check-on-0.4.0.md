@@ -86,7 +86,7 @@ These shared 8 cores with other work, at load averages of 40 to 120. Each entry 
 Two rules were loosened after those failures. The three failed records pass them, and the final check used them.
 
 - **job-ends** excuses a job that fails because its answers were cleared, after a recorded `CLEAR MODEL CACHE`. [The manual](../docs/guide/cost-control.md) says that it fails.
-- **batches** excuses answers that are bought twice under a short deadline beside a fault, if `paid_twice` covers them, as promise 11 allows.
+- **batches** excuses answers that are bought twice under a short deadline beside a fault, if `paid_twice` covers them. A reviewer (a model) found that too loose: promise 11 excuses only a provider that confirms late, and here our own cancel was late.
   In nights-s3, a slow store and three killed workers delayed a cancel. The job bought 300 answers twice, and reported 300.
 
 ## What has no rule
