@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Today's cluster on a store of format 2, and on its backup. */
 class Format2UpgradeTest extends UpgradeContract {
   private Map<String, String> ownHosts;
+  private @Nullable TestCluster onBackup;
 
   String archives() {
     return "format-2";
@@ -35,6 +38,13 @@ class Format2UpgradeTest extends UpgradeContract {
             "127.0.0.1 localhost\n" + gateway.url().getHost() + " gateway.localhost\n");
     ownHosts = Map.of("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + hosts);
     startCluster(archives() + "-store.zip", directory, ownHosts);
+  }
+
+  @AfterAll
+  void stopRestored() throws Exception {
+    if (onBackup != null) {
+      onBackup.close();
+    }
   }
 
   @Test
@@ -74,20 +84,11 @@ class Format2UpgradeTest extends UpgradeContract {
 
   @Test
   void aBackupIsRestoredWithItsRowsAnswersAndJobs() throws Exception {
-    String backup = "s3://lanternfish/backup";
-    String store = "s3://lanternfish/restored";
-    String endpoint = "--s3-endpoint=" + minio.endpoint();
-    OldStore.upload(archives() + "-backup.zip", minio, backup);
-
-    assertThat(Cli.succeed("verify", "--store=" + backup, endpoint))
-        .contains(" 0 missing or damaged");
-    Cli.succeed("restore", "--from=" + backup, "--store=" + store, endpoint);
-
-    try (TestCluster restored = OldStore.clusterOn(minio, store, ownHosts);
-        Sql sql = connect(restored, "admin");
+    TestCluster restored = restored();
+    try (Sql sql = connect(restored, "admin");
         Sql ana = connect(restored, "ana")) {
       FakeModelClient own = restored.gateway();
-      sql.run("ALTER GATEWAY main SET (url = '%s')".formatted(own.url()));
+      var _ = own.reset();
       assertTablesAndViewsAreWholeAndCanBeWritten(restored);
       assertEveryFunctionFindsItsStoredAnswers(restored);
 
@@ -101,6 +102,26 @@ class Format2UpgradeTest extends UpgradeContract {
           .containsExactly(List.of("scheduled", "paused"));
       assertViewBuysOnlyItsNewRows(restored, own);
     }
+  }
+
+  /** A cluster on the restored backup, which calls its own gateway. */
+  TestCluster restored() throws Exception {
+    if (onBackup == null) {
+      String backup = "s3://lanternfish/backup";
+      String store = "s3://lanternfish/restored";
+      String endpoint = "--s3-endpoint=" + minio.endpoint();
+      OldStore.upload(archives() + "-backup.zip", minio, backup);
+
+      assertThat(Cli.succeed("verify", "--store=" + backup, endpoint))
+          .contains(" 0 missing or damaged");
+      Cli.succeed("restore", "--from=" + backup, "--store=" + store, endpoint);
+
+      onBackup = OldStore.clusterOn(minio, store, ownHosts);
+      try (Sql sql = connect(onBackup, "admin")) {
+        sql.run("ALTER GATEWAY main SET (url = '%s')".formatted(onBackup.gateway().url()));
+      }
+    }
+    return onBackup;
   }
 
   private static void assertViewBuysOnlyItsNewRows(TestCluster cluster, FakeModelClient gateway)

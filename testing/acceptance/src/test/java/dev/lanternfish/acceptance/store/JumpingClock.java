@@ -15,10 +15,19 @@ import java.util.Map;
 /** The wall clock of a cluster's processes, moved by libfaketime. Their timers are not affected. */
 public final class JumpingClock {
   private final Path file;
-  private Duration offset = Duration.ZERO;
+  private Duration offset;
 
   public JumpingClock(Path directory) throws IOException {
-    file = Files.writeString(directory.resolve("clock"), "+0");
+    this(directory, Duration.ZERO);
+  }
+
+  JumpingClock(Path directory, Duration offset) throws IOException {
+    this.offset = offset;
+    file = Files.writeString(directory.resolve("clock"), setting());
+  }
+
+  private String setting() {
+    return String.format(Locale.ROOT, "%+d", offset.toSeconds());
   }
 
   public Map<String, String> environment() {
@@ -40,7 +49,7 @@ public final class JumpingClock {
   public void jump(Duration step, Sql session) throws IOException {
     offset = offset.plus(step);
     Path next = file.resolveSibling("clock.next");
-    Files.writeString(next, String.format(Locale.ROOT, "%+d", offset.toSeconds()));
+    Files.writeString(next, setting());
     Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
     await()
         .pollDelay(Duration.ofMillis(2100))

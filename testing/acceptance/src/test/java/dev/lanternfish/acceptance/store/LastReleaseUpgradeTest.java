@@ -2,42 +2,143 @@ package dev.lanternfish.acceptance.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.fakemodel.FakeModel;
+import dev.lanternfish.fakemodel.FakeModelClient;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Today's cluster on a store that ab2ea7d3 wrote, and on its backup. */
-class LastReleaseUpgradeTest extends Format2UpgradeTest {
+/** Today's cluster on a store that 0.4.0 wrote, and on its backup. */
+class LastReleaseUpgradeTest extends LateFormat2UpgradeTest {
+  @AutoClose RecordedBatches provider;
+
   @Override
   String archives() {
-    return "ab2ea7d3";
+    return "format-3";
+  }
+
+  /** The cluster starts ten days after the store was written, well before its job's deadline. */
+  @Override
+  void startCluster(String archive, Path directory, Map<String, String> variables)
+      throws IOException {
+    provider = new RecordedBatches("format-3-batches.zip", gateway.url().getHost(), 9830);
+    Duration offset = Duration.between(Instant.now(), provider.created()).plusDays(10);
+    Map<String, String> environment = new HashMap<>(variables);
+    environment.putAll(new JumpingClock(directory, offset).environment());
+    super.startCluster(archive, directory, environment);
+    OldStore.upload("format-3-drop.zip", minio, "s3://lanternfish/drop");
   }
 
   @Test
-  void anUnfinishedJobKeepsItsFinishedPieces() throws Exception {
+  void aJobCollectsItsOpenBatchesAndBuysNothingMore() throws Exception {
     try (Sql sql = connect("admin")) {
-      sql.run("WAIT FOR JOB stamped");
+      sql.run("WAIT FOR JOB batched");
 
-      assertThat(
-              sql.rows(
-                  "SELECT id, first FROM stamps WHERE made < now() - interval '1 year' ORDER BY id"))
-          .isEqualTo(summaries("paired"));
+      assertThat(sql.rows("SELECT * FROM overnight ORDER BY id")).isEqualTo(summaries("batched"));
+      assertThat(sql.number("SELECT batched_calls FROM system.jobs WHERE name = 'batched'"))
+          .isEqualTo(60);
+      assertThat(provider.posts()).isEmpty();
     }
   }
 
   @Test
-  void aModelKeepsItsAnswersAndItsFallbackGateway() throws Exception {
-    try (Sql sql = connect("admin")) {
-      sql.run("ALTER GATEWAY flaky SET (url = '%s')".formatted(cluster.gateway().url()));
-      cluster.gateway().configure(Map.of("share_500", 1));
-      String query =
-          "SELECT id, ai_summarize('[tag:%s] ' || body, model => 'paired') FROM support.tickets ORDER BY id";
+  void aRestoredJobLeavesTheOriginalsBatchesAloneAndFinishes() throws Exception {
+    try (Sql sql = connect(restored(), "admin");
+        FakeModel other = FakeModel.start(Map.of("batch_median", "10ms"))) {
+      sql.run("ALTER GATEWAY nightly SET (url = '%s')".formatted(other.url()));
 
-      assertThat(sql.rows(query.formatted("paired"))).isEqualTo(summaries("paired"));
-      assertThat(sql.rows(query.formatted("unasked"))).isEqualTo(summaries("unasked"));
+      sql.run("RESUME JOB batched; WAIT FOR JOB batched");
 
-      assertThat(gateway.client().stats().tag("paired").rowsAnswered).isZero();
-      assertThat(gateway.client().stats().tag("unasked").rowsAnswered).isGreaterThanOrEqualTo(60);
+      assertThat(sql.rows("SELECT * FROM overnight ORDER BY id")).isEqualTo(summaries("batched"));
+      assertThat(other.client().stats().calls()).isEqualTo(60);
+      assertThat(provider.posts()).isEmpty();
+    }
+  }
+
+  @Test
+  void aFeedLoadsOnlyItsNewFile() throws Exception {
+    for (TestCluster each : List.of(cluster, restored())) {
+      try (Sql sql = connect(each, "admin")) {
+        String load =
+            "INSERT INTO landing SELECT * FROM read_csv('s3://lanternfish/drop/*/*.csv', only_new => true)";
+        sql.run(load);
+        sql.run(load);
+
+        assertThat(sql.rows("SELECT * FROM landing ORDER BY id"))
+            .containsExactly(
+                List.of("1", "2026-01-21", "order 1", "r1"),
+                List.of("2", "2026-01-22", "order 2", "r2"),
+                List.of("3", "2026-01-23", "order 3", "r3"));
+      }
+    }
+  }
+
+  @Test
+  void aVectorIndexFindsTheNearestRow() throws Exception {
+    for (TestCluster each : List.of(cluster, restored())) {
+      try (Sql sql = connect(each, "admin")) {
+        String search =
+            "SELECT id FROM points ORDER BY v <-> (SELECT v FROM points WHERE id = 77) LIMIT 1";
+        sql.run("SET vector_recall = 0.95");
+
+        assertThat(sql.rows("SELECT name, indexed_rows FROM system.indexes"))
+            .containsExactly(List.of("near", "2000"));
+        assertThat(sql.rows("EXPLAIN " + search).toString()).contains("approximate");
+        assertThat(sql.number(search)).isEqualTo(77);
+      }
+    }
+  }
+
+  @Test
+  void aUsersFunctionKeepsItsMeaningAndItsAnswers() throws Exception {
+    for (TestCluster each : List.of(cluster, restored())) {
+      try (Sql sql = connect(each, "admin")) {
+        sql.run("SET max_model_calls = 0");
+
+        assertThat(sql.rows("SELECT * FROM shortened ORDER BY id"))
+            .isEqualTo(summaries("function"));
+        assertThat(sql.rows("SELECT id, shorten(body) FROM support.tickets ORDER BY id"))
+            .isEqualTo(summaries("function"));
+      }
+    }
+  }
+
+  @Test
+  void aViewOfAViewKeepsItsRandomAnswers() throws Exception {
+    assertStackedViewsBuyOnlyTheirNewRows(cluster, gateway.client());
+  }
+
+  @Test
+  @KnownBug("Z2556")
+  void aRestoredViewOfAViewKeepsItsRandomAnswers() throws Exception {
+    assertStackedViewsBuyOnlyTheirNewRows(restored(), restored().gateway());
+  }
+
+  private static void assertStackedViewsBuyOnlyTheirNewRows(
+      TestCluster cluster, FakeModelClient gateway) throws Exception {
+    try (Sql sql = connect(cluster, "admin")) {
+      String replies = "SELECT * FROM replies ORDER BY id";
+      assertThat(sql.rows(replies)).isEqualTo(summaries("reply").subList(0, 40));
+
+      // As in the session that made the views.
+      sql.run("SET model_hedging = off; SET timezone = 'UTC'");
+      sql.run("REFRESH MATERIALIZED VIEW drafts");
+      sql.run("REFRESH MATERIALIZED VIEW replies");
+
+      assertThat(sql.rows("SELECT id, draft FROM drafts ORDER BY id"))
+          .isEqualTo(summaries("draft"));
+      assertThat(sql.rows(replies)).isEqualTo(summaries("reply"));
+      assertThat(gateway.stats().tag("draft").rowsAnswered).isEqualTo(20);
+      assertThat(gateway.stats().tag("reply").rowsAnswered).isEqualTo(20);
     }
   }
 }

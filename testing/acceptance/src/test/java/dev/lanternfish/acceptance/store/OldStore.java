@@ -21,13 +21,20 @@ final class OldStore {
   private OldStore() {}
 
   static void upload(String archive, Minio minio, String location) throws IOException {
-    try (ObjectStore store = ObjectStores.open(location, minio.settings());
-        ZipInputStream files =
-            new ZipInputStream(requireNonNull(OldStore.class.getResourceAsStream("/" + archive)))) {
+    try (ObjectStore store = ObjectStores.open(location, minio.settings())) {
+      filesOf(archive).forEach(store::put);
+    }
+  }
+
+  static Map<String, byte[]> filesOf(String archive) throws IOException {
+    Map<String, byte[]> contents = new HashMap<>();
+    try (ZipInputStream files =
+        new ZipInputStream(requireNonNull(OldStore.class.getResourceAsStream("/" + archive)))) {
       for (ZipEntry file = files.getNextEntry(); file != null; file = files.getNextEntry()) {
-        store.put(file.getName(), files.readAllBytes());
+        contents.put(file.getName(), files.readAllBytes());
       }
     }
+    return contents;
   }
 
   static TestCluster clusterOn(Minio minio, String location) {

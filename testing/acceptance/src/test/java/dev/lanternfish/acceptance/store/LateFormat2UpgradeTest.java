@@ -1,0 +1,43 @@
+package dev.lanternfish.acceptance.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.cli.demo.Sql;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Today's cluster on a store that ab2ea7d3 wrote, and on its backup. */
+class LateFormat2UpgradeTest extends Format2UpgradeTest {
+  @Override
+  String archives() {
+    return "ab2ea7d3";
+  }
+
+  @Test
+  void anUnfinishedJobKeepsItsFinishedPieces() throws Exception {
+    try (Sql sql = connect("admin")) {
+      sql.run("WAIT FOR JOB stamped");
+
+      assertThat(
+              sql.rows(
+                  "SELECT id, first FROM stamps WHERE made < now() - interval '1 week' ORDER BY id"))
+          .isEqualTo(summaries("paired"));
+    }
+  }
+
+  @Test
+  void aModelKeepsItsAnswersAndItsFallbackGateway() throws Exception {
+    try (Sql sql = connect("admin")) {
+      sql.run("ALTER GATEWAY flaky SET (url = '%s')".formatted(cluster.gateway().url()));
+      cluster.gateway().configure(Map.of("share_500", 1));
+      String query =
+          "SELECT id, ai_summarize('[tag:%s] ' || body, model => 'paired') FROM support.tickets ORDER BY id";
+
+      assertThat(sql.rows(query.formatted("paired"))).isEqualTo(summaries("paired"));
+      assertThat(sql.rows(query.formatted("unasked"))).isEqualTo(summaries("unasked"));
+
+      assertThat(gateway.client().stats().tag("paired").rowsAnswered).isZero();
+      assertThat(gateway.client().stats().tag("unasked").rowsAnswered).isGreaterThanOrEqualTo(60);
+    }
+  }
+}
