@@ -28,16 +28,8 @@ final class QueryBinder {
   /** A query whose untyped columns are left for a set operation or an INSERT to decide. */
   static Output bind(QueryExpression query, Scope outer) {
     outer.findings().countSource();
-    VolatileReads reads = outer.findings().volatileReads();
-    VolatileReads.Mark before = reads.mark();
-    int referencesBefore = outer.references();
-    Output output =
-        outer.findings().nested(() -> body(query, CommonTable.define(query.with(), outer)));
-    if (outer.references() > referencesBefore) {
-      reads.noteCorrelated(before);
-    }
-    return output;
-  }
+return outer.mayCorrelate(() -> outer.findings().nested(() -> body(query, CommonTable.define(query.with(), outer))));
+}
 
   private static Output body(QueryExpression query, Scope scope) {
     return switch (query.body()) {

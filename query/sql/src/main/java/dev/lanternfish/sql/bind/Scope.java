@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -180,11 +181,21 @@ record Scope(
   }
 
   /** How often a column of this query, or of one around it, has been read so far. */
-  int references() {
+  private int references() {
     return level.localReferences() + (outer == null ? 0 : outer.references());
   }
 
-  private Optional<Scope> nearest(Predicate<Source> test) {
+  /** Binds a query or a function in FROM, which runs for each row if it reads a column from here. */
+<T> T mayCorrelate(Supplier<T> bind) {
+  VolatileReads reads = findings().volatileReads();
+  VolatileReads.Mark before = reads.mark();
+  int referencesBefore = references();
+  T bound = bind.get();
+  if (references() > referencesBefore) { reads.noteCorrelated(before); }
+  return bound;
+}
+
+private Optional<Scope> nearest(Predicate<Source> test) {
     return Stream.iterate(this, Objects::nonNull, Scope::outer)
         .filter(scope -> test.test(scope.source))
         .findFirst();

@@ -1,5 +1,7 @@
 package dev.lanternfish.sql.bind;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -27,8 +29,8 @@ final class VolatileReads {
   /** A scan, with a variable for each of the table's first columns. */
   record Read(QualifiedName table, List<Variable> columns) {}
 
-  /** A point in the binding, by the number of reads and calls before it. */
-  record Mark(int reads, int calls) {}
+  /** A point in the binding, by the lengths that the three lists had. */
+record Mark(int reads, int calls, int shared) {}
 
   /**
    * @param body the subqueries by which it is found in the bound statement
@@ -38,8 +40,11 @@ final class VolatileReads {
 
   private final List<Read> reads = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
-  private final Set<Term> columnsRead;
-  private Predicate<Read> seesWrite = _ -> false;
+  /** The calls of a WITH query, again for each reading of it. */
+private final List<Call> shared = new ArrayList<>();
+
+private final Set<Term> columnsRead;
+  private Predicate<Read> seesWrite = _ -> false; private Predicate<Call> isMadeFirst = _ -> false;
 
   VolatileReads(Set<Term> columnsRead) {
     this.columnsRead = columnsRead;
@@ -50,7 +55,7 @@ final class VolatileReads {
   }
 
   Mark mark() {
-    return new Mark(reads.size(), calls.size());
+    return new Mark(reads.size(), calls.size(), shared.size());
   }
 
   private List<Read> readsSince(Mark mark) {
@@ -97,7 +102,17 @@ final class VolatileReads {
     };
   }
 
-  /** Guards rows that are added or deleted, with the values that {@code written} gives them. */
+  /** What notes a reading of the WITH query bound since the mark. PostgreSQL runs it when it is first read. */
+Runnable sharing(Mark mark) {
+  List<Call> called = calledSince(mark);
+  return () -> shared.addAll(called);
+}
+
+private List<Call> calledSince(Mark mark) {
+  return Stream.concat(callsSince(mark).stream(), shared.stream().skip(mark.shared())).distinct().toList();
+}
+
+/** Guards rows that are added or deleted, with the values that {@code written} gives them. */
   Rel guardRows(Rel rows, Query written, Target target) {
     return guard(rows, written, target, _ -> true);
   }
@@ -118,8 +133,9 @@ final class VolatileReads {
   private Rel guard(Rel rows, Query written, Target target, Predicate<Read> readsChange) {
     QualifiedName table = target.table().name();
     seesWrite = read -> read.table().equals(table) && readsChange.test(read);
-    List<Call> seeing = calls.stream().filter(this::seesWrite).toList();
-    if (seeing.isEmpty() || areMadeFirst(seeing, new FirstSubqueries(written))) {
+    Supplier<FirstSubqueries> first = Suppliers.memoize(() -> new FirstSubqueries(written));
+isMadeFirst = call -> !call.repeated() && call.body().stream().anyMatch(first.get()::contains);
+if (calls.stream().filter(this::seesWrite).allMatch(isMadeFirst)) {
       return rows;
     }
     Variable number = new Variable("row_number", SqlType.BIGINT);
@@ -137,7 +153,7 @@ final class VolatileReads {
 
   /** RETURNING, bound since the mark, would see even the first row of the guarded write. */
   void refuseInReturning(Mark mark, Target target) {
-    if (callsSince(mark).stream().anyMatch(this::seesWrite)) {
+    if (calledSince(mark).stream().filter(this::seesWrite).anyMatch(isMadeFirst.negate())) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "RETURNING a volatile function that reads \"%s\" is not supported: declare the function STABLE if it is to see the table as it was"
@@ -149,8 +165,4 @@ final class VolatileReads {
     return call.reads().stream().anyMatch(seesWrite);
   }
 
-  private static boolean areMadeFirst(List<Call> calls, FirstSubqueries first) {
-    return calls.stream()
-        .allMatch(call -> !call.repeated() && call.body().stream().anyMatch(first::contains));
-  }
 }

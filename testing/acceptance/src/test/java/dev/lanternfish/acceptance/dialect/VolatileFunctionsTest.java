@@ -78,6 +78,10 @@ class VolatileFunctionsTest {
         "MERGE INTO notes t USING other s ON t.id = s.id WHEN MATCHED AND s.id < next_id() THEN UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1)",
         "INSERT INTO notes SELECT id + 5, 1 FROM other, next_in(id / 9) mark WHERE id < mark",
         "DELETE FROM notes WHERE next_row() > 2 RETURNING id",
+"INSERT INTO notes SELECT n, 0 FROM other, generate_series(next_id(), next_id() + id) n",
+"INSERT INTO notes SELECT n, 0 FROM other, jsonb_to_record(jsonb_build_object('n', next_id(), 'm', id)) r (n int)",
+"WITH free AS (SELECT next_id() AS n) INSERT INTO notes VALUES (9, 0) RETURNING (TABLE free)",
+"WITH a AS (SELECT next_id()), b AS (TABLE a) DELETE FROM notes WHERE id = 2 RETURNING (TABLE b)",
         "INSERT INTO notes VALUES (9, 0) RETURNING next_id()",
         "UPDATE notes SET id = 9 WHERE id = 1 RETURNING next_id()",
         "INSERT INTO notes SELECT first_value(next_id()) OVER (PARTITION BY id), id FROM other",
@@ -117,6 +121,7 @@ class VolatileFunctionsTest {
           MERGE INTO notes t USING other s ON t.id = s.id WHEN MATCHED AND s.id <= last_id() THEN UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1) | 1:7 2:7 3:1
           INSERT INTO notes SELECT id + 5, 0 FROM other WHERE id > 0 AND id < (SELECT next_row()) | 1:0 2:0 6:0 7:0
           UPDATE notes SET id = id + (SELECT next_id()) | 4:0 5:0
+          WITH free AS (SELECT next_id() AS n) INSERT INTO notes SELECT n, 1 FROM free RETURNING (TABLE free) | 1:0 2:0 3:1
           INSERT INTO notes SELECT id + 5, before(id) FROM other WHERE id > 1 | 1:0 2:0 7:1 8:2
           UPDATE notes SET id = next_id() WHERE id = 1 | 2:0 3:0
           UPDATE notes SET n = next_id() + others() | 1:6 2:6
@@ -147,7 +152,10 @@ class VolatileFunctionsTest {
             "INSERT INTO notes SELECT v, o.id FROM other o, LATERAL (SELECT %s AS v) l",
             "INSERT INTO notes SELECT v, id FROM other, (SELECT %s AS v FROM other LIMIT 1) l",
             "WITH w AS (SELECT %s, id FROM other) INSERT INTO notes TABLE w UNION ALL TABLE w",
-            "UPDATE notes SET id = %s",
+            "INSERT INTO notes SELECT v, id FROM other, unnest(ARRAY[%s, id]) v",
+"INSERT INTO notes SELECT v, id FROM other JOIN abs(%s + id * 0) v ON true",
+"INSERT INTO notes SELECT v, id FROM other, generate_series(%s, id + 3) v",
+"UPDATE notes SET id = %s",
             "MERGE INTO notes USING other ON false WHEN NOT MATCHED THEN INSERT VALUES (%s, id)");
     String wrapper =
         "CREATE FUNCTION through_stable() RETURNS int STABLE RETURN (SELECT next_id())";
