@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -28,7 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The built-in functions and operators, under PostgreSQL's names and its rules for overloads. */
 public final class Functions {
-  private Functions() {}
+  /** Only plans call these, so they leave their names to users. */
+private static final Set<String> OF_THE_PLANNER = Set.of("attached_bytes", "attached_file", "count_interval", "expect_rows", "likeness_between", "likeness_sketch", "mean_interval", "nth_largest", "row_digest", "sample_draw", "sample_estimate", "sample_group", "sample_listed", "sample_rate", "sample_stream", "sample_takes", "share_interval", "sort_ties", "text_hash", "via_index", "with_attachments", "within_bounds");
+
+private Functions() {}
+
+public static boolean isOfThePlanner(String name) { return OF_THE_PLANNER.contains(name); }
 
   /** Chooses among the overloads of a name, or fails with 42883 or 42725. */
   public static Signature resolve(String name, List<SqlType> argumentTypes) {

@@ -54,7 +54,7 @@ final class FunctionTableBinder {
     Output output;
     if (Binder.FILE_FUNCTIONS.contains(first.name()) && alone) {
       output = files(first);
-    } else if (!returnsSet(first) && alone) {
+    } else if (!returnsSet(first, scope) && alone) {
       output =
           new Output(Rel.ONE_ROW, List.of(new Field(name, typing.typed(scope.bind(first)))))
               .computed();
@@ -122,14 +122,14 @@ final class FunctionTableBinder {
         typing.cast(text, type.unbounded(), CastContext.EXPLICIT), type, CastContext.ASSIGNMENT);
   }
 
-  static boolean returnsSet(Call call) {
-    return Functions.kindOf(call.name()).equals(Optional.of(FunctionKind.SET_RETURNING));
+  static boolean returnsSet(Call call, Scope scope) {
+    return Functions.kindOf(call.name()).equals(Optional.of(FunctionKind.SET_RETURNING)) && UserCallBinder.of(call, scope).isEmpty();
   }
 
   private Output generate(FromItem.FunctionTable table, String tableName) {
     List<Rel.Generator> generators = new ArrayList<>();
     for (Call call : table.calls()) {
-      if (!returnsSet(call)) {
+      if (!returnsSet(call, scope)) {
         throw SqlException.unsupported("ROWS FROM or WITH ORDINALITY for " + call.name());
       }
       CallBinder.checkPlain(call);

@@ -174,8 +174,8 @@ final class RowBinder {
     return operand instanceof Expression.Row ? row(operand).fields() : scope.partsOfRow(operand);
   }
 
-  private static boolean returnsSet(Expression operand) {
-    return operand instanceof Call call && FunctionTableBinder.returnsSet(call);
+  private boolean returnsSet(Expression operand) {
+    return operand instanceof Call call && FunctionTableBinder.returnsSet(call, scope);
   }
 
   Term expandArray(Call call, String field) {

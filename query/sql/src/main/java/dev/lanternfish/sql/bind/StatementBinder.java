@@ -87,11 +87,7 @@ public final class StatementBinder {
       BinderCatalog catalog, StatementContext context, SchemaStatement.CreateFunction create) {
     QualifiedName name = create.name();
     FunctionDefinition function = create.definition();
-    if (CallBinder.isBuiltIn(
-        new QualifiedName(null, name.name()), function.parameters().size(), catalog)) {
-      throw new SqlException(
-          SqlState.DUPLICATE_FUNCTION, "there is a built-in function named " + name.name());
-    }
+Namesakes.requireFree(name.name(), function, catalog);
     Environment environment = insideFunction(catalog, context, name.name(), function);
     Scope scope = Scope.root(environment).in(Clause.FUNCTION_BODY);
     String sql =

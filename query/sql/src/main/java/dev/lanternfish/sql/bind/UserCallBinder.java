@@ -57,13 +57,9 @@ final class UserCallBinder {
     this.candidates = candidates;
   }
 
-  /** Empty unless users made a function of that name. None can stand in for a built-in. */
-  static Optional<UserCallBinder> of(Call call, Scope scope) {
-    BinderCatalog catalog = scope.environment().catalog();
-    if (CallBinder.isBuiltIn(call.function(), call.arguments().size(), catalog)) {
-      return Optional.empty();
-    }
-    List<UserFunction> candidates = catalog.userFunctions(call.function());
+/** Empty unless the call means a user's function. */
+static Optional<UserCallBinder> of(Call call, Scope scope) {
+List<UserFunction> candidates = Namesakes.meantBy(call, scope.environment().catalog());
     return candidates.isEmpty()
         ? Optional.empty()
         : Optional.of(new UserCallBinder(scope, call, candidates));

@@ -84,17 +84,7 @@ public final class TableAlterations {
       relation.refuseIfOutside();
     }
     switch (alteration) {
-      case Alteration.Rename rename ->
-          rename(
-              relation
-                  .routine()
-                  .map(
-                      function ->
-                          FunctionName.of(
-                                  new QualifiedName(null, rename.newName()),
-                                  function.definition().parameterTypes())
-                              .name())
-                  .orElse(rename.newName()));
+      case Alteration.Rename rename -> rename(storedName(rename.newName()));
       case Alteration.SetOwner set -> setOwner(set.owner());
       case Alteration.AddColumn add -> addColumn(add);
       case Alteration.DropColumn drop -> dropColumn(drop);
@@ -145,7 +135,14 @@ public final class TableAlterations {
     scope.changeRelation(relation, entry -> entry.withBody(changed));
   }
 
-  private void rename(String newName) {
+  /** That of a function is its signature. */
+private String storedName(String name) {
+  if (!(relation.body() instanceof RelationEntry.Routine function)) { return name; }
+  new Queries(scope).binder().requireFreeName(name, function.definition());
+  return FunctionName.of(new QualifiedName(null, name), function.definition().parameterTypes()).name();
+}
+
+private void rename(String newName) {
     RelationEntry renamed = relation.withName(newName);
     scope.change(
         catalog -> {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.engine.query.ResolvedNames.Meaning;
 import dev.lanternfish.engine.query.ResolvedNames.Use;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -53,7 +54,12 @@ public final class ResolvedNameLog {
         .toList();
   }
 
-  void add(Use use, QualifiedName written, String schema) {
+  BinderCatalog.CallMeaning ofCall(QualifiedName written) {
+  if (earlier.names().isEmpty()) { return BinderCatalog.CallMeaning.UNDECIDED; }
+  return schemasOf(Use.CALL, written).isEmpty() ? BinderCatalog.CallMeaning.BUILT_IN : BinderCatalog.CallMeaning.USER_FUNCTION;
+}
+
+void add(Use use, QualifiedName written, String schema) {
     names.add(new Meaning(use, written, schema));
   }
 }
