@@ -111,12 +111,20 @@ public interface BinderCatalog {
     return List.of();
   }
 
-  /** What a function's name stood for when the text was first bound, perhaps by an earlier release. */
-enum CallMeaning { BUILT_IN, USER_FUNCTION, UNDECIDED }
+  /**
+   * What a function's name stood for when the text was first bound, perhaps by an earlier release.
+   */
+  enum CallMeaning {
+    BUILT_IN,
+    USER_FUNCTION,
+    UNDECIDED
+  }
 
-default CallMeaning recordedMeaning(QualifiedName function) { return CallMeaning.UNDECIDED; }
+  default CallMeaning recordedMeaning(QualifiedName function) {
+    return CallMeaning.UNDECIDED;
+  }
 
-/** Whether a function that fits a call better may take it from one earlier on the search path. */
+  /** Whether a function that fits a call better may take it from one earlier on the search path. */
   default boolean mayOutrank(UserFunction later, UserFunction earlier) {
     return true;
   }

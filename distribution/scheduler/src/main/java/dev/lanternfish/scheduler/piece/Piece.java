@@ -14,6 +14,7 @@ import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
+import io.trino.spi.Page;
 import java.util.List;
 import java.util.Map;
 
@@ -43,6 +44,9 @@ public record Piece(
     boolean cut,
     SiteOutcomes sites,
     boolean metTimeWord) {
+  private static final List<SqlType> WRITTEN =
+      TableWrite.COLUMNS.stream().map(Column::type).toList();
+
   /** What an earlier release stored has no outcomes by site. */
   public Piece {
     sites = requireNonNullElse(sites, SiteOutcomes.NONE);
@@ -101,13 +105,34 @@ public record Piece(
 
   /** Those of a piece that ends in a TableWrite. */
   public List<WrittenFile> writtenFiles() {
-    List<SqlType> types = TableWrite.COLUMNS.stream().map(Column::type).toList();
+
     return pages.stream()
-        .flatMap(page -> Values.rows(types, PageCodec.decode(Slices.wrappedBuffer(page))).stream())
+        .flatMap(
+            page -> Values.rows(WRITTEN, PageCodec.decode(Slices.wrappedBuffer(page))).stream())
         .map(
             row ->
                 new WrittenFile(
                     (Long) requireNonNull(row.get(0)), (Slice) requireNonNull(row.get(1))))
         .toList();
+  }
+
+  /** The same piece, after its rows have been moved to other files. */
+  public Piece withWrittenFiles(List<WrittenFile> moved) {
+    Page page =
+        Values.page(
+            WRITTEN, moved.stream().map(file -> List.of(file.rows(), file.description())).toList());
+    return new Piece(
+        stage,
+        units,
+        resumes,
+        files,
+        List.of(PageCodec.encode(page).getBytes()),
+        rowsByNode,
+        writtenRows,
+        answers,
+        failedRows,
+        cut,
+        sites,
+        metTimeWord);
   }
 }

@@ -1,6 +1,5 @@
 package dev.lanternfish.expr.library;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -24,17 +23,43 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in functions and operators, under PostgreSQL's names and its rules for overloads. */
 public final class Functions {
   /** Only plans call these, so they leave their names to users. */
-private static final Set<String> OF_THE_PLANNER = Set.of("attached_bytes", "attached_file", "count_interval", "expect_rows", "likeness_between", "likeness_sketch", "mean_interval", "nth_largest", "row_digest", "sample_draw", "sample_estimate", "sample_group", "sample_listed", "sample_rate", "sample_stream", "sample_takes", "share_interval", "sort_ties", "text_hash", "via_index", "with_attachments", "within_bounds");
+  private static final Set<String> OF_THE_PLANNER =
+      Set.of(
+          "attached_bytes",
+          "attached_file",
+          "count_interval",
+          "expect_rows",
+          "likeness_between",
+          "likeness_sketch",
+          "mean_interval",
+          "nth_largest",
+          "row_digest",
+          "sample_draw",
+          "sample_estimate",
+          "sample_group",
+          "sample_listed",
+          "sample_rate",
+          "sample_stream",
+          "sample_takes",
+          "share_interval",
+          "sort_ties",
+          "text_hash",
+          "via_index",
+          "with_attachments",
+          "within_bounds");
 
-private Functions() {}
+  private Functions() {}
 
-public static boolean isOfThePlanner(String name) { return OF_THE_PLANNER.contains(name); }
+  public static boolean isOfThePlanner(String name) {
+    return OF_THE_PLANNER.contains(name);
+  }
 
   /** Chooses among the overloads of a name, or fails with 42883 or 42725. */
   public static Signature resolve(String name, List<SqlType> argumentTypes) {

@@ -1,16 +1,23 @@
 package dev.lanternfish.expr.library;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,6 +43,7 @@ final class SystemFunctions {
                 .asLong());
     library.addKernel("sample_draw(bigint, bigint) float8", SystemFunctions::draws);
     library.add("text_hash(text) bigint", row -> XxHash64.hash(row.utf8(0)));
+    library.add("row_digest(any?...) bytea", SystemFunctions::digest).seesNulls();
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 
     library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0)));
@@ -78,7 +86,22 @@ final class SystemFunctions {
         .volatileResult();
   }
 
-  /** Moves to the next unit where the figure would reach 10,240, as PostgreSQL does. */
+  /** Equal only for values that are shown alike, which 1.0 and 1.00 are not. */
+  private static Slice digest(Row row) {
+    Hasher hash = Hashing.sha256().newHasher();
+    for (int i = 0; i < row.count(); i++) {
+      if (row.nullable(i) == null) {
+        hash.putInt(-1);
+      } else {
+        byte[] text =
+            TextFormat.format(row.type(i), row.value(i), ZoneOffset.UTC)
+                .getBytes(StandardCharsets.UTF_8);
+        hash.putInt(text.length).putBytes(text);
+      }
+    }
+    return Slices.wrappedBuffer(hash.hash().asBytes());
+  }
+
   private static Vector draws(Kernel.Batch batch) {
     long[] streams = batch.argument(0).longs();
     long[] positions = batch.argument(1).longs();
@@ -91,6 +114,7 @@ final class SystemFunctions {
     return batch.result(draws);
   }
 
+  /** Moves to the next unit where the figure would reach 10,240, as PostgreSQL does. */
   private static String prettySize(long bytes) {
     List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
     for (int unit = 0; ; unit++) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.refresh;
 
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
@@ -9,6 +10,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.sql.bind.RowPlaces;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,8 +48,29 @@ public final class ViewRows {
     return new RowPlaces(scan, scan.variables().getFirst(), scan.variables().getLast());
   }
 
-  Rel all() {
+  public Rel all() {
     return scan;
+  }
+
+  /** The rows at some places, which all lie in these files. */
+  public Rel at(RowPlaces places, Set<String> files) {
+    return new Rel.Join(
+        JoinKind.SEMI,
+        places().inFiles(files).rows(),
+        places.rows(),
+        Logic.and(
+            List.of(
+                Logic.compare(column(Scan.ROW_POSITION), "=", places.position()),
+                Logic.compare(column(Scan.FILE_PATH), "=", places.file()))));
+  }
+
+  /** The view's own columns. */
+  List<Term> shown() {
+    return List.copyOf(scan.variables().subList(0, scan.source().columns().size()));
+  }
+
+  List<Term> identity() {
+    return List.of(column(Scan.FIRST_FILE), column(Scan.FIRST_POSITION));
   }
 
   /** Takes a position as {@link Scan#columns} has them. */

@@ -80,9 +80,14 @@ public final class Binder {
   }
 
   /** Fails with 42723 if a built-in function has the name. */
-public void requireFreeName(String name, FunctionDefinition function) { Namesakes.requireFree(name, function, catalog); }
+  public void requireFreeName(String name, FunctionDefinition function) {
+    Namesakes.requireFree(name, function, catalog);
+  }
 
-/** As {@link #settleView}, for a column's default. Fails unless it is a valid expression that fits the type. */
+  /**
+   * As {@link #settleView}, for a column's default. Fails unless it is a valid expression that fits
+   * the type.
+   */
   public ColumnDefinition settleDefault(ColumnDefinition column) {
     return stoppably(() -> StatementBinder.settleDefault(catalog, context, column));
   }

@@ -22,14 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommonTable {
   private final Findings findings;
-  private final int height; private final Runnable noteCalls;
+  private final int height;
+  private final Runnable noteCalls;
   private @Nullable SharedQuery query;
 
   CommonTable(Findings findings, Supplier<Output> bind) {
     this.findings = findings;
     VolatileReads.Mark before = findings.volatileReads().mark();
-this.height = findings.height(() -> query = share(bind.get().computed()));
-this.noteCalls = findings.volatileReads().sharing(before);
+    this.height = findings.height(() -> query = share(bind.get().computed()));
+    this.noteCalls = findings.volatileReads().sharing(before);
   }
 
   /** The scope with the clause's tables in it. */
@@ -78,7 +79,8 @@ this.noteCalls = findings.volatileReads().sharing(before);
   }
 
   Output read() {
-    findings.reach(height); noteCalls.run();
+    findings.reach(height);
+    noteCalls.run();
     List<Variable> columns = requireNonNull(query).columns();
     List<Variable> variables = columns.stream().map(Variable::fresh).toList();
     return Output.of(new Rel.Shared(query, variables, columns, List.of()), variables);

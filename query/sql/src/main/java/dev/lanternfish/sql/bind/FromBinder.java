@@ -36,9 +36,11 @@ final class FromBinder {
   private Source bind(FromItem item, Scope lateral) {
     return switch (item) {
       case FromItem.TableName table -> TableBinder.bind(table, outer);
-      case FromItem.FunctionTable functions -> lateral.mayCorrelate(() -> new FunctionTableBinder(lateral).bind(functions));
+      case FromItem.FunctionTable functions ->
+          lateral.mayCorrelate(() -> new FunctionTableBinder(lateral).bind(functions));
       case FromItem.Sample sample -> TableBinder.sample(sample, outer);
-      case FromItem.RecordTable records -> lateral.mayCorrelate(() -> new FunctionTableBinder(lateral).bind(records));
+      case FromItem.RecordTable records ->
+          lateral.mayCorrelate(() -> new FunctionTableBinder(lateral).bind(records));
       case FromItem.Derived derived -> {
         Output output =
             QueryBinder.typed(

@@ -123,7 +123,8 @@ final class FunctionTableBinder {
   }
 
   static boolean returnsSet(Call call, Scope scope) {
-    return Functions.kindOf(call.name()).equals(Optional.of(FunctionKind.SET_RETURNING)) && UserCallBinder.of(call, scope).isEmpty();
+    return Functions.kindOf(call.name()).equals(Optional.of(FunctionKind.SET_RETURNING))
+        && UserCallBinder.of(call, scope).isEmpty();
   }
 
   private Output generate(FromItem.FunctionTable table, String tableName) {

@@ -28,8 +28,9 @@ final class QueryBinder {
   /** A query whose untyped columns are left for a set operation or an INSERT to decide. */
   static Output bind(QueryExpression query, Scope outer) {
     outer.findings().countSource();
-return outer.mayCorrelate(() -> outer.findings().nested(() -> body(query, CommonTable.define(query.with(), outer))));
-}
+    return outer.mayCorrelate(
+        () -> outer.findings().nested(() -> body(query, CommonTable.define(query.with(), outer))));
+  }
 
   private static Output body(QueryExpression query, Scope scope) {
     return switch (query.body()) {

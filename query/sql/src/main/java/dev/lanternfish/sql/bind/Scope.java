@@ -1,6 +1,5 @@
 package dev.lanternfish.sql.bind;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -185,17 +185,21 @@ record Scope(
     return level.localReferences() + (outer == null ? 0 : outer.references());
   }
 
-  /** Binds a query or a function in FROM, which runs for each row if it reads a column from here. */
-<T> T mayCorrelate(Supplier<T> bind) {
-  VolatileReads reads = findings().volatileReads();
-  VolatileReads.Mark before = reads.mark();
-  int referencesBefore = references();
-  T bound = bind.get();
-  if (references() > referencesBefore) { reads.noteCorrelated(before); }
-  return bound;
-}
+  /**
+   * Binds a query or a function in FROM, which runs for each row if it reads a column from here.
+   */
+  <T> T mayCorrelate(Supplier<T> bind) {
+    VolatileReads reads = findings().volatileReads();
+    VolatileReads.Mark before = reads.mark();
+    int referencesBefore = references();
+    T bound = bind.get();
+    if (references() > referencesBefore) {
+      reads.noteCorrelated(before);
+    }
+    return bound;
+  }
 
-private Optional<Scope> nearest(Predicate<Source> test) {
+  private Optional<Scope> nearest(Predicate<Source> test) {
     return Stream.iterate(this, Objects::nonNull, Scope::outer)
         .filter(scope -> test.test(scope.source))
         .findFirst();

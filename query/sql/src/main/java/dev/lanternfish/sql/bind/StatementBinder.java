@@ -87,7 +87,7 @@ public final class StatementBinder {
       BinderCatalog catalog, StatementContext context, SchemaStatement.CreateFunction create) {
     QualifiedName name = create.name();
     FunctionDefinition function = create.definition();
-Namesakes.requireFree(name.name(), function, catalog);
+    Namesakes.requireFree(name.name(), function, catalog);
     Environment environment = insideFunction(catalog, context, name.name(), function);
     Scope scope = Scope.root(environment).in(Clause.FUNCTION_BODY);
     String sql =

@@ -57,9 +57,9 @@ final class UserCallBinder {
     this.candidates = candidates;
   }
 
-/** Empty unless the call means a user's function. */
-static Optional<UserCallBinder> of(Call call, Scope scope) {
-List<UserFunction> candidates = Namesakes.meantBy(call, scope.environment().catalog());
+  /** Empty unless the call means a user's function. */
+  static Optional<UserCallBinder> of(Call call, Scope scope) {
+    List<UserFunction> candidates = Namesakes.meantBy(call, scope.environment().catalog());
     return candidates.isEmpty()
         ? Optional.empty()
         : Optional.of(new UserCallBinder(scope, call, candidates));

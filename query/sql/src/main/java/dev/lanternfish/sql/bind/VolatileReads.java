@@ -1,6 +1,5 @@
 package dev.lanternfish.sql.bind;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -17,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +30,7 @@ final class VolatileReads {
   record Read(QualifiedName table, List<Variable> columns) {}
 
   /** A point in the binding, by the lengths that the three lists had. */
-record Mark(int reads, int calls, int shared) {}
+  record Mark(int reads, int calls, int shared) {}
 
   /**
    * @param body the subqueries by which it is found in the bound statement
@@ -40,11 +40,13 @@ record Mark(int reads, int calls, int shared) {}
 
   private final List<Read> reads = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
-  /** The calls of a WITH query, again for each reading of it. */
-private final List<Call> shared = new ArrayList<>();
 
-private final Set<Term> columnsRead;
-  private Predicate<Read> seesWrite = _ -> false; private Predicate<Call> isMadeFirst = _ -> false;
+  /** The calls of a WITH query, again for each reading of it. */
+  private final List<Call> shared = new ArrayList<>();
+
+  private final Set<Term> columnsRead;
+  private Predicate<Read> seesWrite = _ -> false;
+  private Predicate<Call> isMadeFirst = _ -> false;
 
   VolatileReads(Set<Term> columnsRead) {
     this.columnsRead = columnsRead;
@@ -102,17 +104,22 @@ private final Set<Term> columnsRead;
     };
   }
 
-  /** What notes a reading of the WITH query bound since the mark. PostgreSQL runs it when it is first read. */
-Runnable sharing(Mark mark) {
-  List<Call> called = calledSince(mark);
-  return () -> shared.addAll(called);
-}
+  /**
+   * What notes a reading of the WITH query bound since the mark. PostgreSQL runs it when it is
+   * first read.
+   */
+  Runnable sharing(Mark mark) {
+    List<Call> called = calledSince(mark);
+    return () -> shared.addAll(called);
+  }
 
-private List<Call> calledSince(Mark mark) {
-  return Stream.concat(callsSince(mark).stream(), shared.stream().skip(mark.shared())).distinct().toList();
-}
+  private List<Call> calledSince(Mark mark) {
+    return Stream.concat(callsSince(mark).stream(), shared.stream().skip(mark.shared()))
+        .distinct()
+        .toList();
+  }
 
-/** Guards rows that are added or deleted, with the values that {@code written} gives them. */
+  /** Guards rows that are added or deleted, with the values that {@code written} gives them. */
   Rel guardRows(Rel rows, Query written, Target target) {
     return guard(rows, written, target, _ -> true);
   }
@@ -134,8 +141,8 @@ private List<Call> calledSince(Mark mark) {
     QualifiedName table = target.table().name();
     seesWrite = read -> read.table().equals(table) && readsChange.test(read);
     Supplier<FirstSubqueries> first = Suppliers.memoize(() -> new FirstSubqueries(written));
-isMadeFirst = call -> !call.repeated() && call.body().stream().anyMatch(first.get()::contains);
-if (calls.stream().filter(this::seesWrite).allMatch(isMadeFirst)) {
+    isMadeFirst = call -> !call.repeated() && call.body().stream().anyMatch(first.get()::contains);
+    if (calls.stream().filter(this::seesWrite).allMatch(isMadeFirst)) {
       return rows;
     }
     Variable number = new Variable("row_number", SqlType.BIGINT);
@@ -164,5 +171,4 @@ if (calls.stream().filter(this::seesWrite).allMatch(isMadeFirst)) {
   private boolean seesWrite(Call call) {
     return call.reads().stream().anyMatch(seesWrite);
   }
-
 }

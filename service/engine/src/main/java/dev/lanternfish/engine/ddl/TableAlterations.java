@@ -136,13 +136,16 @@ public final class TableAlterations {
   }
 
   /** That of a function is its signature. */
-private String storedName(String name) {
-  if (!(relation.body() instanceof RelationEntry.Routine function)) { return name; }
-  new Queries(scope).binder().requireFreeName(name, function.definition());
-  return FunctionName.of(new QualifiedName(null, name), function.definition().parameterTypes()).name();
-}
+  private String storedName(String name) {
+    if (!(relation.body() instanceof RelationEntry.Routine function)) {
+      return name;
+    }
+    new Queries(scope).binder().requireFreeName(name, function.definition());
+    return FunctionName.of(new QualifiedName(null, name), function.definition().parameterTypes())
+        .name();
+  }
 
-private void rename(String newName) {
+  private void rename(String newName) {
     RelationEntry renamed = relation.withName(newName);
     scope.change(
         catalog -> {

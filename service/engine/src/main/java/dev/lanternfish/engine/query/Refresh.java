@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.query;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.RelationEntry;
@@ -176,12 +177,46 @@ public final class Refresh implements Submitter, CarryOver {
             plan -> lineageOf(plan).filter(madeLineage::equals).map(_ -> made));
       }
       inPieces = true;
-      keepOnly(queries.write(bound.query(), table, Map.of()));
+      keepOnly(keepingIdentities(queries.write(bound.query(), table, Map.of())));
       return Optional.empty();
     } finally {
       scope.tracked().detach();
       files.unstage(scope.tracked().id());
     }
+  }
+
+  /** Takes and returns all of the view's next files. Each piece goes on having files of its own. */
+  private List<WrittenFile> keepingIdentities(List<WrittenFile> all) {
+    Set<String> removed =
+        Sets.difference(present.get(), Set.copyOf(Lists.transform(all, table::locationOf)));
+    KeptIdentities kept =
+        removed.isEmpty()
+            ? null
+            : KeptIdentities.find(
+                    scope,
+                    table,
+                    stored -> stored.places().inFiles(removed).rows(),
+                    all.stream().filter(this::isNew).toList())
+                .orElse(null);
+    if (kept == null) {
+      return all;
+    }
+    if (made.isEmpty()) {
+      return kept.rewrite(all);
+    }
+    made =
+        made.stream()
+            .map(
+                piece ->
+                    piece.writtenFiles().stream().anyMatch(this::isNew)
+                        ? piece.withWrittenFiles(kept.rewrite(piece.writtenFiles()))
+                        : piece)
+            .toList();
+    return made.stream().flatMap(piece -> piece.writtenFiles().stream()).toList();
+  }
+
+  private boolean isNew(WrittenFile file) {
+    return !present.get().contains(table.locationOf(file));
   }
 
   public PlannedQuery plan() {

@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.engine.query.ResolvedNames.Meaning;
 import dev.lanternfish.engine.query.ResolvedNames.Use;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,11 +55,15 @@ public final class ResolvedNameLog {
   }
 
   BinderCatalog.CallMeaning ofCall(QualifiedName written) {
-  if (earlier.names().isEmpty()) { return BinderCatalog.CallMeaning.UNDECIDED; }
-  return schemasOf(Use.CALL, written).isEmpty() ? BinderCatalog.CallMeaning.BUILT_IN : BinderCatalog.CallMeaning.USER_FUNCTION;
-}
+    if (earlier.names().isEmpty()) {
+      return BinderCatalog.CallMeaning.UNDECIDED;
+    }
+    return schemasOf(Use.CALL, written).isEmpty()
+        ? BinderCatalog.CallMeaning.BUILT_IN
+        : BinderCatalog.CallMeaning.USER_FUNCTION;
+  }
 
-void add(Use use, QualifiedName written, String schema) {
+  void add(Use use, QualifiedName written, String schema) {
     names.add(new Meaning(use, written, schema));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -14,6 +15,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.refresh.SourceChanges;
 import dev.lanternfish.planner.refresh.TracedView;
+import dev.lanternfish.planner.refresh.ViewRows;
 import dev.lanternfish.planner.refresh.ViewShapes;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLineage;
@@ -134,10 +136,7 @@ final class RowRefresh {
       return wholePlan;
     }
     SourceCensus census = last.census.update(view.source(), scope).orElse(null);
-    SourceChanges changes =
-        census == null
-            ? null
-            : census.changesSince(last.census, last.redone, last.retried).orElse(null);
+    SourceChanges changes = census == null ? null : changesSince(last, census).orElse(null);
     if (census == null || changes == null) {
       return wholePlan;
     }
@@ -161,8 +160,7 @@ final class RowRefresh {
       SourceCensus census,
       Function<DistributedPlan, Optional<List<Piece>>> pieces) {
     Optional<SourceChanges> changes =
-        last.filter(this::continues)
-            .flatMap(state -> census.changesSince(state.census, state.redone, state.retried));
+        last.filter(this::continues).flatMap(state -> changesSince(state, census));
     Optional<TracedView.Delta> delta = changes.map(this::delta);
     Optional<StaleRows> stale =
         delta.flatMap(TracedView.Delta::stale).map(places -> new StaleRows(scope, table, places));
@@ -183,13 +181,25 @@ final class RowRefresh {
 
     if (stale.isPresent()) {
       stale.get().replaceWith(written);
+    } else if (delta.isPresent()) {
+      scope.transaction().changeTables().append(table.name(), written);
     } else {
-      scope
-          .transaction()
-          .changeTables()
-          .replace(table.name(), delta.isEmpty() ? table.files() : List.of(), written);
+      List<WrittenFile> all = KeptIdentities.apply(scope, table, ViewRows::all, written);
+      scope.transaction().changeTables().replace(table.name(), table.files(), all);
     }
     return next;
+  }
+
+  private Optional<SourceChanges> changesSince(State last, SourceCensus census) {
+    // A materialized view's row may be marked as deleted, and live on in another file.
+    boolean marksAreFinal = !readsMaterializedView(scope.refreshing().orElseThrow());
+    return census.changesSince(last.census, last.redone, last.retried, marksAreFinal);
+  }
+
+  private boolean readsMaterializedView(RelationEntry reader) {
+    return reader.query().stream()
+        .flatMap(query -> query.reads(scope.catalog()).stream())
+        .anyMatch(read -> read.materialized().isPresent() || readsMaterializedView(read));
   }
 
   private TracedView.Delta delta(SourceChanges changes) {

@@ -113,6 +113,12 @@ public final class ScratchTables implements AutoCloseable {
     return files.isEmpty() ? Optional.empty() : Optional.of(current(table).source());
   }
 
+  /** A version of any table that has just these files, for reading them. */
+  ScanSource withOnly(Table table, List<WrittenFile> files) {
+    staged.replace(table.name(), table.files(), files);
+    return current(table).source();
+  }
+
   /** The table with all that has been appended. */
   public Table current(Table table) {
     return staged.table(table.name()).orElseThrow();

@@ -79,9 +79,10 @@ record SourceCensus(SortedMap<String, Counts> files) {
    *
    * @param redone first files whose rows count as deleted and added again
    * @param retried first files with rows whose calls failed
+   * @param marksAreFinal whether a row that is marked as deleted is surely in no other file
    */
   Optional<SourceChanges> changesSince(
-      SourceCensus earlier, Set<String> redone, Set<String> retried) {
+      SourceCensus earlier, Set<String> redone, Set<String> retried, boolean marksAreFinal) {
     Map<String, Long> before = earlier.totals();
     Map<String, Long> now = totals();
     MapDifference<String, Long> difference =
@@ -105,7 +106,9 @@ record SourceCensus(SortedMap<String, Counts> files) {
     Set<String> smaller = difference.entriesDiffering().keySet();
     SortedSet<String> marked =
         new TreeSet<>(
-            Sets.filter(smaller, first -> Objects.equals(afterMarks.get(first), now.get(first))));
+            Sets.filter(
+                smaller,
+                first -> marksAreFinal && Objects.equals(afterMarks.get(first), now.get(first))));
     return Optional.of(
         new SourceChanges(
             select(difference.entriesOnlyOnRight().keySet()),

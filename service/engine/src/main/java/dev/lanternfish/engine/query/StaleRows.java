@@ -45,7 +45,12 @@ final class StaleRows {
             ? Map.of()
             : RowPlaces.readPositions(
                 queries.collectAside(places.inFiles(marked).positionsByFile()));
-    List<WrittenFile> written = new ArrayList<>(fresh);
+    List<WrittenFile> written =
+        new ArrayList<>(
+            rowsByFile.isEmpty()
+                ? fresh
+                : KeptIdentities.apply(
+                    scope, view, stored -> stored.at(places, rowsByFile.keySet()), fresh));
     if (!rewritten.isEmpty()) {
       var stored = new ViewRows(view.source());
       Rel kept = stored.places().inFiles(rewritten).without(places);

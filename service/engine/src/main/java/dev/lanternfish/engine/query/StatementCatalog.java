@@ -338,12 +338,14 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   @Override
-public CallMeaning recordedMeaning(QualifiedName function) {
-  if (inside == null) { return scope.caller().meanings().ofCall(function); }
-  return userFunctions(function).isEmpty() ? CallMeaning.BUILT_IN : CallMeaning.USER_FUNCTION;
-}
+  public CallMeaning recordedMeaning(QualifiedName function) {
+    if (inside == null) {
+      return scope.caller().meanings().ofCall(function);
+    }
+    return userFunctions(function).isEmpty() ? CallMeaning.BUILT_IN : CallMeaning.USER_FUNCTION;
+  }
 
-private static Optional<UserFunction> userFunction(QualifiedName written, RelationEntry entry) {
+  private static Optional<UserFunction> userFunction(QualifiedName written, RelationEntry entry) {
     return entry
         .routine()
         .map(routine -> new UserFunction(written, entry.qualifiedName(), routine.definition()));

@@ -81,19 +81,11 @@ public final class ViewReuse {
    * Whether no view that reads a table, directly or through others, pays for a merge of its files.
    */
   public static boolean allowsMerging(CatalogView catalog, RelationEntry table) {
-    return allows(catalog, table, true, new HashSet<>());
+    return allows(catalog, table, new HashSet<>());
   }
 
-  /**
-   * @param sameIdentities false behind a materialized view, whose rows are new when they are
-   *     computed again
-   */
-  private static boolean allows(
-      CatalogView catalog,
-      RelationEntry source,
-      boolean sameIdentities,
-      Set<List<Object>> visited) {
-    return !visited.add(List.of(source.key(), sameIdentities))
+  private static boolean allows(CatalogView catalog, RelationEntry source, Set<String> visited) {
+    return !visited.add(source.key())
         || catalog.list(Keyspace.RELATIONS).stream()
             .filter(reader -> reader.dependsOn(source.qualifiedName()))
             .allMatch(
@@ -101,13 +93,7 @@ public final class ViewReuse {
                     reader.materialized().stream()
                             .allMatch(
                                 view ->
-                                    view.reuse() == AnswerReuse.ALWAYS
-                                        || (sameIdentities
-                                            && view.reuse() == AnswerReuse.SAME_IDENTITIES))
-                        && allows(
-                            catalog,
-                            reader,
-                            sameIdentities && reader.materialized().isEmpty(),
-                            visited));
+                                    view.reuse() != null && view.reuse() != AnswerReuse.NOT_PROVED)
+                        && allows(catalog, reader, visited));
   }
 }

@@ -78,10 +78,10 @@ class VolatileFunctionsTest {
         "MERGE INTO notes t USING other s ON t.id = s.id WHEN MATCHED AND s.id < next_id() THEN UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1)",
         "INSERT INTO notes SELECT id + 5, 1 FROM other, next_in(id / 9) mark WHERE id < mark",
         "DELETE FROM notes WHERE next_row() > 2 RETURNING id",
-"INSERT INTO notes SELECT n, 0 FROM other, generate_series(next_id(), next_id() + id) n",
-"INSERT INTO notes SELECT n, 0 FROM other, jsonb_to_record(jsonb_build_object('n', next_id(), 'm', id)) r (n int)",
-"WITH free AS (SELECT next_id() AS n) INSERT INTO notes VALUES (9, 0) RETURNING (TABLE free)",
-"WITH a AS (SELECT next_id()), b AS (TABLE a) DELETE FROM notes WHERE id = 2 RETURNING (TABLE b)",
+        "INSERT INTO notes SELECT n, 0 FROM other, generate_series(next_id(), next_id() + id) n",
+        "INSERT INTO notes SELECT n, 0 FROM other, jsonb_to_record(jsonb_build_object('n', next_id(), 'm', id)) r (n int)",
+        "WITH free AS (SELECT next_id() AS n) INSERT INTO notes VALUES (9, 0) RETURNING (TABLE free)",
+        "WITH a AS (SELECT next_id()), b AS (TABLE a) DELETE FROM notes WHERE id = 2 RETURNING (TABLE b)",
         "INSERT INTO notes VALUES (9, 0) RETURNING next_id()",
         "UPDATE notes SET id = 9 WHERE id = 1 RETURNING next_id()",
         "INSERT INTO notes SELECT first_value(next_id()) OVER (PARTITION BY id), id FROM other",
@@ -153,9 +153,9 @@ class VolatileFunctionsTest {
             "INSERT INTO notes SELECT v, id FROM other, (SELECT %s AS v FROM other LIMIT 1) l",
             "WITH w AS (SELECT %s, id FROM other) INSERT INTO notes TABLE w UNION ALL TABLE w",
             "INSERT INTO notes SELECT v, id FROM other, unnest(ARRAY[%s, id]) v",
-"INSERT INTO notes SELECT v, id FROM other JOIN abs(%s + id * 0) v ON true",
-"INSERT INTO notes SELECT v, id FROM other, generate_series(%s, id + 3) v",
-"UPDATE notes SET id = %s",
+            "INSERT INTO notes SELECT v, id FROM other JOIN abs(%s + id * 0) v ON true",
+            "INSERT INTO notes SELECT v, id FROM other, generate_series(%s, id + 3) v",
+            "UPDATE notes SET id = %s",
             "MERGE INTO notes USING other ON false WHEN NOT MATCHED THEN INSERT VALUES (%s, id)");
     String wrapper =
         "CREATE FUNCTION through_stable() RETURNS int STABLE RETURN (SELECT next_id())";

@@ -1,0 +1,30 @@
+# Rows that a refresh computes again keep their identity
+
+## The problem
+Random answers and repeatable samples are keyed by a row's identity: the file and position to which it was first written.
+A refresh gave a new identity to every row that it computed, changed or not. So a view of that view bought all its random answers again
+after a full refresh, a restore or an upgrade ([Z2205](bugs/Z2205-stacked-views-pay-again.md)).
+
+## Options
+None but the last was built.
+
+| option | verdict |
+|---|---|
+| Key the upper view's answers by the origins of the lower view's rows | Changes every stored key, so it buys and replaces all answers once |
+| Copy `views/pieces-*` in backups | Mends only the restore |
+| Commit only the difference: keep equal old rows, and drop their new copies | A kept row keeps its old trace. That is wrong once its source row was updated, and absent after the upgrade, so the next refresh by rows would miss it. It also trims files that pieces own |
+| **Write the new rows again, with the identities of equal old ones** | Chosen. Traces are new, each piece still owns whole files, and the same step serves all kinds of refresh |
+
+## How it works
+`KeptIdentities` reads back the files that a refresh has written and the rows that it removes. `UnchangedRows` pairs them by a SHA-256 of their
+values as text, which tells 1.0 from 1.00, and by their number among equal rows. If there is a pair, the new files are written again in their order.
+An identity passes only from a row that is removed to one that is added in the same commit. So it never goes to a changed or a returning row,
+and `SourceCensus` can still take equal counts for equal rows.
+
+## A wrong guess
+The first design missed that a row can now be marked as deleted in one file and live on in another. An upper view takes all marked rows of a file
+for deleted, so the next mark in that file would have removed a living row's result. Rewriting such files instead of marking them would rewrite a
+whole view each night for a few rows that always fail. So a view of a materialized view now ignores marks, and compares its traces with the rows that are left.
+`StackedViewsTest.aRowThatWasMarkedAndLivesOnStaysInTheUpperView` has the case.
+
+Doing all this only when another view reads this one was rejected: a job may be creating that view, and plain queries draw samples by identity too.
