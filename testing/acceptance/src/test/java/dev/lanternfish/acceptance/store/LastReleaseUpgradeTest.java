@@ -118,7 +118,6 @@ class LastReleaseUpgradeTest extends LateFormat2UpgradeTest {
   }
 
   @Test
-  @KnownBug("Z2556")
   void aRestoredViewOfAViewKeepsItsRandomAnswers() throws Exception {
     assertStackedViewsBuyOnlyTheirNewRows(restored(), restored().gateway());
   }
