@@ -1,5 +1,6 @@
 package dev.lanternfish.expr;
 
+import dev.lanternfish.expr.library.FileFunctions;
 import com.google.common.base.Ascii;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
@@ -64,7 +65,9 @@ public final class ConstantFolder {
 
   private Expr compute(Expr expr) {
     if (!expr.arguments().stream().allMatch(Expr.Constant.class::isInstance)
-        || Functions.isVolatile(expr)) {
+        || Functions.isVolatile(expr)
+// A plan must show that it reads a file.
+|| FileFunctions.attachesFile(expr)) {
       return expr instanceof Expr.Call call ? simplify(call) : expr;
     }
     try {

@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import dev.lanternfish.core.expr.Expr;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.CancellationCheck;
@@ -39,7 +40,11 @@ public final class FileFunctions {
     return Set.of(READ, FILE_SOURCE, INLINE_SOURCE, INPUT).contains(name);
   }
 
-  static void declare(Library library) {
+  public static boolean attachesFile(Expr expr) {
+ return (expr instanceof Expr.Call call && call.function().equals(FILE_SOURCE)) || expr.arguments().stream().anyMatch(FileFunctions::attachesFile);
+}
+
+static void declare(Library library) {
     // Volatile, so that no plan, sample or earlier refresh stands in for a file.
     declare(library, READ + "(text, text, text", (row, path) -> read(file(row, path)))
         .forEach(Overload::volatileResult);
