@@ -77,11 +77,6 @@ public final class PieceLineage {
                 zone));
   }
 
-  /** Whether the plan casts a text, which may be 'today', to a time. */
-  public static boolean mayReadTime(DistributedPlan plan) {
-    return plan.fragments().stream().anyMatch(TimeReads::mayOccurIn);
-  }
-
   private static String hash(
       DistributedPlan plan,
       Predicate<Fragment> splitsMayDiffer,
@@ -121,11 +116,7 @@ public final class PieceLineage {
   }
 
   private static boolean repeats(@Nullable Expr expr) {
-    return expr == null || !(Functions.isVolatile(expr) || attachesFile(expr));
+    return expr == null || !(Functions.isVolatile(expr) || FileFunctions.attachesFile(expr));
   }
 
-  private static boolean attachesFile(Expr expr) {
-    return (expr instanceof Expr.Call call && call.function().equals(FileFunctions.FILE_SOURCE))
-        || expr.arguments().stream().anyMatch(PieceLineage::attachesFile);
-  }
 }

@@ -44,9 +44,7 @@ record FailureLimit(double rate, long keptAnswers) {
   }
 
   private void check(TaskTally tally, long answers) {
-    long failed =
-        tally.failedAnswers().values().stream().mapToLong(Long::longValue).sum()
-            - tally.failedAnswers().getOrDefault(Answer.Reason.NOT_STORED, 0L);
+long failed = tally.totals().failures();
     if (failed > 0 && (double) failed / (answers + keptAnswers) > rate) {
       throw new SqlException(
           SqlState.EXTERNAL_ROUTINE_EXCEPTION,

@@ -159,7 +159,7 @@ final class StagedStatement implements Execution {
       var _ = Uninterruptibles.tryAcquireUninterruptibly(news, Duration.ofMillis(TICK_MILLIS));
       news.drainPermits();
     }
-    failures.checkAtEnd(tally());
+    failures.checkAtEnd(tally()); submitter.ended(tally().totals());
     close();
     statement.checkAnswered(tally());
     List<Piece> pieces = lastPieces();

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CopiedFailures;
 import dev.lanternfish.core.model.SiteOutcomes;
@@ -22,7 +23,7 @@ final class TaskTally {
   private long bufferedBytes;
   private final Map<Integer, Funnel> funnels = new HashMap<>();
   private long writtenRows;
-  private long answers;
+  private long answers; private boolean metTimeWord;
   private final Set<Integer> answeredSites = new HashSet<>();
   private final Map<Integer, Long> failedBySite = new HashMap<>();
 
@@ -36,7 +37,7 @@ final class TaskTally {
   }
 
   void add(Report report) {
-    bufferedBytes += report.bufferedBytes();
+    bufferedBytes += report.bufferedBytes(); metTimeWord |= report.metTimeWord();
     for (Report.Task task : report.tasks()) {
       funnels.merge(task.fragment(), task.funnel(), Funnel::plus);
       answers += task.answers();
@@ -46,7 +47,7 @@ final class TaskTally {
   }
 
   void add(int fragment, Piece piece) {
-    answers += piece.answers();
+    answers += piece.answers(); metTimeWord |= piece.metTimeWord();
     add(piece.sites());
     add(fragment, piece.rowsByNode(), piece.writtenRows(), piece.failedRows());
   }
@@ -85,10 +86,11 @@ final class TaskTally {
     return writtenRows;
   }
 
-  /** Like {@link #answers}, these count in each copy of an expression. */
-  Map<Answer.Reason, Long> failedAnswers() {
-    return failedRows;
-  }
+/** Like {@link #answers}, the failures count in each copy of an expression. */
+Submitter.Totals totals() {
+  long failures = failedRows.values().stream().mapToLong(Long::longValue).sum() - failedRows.getOrDefault(Answer.Reason.NOT_STORED, 0L);
+  return new Submitter.Totals(answers, failures, metTimeWord);
+}
 
   /** An input's rows count only in the copy that had most of them. */
   Map<Answer.Reason, Long> failedRows() {

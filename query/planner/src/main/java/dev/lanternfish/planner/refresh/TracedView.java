@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.refresh;
 
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
@@ -54,7 +55,10 @@ public sealed interface TracedView permits TracedRows, TracedGroups {
   /** For EXPLAIN, which stores nothing. */
   Preview preview(SourceChanges changes, ScanSource view);
 
-  /** Whether a row is made from a group. */
+  /** Whether a row of the source may reach a call several times. */
+default boolean mayRepeatRows() { return Rels.nodes(all().rel()).stream().anyMatch(node -> node instanceof Rel.Join || node instanceof Rel.Generate); }
+
+/** Whether a row is made from a group. */
   default boolean isGrouped() {
     return this instanceof TracedGroups;
   }

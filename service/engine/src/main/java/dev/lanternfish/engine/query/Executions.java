@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.tables.backup.Totals;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -42,7 +43,7 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
   }
 
   /** Submits a plan that only serves another. */
-  private record Aside(Caller caller) implements Submitter {
+  private record Aside(Submitter main) implements Submitter {
     /**
      * A sample reads a whole table's texts. With every worker at it, the store serves no one else.
      */
@@ -50,8 +51,9 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
 
     @Override
     public boolean isFresh() {
-      return caller.isFresh();
-    }
+      return main.isFresh(); }
+
+@Override public void ended(Totals totals) { main.ended(totals); }
 
     @Override
     public int mostScanningWorkers() {
@@ -113,7 +115,7 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
                 plan.plan(),
                 scope.context(looksUp ? ModelSettings.Cache.ONLY : cache(), deferral),
                 rows,
-                purpose.isAside() ? new Aside(scope.caller()) : scope.submitter());
+                purpose.isAside() ? new Aside(scope.submitter()) : scope.submitter());
     if (learnsOrder && !purpose.isAside()) {
       execution.searchOrder().allowLearning();
     }

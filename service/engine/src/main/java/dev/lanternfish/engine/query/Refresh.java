@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.tables.backup.Totals;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -58,7 +60,8 @@ public final class Refresh implements Submitter, CarryOver {
   private final Supplier<ViewDecisions> decisions;
   private final Supplier<Optional<RowRefresh>> byRows;
 
-  private String madeLineage = "";
+  private @Nullable RowRefresh running;
+private String madeLineage = "";
   private List<Piece> made = List.of();
 
   /** Whether the view's files are those of {@link #made}. */
@@ -171,7 +174,7 @@ public final class Refresh implements Submitter, CarryOver {
     try {
       if (byRows.get().orElse(null) instanceof RowRefresh rows
           && rows.takeCensus(lastState()).orElse(null) instanceof SourceCensus census) {
-        return rows.run(
+        running = rows; return rows.run(
             lastState(),
             census,
             plan -> lineageOf(plan).filter(madeLineage::equals).map(_ -> made));
@@ -302,7 +305,9 @@ public final class Refresh implements Submitter, CarryOver {
   }
 
   @Override
-  public void checkFailuresWereJudged() {
+public void ended(Totals totals) { if (running != null) { running.ended(totals); } }
+
+@Override public void checkFailuresWereJudged() {
     scope.caller().checkFailuresWereJudged();
   }
 

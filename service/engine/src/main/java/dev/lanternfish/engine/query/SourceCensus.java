@@ -125,7 +125,9 @@ record SourceCensus(SortedMap<String, Counts> files) {
         .sum();
   }
 
-  /** Those of the rows that these data files hold. */
+  long rowsFirstIn(Set<String> firstFiles) { return Maps.filterKeys(totals(), firstFiles::contains).values().stream().mapToLong(Long::longValue).sum(); }
+
+/** Those of the rows that these data files hold. */
   SortedSet<String> firstFilesIn(Set<String> dataFiles) {
     SortedSet<String> firstFiles = new TreeSet<>();
     Maps.filterKeys(files, dataFiles::contains)
