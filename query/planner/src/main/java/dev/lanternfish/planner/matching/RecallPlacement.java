@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.matching;
 
+import dev.lanternfish.planner.algebra.MissedRows;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.JoinKind;
@@ -28,8 +29,7 @@ import java.util.function.Predicate;
 public final class RecallPlacement {
   private final Term.ModelAnswer call;
 
-  /** Values that sum up the pairs found, such as their count. They may be shown, but not tested. */
-  private final Set<Variable> totals = new HashSet<>();
+private final MissedRows missed = new MissedRows();
 
   private RecallPlacement(Term.ModelAnswer call) {
     this.call = call;
@@ -124,48 +124,14 @@ public final class RecallPlacement {
                         && exists.kind() == Term.Subquery.Kind.ANY
                         && isUsedOnce(exists.query(), call)
                         && onlyLosesRows(exists.query(), true)
-                        && !Terms.uses(exists.value(), totals));
+                        && !missed.usesTotals(exists.value()));
   }
 
-  /** Whether fewer rows of this input make no false row of the node. It notes the node's totals. */
-  private boolean passesOn(Rel node, Rel input, boolean correlated) {
-    switch (node) {
-      case Rel.Compute compute -> noteTotals(compute.assignments());
-      case Rel.Aggregate groups -> groups.calls().forEach(value -> totals.add(value.variable()));
-      // A row's number only picks among the pairs found, as a LIMIT does.
-      case Rel.Window window when !RowNumbers.areAllOf(window) ->
-          totals.addAll(Rels.defined(window));
-      case Rel.SetOperation union ->
-          union
-              .branches()
-              .forEach(branch -> noteTotals(Assignment.zip(union.variables(), branch.outputs())));
-      default -> {}
-    }
-    return switch (node) {
-      case Rel.Compute _, Rel.Sort _, Rel.Barrier _, Rel.Numbered _ -> true;
-      case Rel.Filter _, Rel.Generate _ -> !testsTotals(node);
-      case Rel.Join join ->
-          !testsTotals(join)
-              && Collections.disjoint(Rels.free(join.right()), totals)
-              && switch (join.kind()) {
-                case INNER -> true;
-                case LEFT, SINGLE -> input.equals(join.left());
-                case RIGHT -> input.equals(join.right());
-                default -> false;
-              };
-      case Rel.Aggregate _, Rel.Expand _ -> !correlated && !testsTotals(node);
-      case Rel.Window _, Rel.SetOperation _, Rel.Limit _ -> !correlated;
-      default -> false;
-    };
-  }
-
-  private void noteTotals(List<Assignment> assignments) {
-    assignments.stream()
-        .filter(each -> Terms.uses(each.value(), totals))
-        .forEach(each -> totals.add(each.variable()));
-  }
-
-  private boolean testsTotals(Rel node) {
-    return Rels.terms(node).stream().anyMatch(term -> Terms.uses(term, totals));
-  }
+/** In a subquery for each row, only the nodes of a plain EXISTS do. */
+private boolean passesOn(Rel node, Rel input, boolean correlated) {
+  return missed.passesOn(node, input) && switch (node) {
+    case Rel.Aggregate _, Rel.Expand _, Rel.Window _, Rel.SetOperation _, Rel.Limit _ -> !correlated;
+    default -> true;
+  };
+}
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.rewrite;
 
+import java.util.stream.Stream;
+import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.Distance;
 import dev.lanternfish.plan.logical.Rel;
@@ -23,7 +25,20 @@ import java.util.function.UnaryOperator;
  */
 public record IndexMarks(
     Function<StoredColumn, Optional<String>> codebooks, double recall, Consumer<String> used) {
-  static boolean seeksNearest(Term.Call measure, boolean largest) {
+  /** Whether a view that hides rows from the user measures distances. Their setting must not change what it gives. */
+public static boolean measuresInSecret(Rel plan) {
+  return allNodes(plan).filter(node -> node instanceof Rel.Barrier view && view.secret()).anyMatch(IndexMarks::measures);
+}
+
+static boolean measures(Rel rel) {
+  return allNodes(rel).flatMap(node -> Stream.concat(Rels.terms(node).stream(), Rels.subqueries(node).stream().map(Term.Subquery::value))).anyMatch(term -> Terms.anyPart(term, IndexMarks::isMeasure));
+}
+
+static Stream<Rel> allNodes(Rel rel) { return SharedQueries.relations(rel).stream().flatMap(each -> Rels.allNodes(each).stream()); }
+
+static boolean isMeasure(Term term) { return term instanceof Term.Call call && Distance.named(call.function()).isPresent(); }
+
+static boolean seeksNearest(Term.Call measure, boolean largest) {
     return Distance.named(measure.function())
         .filter(named -> named.isSimilarity() == largest)
         .isPresent();

@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.rewrite;
 
+import java.util.Map;
+import com.google.common.collect.Iterables;
+import java.util.HashMap;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.Distance;
 import dev.lanternfish.plan.JoinKind;
@@ -28,66 +31,17 @@ public record MarkIndexedJoins(IndexMarks marks, Estimator estimator) {
   /** For a plan in which {@link MatchNearest} has marked the joins. */
   public Rel apply(Rel plan) {
     var lineage = new ColumnLineage(new Query(plan, List.of()));
-    Set<Term> completeJoins = conditionsOfCompleteJoins(plan);
-    return IndexMarks.everywhere(
-        plan,
-        node ->
-            node instanceof Rel.Join join
-                ? Rels.mapTerms(
-                    join,
-                    condition ->
-                        Terms.rewrite(
-                            condition,
-                            part ->
-                                mark(join, part, lineage, completeJoins.contains(part))
-                                    .orElse(part)))
-                : node);
+// Decided on the plan as it is. A hint's variables tell it from those of other joins.
+Map<Term, Term> marked = new HashMap<>();
+for (Rel.Join join : Iterables.filter(IndexMarks.allNodes(plan).toList(), Rel.Join.class)) {
+  for (Term hint : Logic.conjuncts(join.condition())) {
+    mark(plan, join, hint, lineage).ifPresent(indexed -> marked.put(hint, indexed));
   }
+}
+return IndexMarks.everywhere(plan, node -> node instanceof Rel.Join ? Rels.mapTerms(node, condition -> Terms.rewrite(condition, part -> marked.getOrDefault(part, part))) : node);
+}
 
-  /**
-   * Those of the joins in which a missed pair would make a false row, there or further up: one that
-   * is said to have no partner.
-   */
-  private static Set<Term> conditionsOfCompleteJoins(Rel plan) {
-    return allNodes(plan)
-        .flatMap(
-            node ->
-                Stream.concat(
-                    Stream.of(node).filter(MarkIndexedJoins::showsUnmatchedRows),
-                    searchedForAbsence(node).flatMap(MarkIndexedJoins::allNodes)))
-        .flatMap(
-            node ->
-                node instanceof Rel.Join join
-                    ? Logic.conjuncts(join.condition()).stream()
-                    : Stream.empty())
-        .collect(Collectors.toSet());
-  }
-
-  private static Stream<Rel> allNodes(Rel rel) {
-    return SharedQueries.relations(rel).stream().flatMap(each -> Rels.allNodes(each).stream());
-  }
-
-  private static boolean showsUnmatchedRows(Rel node) {
-    return node instanceof Rel.Join join
-        && join.kind() != JoinKind.INNER
-        && join.kind() != JoinKind.SEMI;
-  }
-
-  /** The inputs in which a missing row can add a row to this node's. */
-  private static Stream<Rel> searchedForAbsence(Rel node) {
-    return switch (node) {
-      case Rel.Join join when join.kind() == JoinKind.FULL -> Stream.of(join.left(), join.right());
-      case Rel.Join join when join.kind() == JoinKind.RIGHT -> Stream.of(join.left());
-      case Rel.Join join when showsUnmatchedRows(join) -> Stream.of(join.right());
-      // By now an EXCEPT is an aggregate that counts the rows from each branch of a union.
-      case Rel.Aggregate counts
-          when counts.calls().stream().anyMatch(call -> call.filter() != null) ->
-          Rels.nodes(counts).stream().filter(Rel.SetOperation.class::isInstance);
-      default -> Rels.subqueries(node).stream().map(Term.Subquery::query);
-    };
-  }
-
-  private Optional<Term> mark(Rel.Join join, Term hint, ColumnLineage lineage, boolean complete) {
+private Optional<Term> mark(Rel plan, Rel.Join join, Term hint, ColumnLineage lineage) {
     if (!(hint instanceof Term.Call(String name, List<Term> given, _)
         && name.equals(Distance.AMONG_BEST)
         && given.size() == 5
@@ -98,13 +52,10 @@ public record MarkIndexedJoins(IndexMarks marks, Estimator estimator) {
         && given.get(3) instanceof Term.Literal(_, Long count))) {
       return Optional.empty();
     }
-    // Without a bound, the next best takes the place of a missed partner.
-    if (complete && !bound.isInfinite()) {
-      return Optional.empty();
-    }
     List<Term> searchedFirst =
         given.get(4).equals(Logic.TRUE) ? measure.arguments().reversed() : measure.arguments();
-    return searchedFirst.stream()
+    if (!(bound.isInfinite() ? IndexPlacement.allowsBestPartners(plan, join, sideOf(join, searchedFirst.getFirst())) : IndexPlacement.allowsPairs(plan, join))) { return Optional.empty(); }
+return searchedFirst.stream()
         .limit(count == 0 ? 2 : 1)
         .flatMap(
             vector ->
@@ -135,13 +86,15 @@ public record MarkIndexedJoins(IndexMarks marks, Estimator estimator) {
 
   /** Whether each row of the other side may meet nearly all of this vector's table. */
   private boolean searchesWholeTable(Rel.Join join, Term vector, Term measure) {
-    Rel side = Terms.uses(vector, Rels.variables(join.left())) ? join.left() : join.right();
+    Rel side = sideOf(join, vector);
     return SharedQueries.nodes(side).stream().allMatch(node -> keepsEveryVector(node, vector))
         && Logic.conjuncts(join.condition()).stream()
             .allMatch(each -> asksForNearness(each, measure) || comparesIds(each, side));
   }
 
-  private static boolean keepsEveryVector(Rel node, Term vector) {
+  private static Rel sideOf(Rel.Join join, Term vector) { return Terms.uses(vector, Rels.variables(join.left())) ? join.left() : join.right(); }
+
+private static boolean keepsEveryVector(Rel node, Term vector) {
     return switch (node) {
       case Rel.Filter filter -> filter.condition().equals(Logic.not(Logic.isNull(vector)));
       case Rel.Scan _, Rel.Compute _, Rel.Barrier _, Rel.Numbered _, Rel.Shared _ -> true;

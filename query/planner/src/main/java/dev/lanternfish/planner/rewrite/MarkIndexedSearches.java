@@ -40,7 +40,7 @@ public record MarkIndexedSearches(IndexMarks marks) {
    */
   public Rel apply(Rel plan, UnaryOperator<Term> evaluate) {
     List<Rel> nodes =
-        SharedQueries.relations(plan).stream().flatMap(rel -> Rels.allNodes(rel).stream()).toList();
+        IndexMarks.allNodes(plan).toList();
     Map<Term, Term> values = new HashMap<>();
     Function<Term, Optional<Term>> valueOf =
         sought ->
@@ -59,8 +59,7 @@ public record MarkIndexedSearches(IndexMarks marks) {
                 node instanceof Rel.Limit limit
                         && limit.count() > 0
                         && limit.rowsRead() <= TopK.MOST_ROWS
-                        && limit.input() instanceof Rel.Sort sort
-                    ? search(sort, valueOf).map(rows -> Rels.withInput(limit, rows)).orElse(node)
+                        && limit.input() instanceof Rel.Sort sort && IndexPlacement.allowsSearch(plan, limit) ? search(sort, valueOf).map(rows -> Rels.withInput(limit, rows)).orElse(node)
                     : node);
     return values.isEmpty()
         ? marked
