@@ -45,7 +45,7 @@ public final class Functions {
           "sample_estimate",
           "sample_group",
           "sample_listed",
-          "sample_rate",
+          "sample_path", "sample_rate",
           "sample_stream",
           "sample_takes",
           "share_interval",

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.algebra;
 
+import java.util.function.Predicate;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
@@ -17,10 +18,14 @@ public final class OriginDraws {
 
   private OriginDraws() {}
 
-  /**
-   * Takes the keys a name and a position at a time, and each pair's draw is the next one's salt.
-   */
-  public static Term draw(List<Variable> origin, long salt) {
+  /** Independent for any two rows. */
+public static Term draw(List<Variable> origin, long salt) { return draw(origin, salt, RowOrigins::isUniquelyNamedFile); }
+
+/** Stored answers are found by this, so it must never change. It ignores files' folders. */
+public static Term answerKey(List<Variable> origin) { return draw(origin, 0, RowOrigins::isFile); }
+
+/** Takes the keys a name and a position at a time, and each pair's draw is the next one's salt. */
+private static Term draw(List<Variable> origin, long salt, Predicate<Variable> byLastPart) {
     Term unnamed = new Term.Literal(SqlType.TEXT, "");
     Deque<Variable> keys = new ArrayDeque<>(origin);
     Term draw = new Term.Literal(SqlType.DOUBLE, (double) salt);
@@ -28,7 +33,7 @@ public final class OriginDraws {
       Term name =
           keys.isEmpty() || isPosition(keys.peek())
               ? unnamed
-              : Logic.coalesce(nameOf(keys.remove()), unnamed);
+              : Logic.coalesce(nameOf(keys.remove(), byLastPart), unnamed);
       Term position =
           isPosition(keys.peek())
               ? Logic.coalesce(keys.remove(), Terms.bigint(-1))
@@ -85,12 +90,9 @@ public final class OriginDraws {
     return key != null && key.type().equals(SqlType.BIGINT);
   }
 
-  /** A stream reads only the last part of a path, so any other key is hashed whole first. */
-  private static Term nameOf(Variable key) {
-    return RowOrigins.isFile(key)
-        ? key
-        : new Term.Call(
-            "md5",
+  /** A stream reads only the last part of a path, so other keys lose their slashes first. */
+  private static Term nameOf(Variable key, Predicate<Variable> byLastPart) { if (byLastPart.test(key)) { return key; }
+return RowOrigins.isFile(key) ? new Term.Call("sample_path", List.of(key), SqlType.TEXT) : new Term.Call( "md5",
             List.of(new Term.Call("quote_nullable", List.of(key), SqlType.TEXT)),
             SqlType.TEXT);
   }

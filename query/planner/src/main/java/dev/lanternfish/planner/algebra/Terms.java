@@ -41,7 +41,7 @@ public final class Terms {
           "lower",
           "upper",
           "starts_with",
-          "sample_stream",
+          "sample_stream", "sample_path",
           "sample_draw",
           "sample_group",
           "sample_rate",

@@ -35,7 +35,7 @@ public final class KeyRandomAnswers {
         .of(calls.input())
         .map(
             rows -> {
-              Term key = OriginDraws.draw(byTable(rows), 0);
+              Term key = OriginDraws.answerKey(byTable(rows));
               return new Rel.Calls(
                   rows.rel(),
                   calls.steps().stream().map(step -> key(step, key)).toList(),
