@@ -1,5 +1,7 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.planner.estimate.DropUnreadEstimates;
+import dev.lanternfish.planner.matching.ModelJoin;
 import static dev.lanternfish.planner.Pass.each;
 import static dev.lanternfish.planner.Pass.whole;
 import static dev.lanternfish.planner.Pass.withOutputs;
@@ -131,7 +133,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("SimplifySubqueries", SimplifySubqueries::apply),
         each("DropConstantKeys", DropConstantKeys::apply),
         each("PushDownLimits", PushDownLimits::apply),
-        each("NarrowStrata", NarrowStrata::apply),
+        withOutputs("DropUnreadEstimates", DropUnreadEstimates::apply), each("NarrowStrata", NarrowStrata::apply),
         whole("RecallPlacement", RecallPlacement::check));
   }
 
@@ -171,7 +173,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("RaiseCostlyExists", RaiseCostlyExists::apply),
         each("OrderJoins", rel -> OrderJoins.apply(rel, estimator)),
         whole("JoinPartitionTotals", new JoinPartitionTotals(estimator, smallRows)::apply),
-        each("HashMoreJoins", new HashMoreJoins(estimator, smallRows)::apply));
+        each("HashMoreJoins", new HashMoreJoins(estimator, smallRows)::apply), whole("SettleTies", ModelJoin::settleSides));
   }
 
   private List<Pass> placeCalls() {

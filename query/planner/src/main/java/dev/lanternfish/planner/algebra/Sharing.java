@@ -108,16 +108,16 @@ public final class Sharing {
         };
   }
 
-  private static boolean haveOneSpelling(List<? extends Term> keys) {
+  static boolean haveOneSpelling(List<? extends Term> keys) {
     return keys.stream().noneMatch(key -> key.type().hasSpellings());
   }
 
-  private static boolean ignoresOrder(String aggregate, List<Term> arguments) {
+  static boolean ignoresOrder(String aggregate, List<Term> arguments) {
     return Functions.aggregate(aggregate, Terms.types(arguments)).order()
         == AggregateFunction.RowOrder.IGNORED;
   }
 
-  private static boolean isSameForTies(Rel.WindowValue call) {
+  static boolean isSameForTies(Rel.WindowValue call) {
     return RowNumbers.RANKS.contains(call.function())
         || (Functions.kindOf(call.function()).equals(Optional.of(FunctionKind.AGGREGATE))
             && call.frame().unit() != Window.Unit.ROWS

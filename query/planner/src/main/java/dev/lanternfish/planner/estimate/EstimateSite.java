@@ -86,7 +86,10 @@ public final class EstimateSite {
     return SamplePlan.largestSize(population);
   }
 
-  /** No more of a stratum's rows are used. */
+  /** The rows that the least demanding one takes. */
+public long smallestSize() { return population.measures().stream().mapToLong(Measure::size).min().orElseThrow(); }
+
+/** No more of a stratum's rows are used. */
   public long mostRows() {
     return SamplePlan.mostRows(population);
   }
@@ -106,7 +109,7 @@ public final class EstimateSite {
                     || Terms.hasCalls(
                         measure.relative()
                             ? measure.value()
-                            : Outcomes.mayHaveValue(measure.value())));
+                            : Outcomes.hasValueOrFailed(measure.value())));
   }
 
   public boolean readsAnotherDatabase() {

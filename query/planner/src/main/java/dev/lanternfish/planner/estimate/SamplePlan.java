@@ -156,7 +156,7 @@ final class SamplePlan {
       return new Tally(value, member, rank);
     }
     Term serves =
-        and(member, measure.relative() ? Logic.isTrue(value) : Outcomes.mayHaveValue(value));
+        and(member, measure.relative() ? Logic.isTrue(value) : Outcomes.hasValueOrFailed(value));
     List<Term> group = keys.stream().map(Assignment::value).toList();
     return new Tally(value, serves, steps.countOver("served", serves, group, draw, Steps.SO_FAR));
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.matching;
 
+import dev.lanternfish.planner.algebra.SettleTies;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
@@ -69,7 +70,16 @@ public final class ModelJoin {
         : List.of();
   }
 
-  public Rel.Join join() {
+  /** A join that names a {@code recall} reads its sides several times, and must get the same rows. */
+public static Rel settleSides(Rel plan) {
+  return namesRecall(plan) ? SettleTies.apply(plan, node -> !namesRecall(node)) : plan;
+}
+
+private static boolean namesRecall(Rel rel) {
+  return SharedQueries.nodes(rel).stream().flatMap(node -> filters(node).stream()).anyMatch(call -> call.recall() != null);
+}
+
+public Rel.Join join() {
     return join;
   }
 
@@ -218,7 +228,7 @@ public final class ModelJoin {
   }
 
   private static boolean mayDiffer(Rel node) {
-    return (node instanceof Rel.Limit limit && !limit.keepsAll() && Rels.order(limit).isEmpty())
+    return !SettleTies.canSettle(node)
         || (node instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Coordinator)
         || Rels.terms(node).stream()
             .anyMatch(

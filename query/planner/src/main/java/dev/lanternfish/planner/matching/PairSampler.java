@@ -50,12 +50,12 @@ public final class PairSampler {
   }
 
   private static Rel withKey(Rel side, Term condition, Variable key, long salt) {
-    // An array that was collected in no order gives its elements other positions in each run.
-    boolean unnests = Rels.nodes(side).stream().anyMatch(Rel.Generate.class::isInstance);
+    // Rows' numbers, and the positions in an array that was collected in no order, differ by run.
+boolean mayMove = Rels.nodes(side).stream().anyMatch(node -> node instanceof Rel.Generate || node instanceof Rel.Numbered);
     RowOrigins.Traced rows =
         RowOrigins.acrossRuns()
             .of(side)
-            .filter(_ -> !unnests)
+            .filter(_ -> !mayMove)
             .orElseGet(() -> numberCopies(side, condition));
     Term value =
         new Term.Call(

@@ -67,7 +67,8 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks) im
       return;
     }
     long all = design.rows(Long.MAX_VALUE);
-    long sampled = design.rows(site.fewestRows());
+    long largest = design.rows(site.fewestRows());
+long sampled = largest < all ? largest : design.rows(site.smallestSize());
     if (sampled == all) {
       remark("no group is larger than its sample, so all %,d rows are used", all);
       return;
