@@ -24,7 +24,10 @@ public interface Submitter {
     return 1;
   }
 
-  /** At least the answers behind the rows that a refresh keeps. They count towards that share's whole. */
+  /**
+   * At least the answers behind the rows that a refresh keeps. They count towards that share's
+   * whole.
+   */
   default long keptAnswers() {
     return 0;
   }
@@ -36,19 +39,19 @@ public interface Submitter {
   default void checkFailuresWereJudged() {}
 
   /**
- * What a plan came to.
- *
- * @param failures those of its answers that count against {@link #maxFailureRate}
- * @param metTimeWord whether it cast a text such as 'today' to a time
- */
-record Totals(long answers, long failures, boolean metTimeWord) {
-  public static final Totals NONE = new Totals(0, 0, false);
-}
+   * What a plan came to.
+   *
+   * @param failures those of its answers that count against {@link #maxFailureRate}
+   * @param metTimeWord whether it cast a text such as 'today' to a time
+   */
+  record Totals(long answers, long failures, boolean metTimeWord) {
+    public static final Totals NONE = new Totals(0, 0, false);
+  }
 
-/** Called for a plan that has run to its end. */
-default void ended(Totals totals) {}
+  /** Called for a plan that has run to its end. */
+  default void ended(Totals totals) {}
 
-/** Asked only of one that has {@link #pieces}. */
+  /** Asked only of one that has {@link #pieces}. */
   default Optional<CarryOver> carryOver() {
     return Optional.empty();
   }

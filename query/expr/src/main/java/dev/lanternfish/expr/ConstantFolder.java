@@ -1,6 +1,5 @@
 package dev.lanternfish.expr;
 
-import dev.lanternfish.expr.library.FileFunctions;
 import com.google.common.base.Ascii;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
@@ -11,6 +10,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.eval.Compiler;
 import dev.lanternfish.expr.eval.Rows;
 import dev.lanternfish.expr.library.Comparison;
+import dev.lanternfish.expr.library.FileFunctions;
 import dev.lanternfish.expr.library.Functions;
 import io.trino.spi.Page;
 import java.util.ArrayList;
@@ -66,8 +66,8 @@ public final class ConstantFolder {
   private Expr compute(Expr expr) {
     if (!expr.arguments().stream().allMatch(Expr.Constant.class::isInstance)
         || Functions.isVolatile(expr)
-// A plan must show that it reads a file.
-|| FileFunctions.attachesFile(expr)) {
+        // A plan must show that it reads a file.
+        || FileFunctions.attachesFile(expr)) {
       return expr instanceof Expr.Call call ? simplify(call) : expr;
     }
     try {

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.planner.estimate.DropUnreadEstimates;
-import dev.lanternfish.planner.matching.ModelJoin;
 import static dev.lanternfish.planner.Pass.each;
 import static dev.lanternfish.planner.Pass.whole;
 import static dev.lanternfish.planner.Pass.withOutputs;
@@ -28,12 +26,14 @@ import dev.lanternfish.planner.calls.StreamSharedGroups;
 import dev.lanternfish.planner.calls.SubqueryByRow;
 import dev.lanternfish.planner.calls.UnmatchedToAnti;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.estimate.DropUnreadEstimates;
 import dev.lanternfish.planner.estimate.EstimateSite;
 import dev.lanternfish.planner.estimate.NarrowStrata;
 import dev.lanternfish.planner.lists.BreakListTies;
 import dev.lanternfish.planner.lists.CollectedLists;
 import dev.lanternfish.planner.lists.SortQuestionLists;
 import dev.lanternfish.planner.lists.SortWindowTexts;
+import dev.lanternfish.planner.matching.ModelJoin;
 import dev.lanternfish.planner.matching.OrderByLikeness;
 import dev.lanternfish.planner.matching.RecallPlacement;
 import dev.lanternfish.planner.rewrite.DeferFileReads;
@@ -133,7 +133,8 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("SimplifySubqueries", SimplifySubqueries::apply),
         each("DropConstantKeys", DropConstantKeys::apply),
         each("PushDownLimits", PushDownLimits::apply),
-        withOutputs("DropUnreadEstimates", DropUnreadEstimates::apply), each("NarrowStrata", NarrowStrata::apply),
+        withOutputs("DropUnreadEstimates", DropUnreadEstimates::apply),
+        each("NarrowStrata", NarrowStrata::apply),
         whole("RecallPlacement", RecallPlacement::check));
   }
 
@@ -173,7 +174,8 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("RaiseCostlyExists", RaiseCostlyExists::apply),
         each("OrderJoins", rel -> OrderJoins.apply(rel, estimator)),
         whole("JoinPartitionTotals", new JoinPartitionTotals(estimator, smallRows)::apply),
-        each("HashMoreJoins", new HashMoreJoins(estimator, smallRows)::apply), whole("SettleTies", ModelJoin::settleSides));
+        each("HashMoreJoins", new HashMoreJoins(estimator, smallRows)::apply),
+        whole("SettleTies", ModelJoin::settleSides));
   }
 
   private List<Pass> placeCalls() {

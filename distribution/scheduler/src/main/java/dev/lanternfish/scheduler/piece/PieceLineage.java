@@ -118,5 +118,4 @@ public final class PieceLineage {
   private static boolean repeats(@Nullable Expr expr) {
     return expr == null || !(Functions.isVolatile(expr) || FileFunctions.attachesFile(expr));
   }
-
 }

@@ -2,7 +2,6 @@ package dev.lanternfish.scheduler.statement;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.ModelCall;
@@ -44,7 +43,7 @@ record FailureLimit(double rate, long keptAnswers) {
   }
 
   private void check(TaskTally tally, long answers) {
-long failed = tally.totals().failures();
+    long failed = tally.totals().failures();
     if (failed > 0 && (double) failed / (answers + keptAnswers) > rate) {
       throw new SqlException(
           SqlState.EXTERNAL_ROUTINE_EXCEPTION,

@@ -159,7 +159,8 @@ final class StagedStatement implements Execution {
       var _ = Uninterruptibles.tryAcquireUninterruptibly(news, Duration.ofMillis(TICK_MILLIS));
       news.drainPermits();
     }
-    failures.checkAtEnd(tally()); submitter.ended(tally().totals());
+    failures.checkAtEnd(tally());
+    submitter.ended(tally().totals());
     close();
     statement.checkAnswered(tally());
     List<Piece> pieces = lastPieces();

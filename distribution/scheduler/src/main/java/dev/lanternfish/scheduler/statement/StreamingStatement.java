@@ -109,7 +109,8 @@ final class StreamingStatement implements Execution {
         } else if (page != null) {
           files.add(page);
         } else if (drained && hasLastCounts(current)) {
-          failures.checkAtEnd(tally()); submitter.ended(tally().totals());
+          failures.checkAtEnd(tally());
+          submitter.ended(tally().totals());
           finished = true;
           close();
           statement.checkAnswered(tally());

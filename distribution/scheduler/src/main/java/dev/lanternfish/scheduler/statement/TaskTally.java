@@ -1,10 +1,10 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CopiedFailures;
 import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.protocol.Funnel;
 import dev.lanternfish.scheduler.protocol.Report;
@@ -23,7 +23,8 @@ final class TaskTally {
   private long bufferedBytes;
   private final Map<Integer, Funnel> funnels = new HashMap<>();
   private long writtenRows;
-  private long answers; private boolean metTimeWord;
+  private long answers;
+  private boolean metTimeWord;
   private final Set<Integer> answeredSites = new HashSet<>();
   private final Map<Integer, Long> failedBySite = new HashMap<>();
 
@@ -37,7 +38,8 @@ final class TaskTally {
   }
 
   void add(Report report) {
-    bufferedBytes += report.bufferedBytes(); metTimeWord |= report.metTimeWord();
+    bufferedBytes += report.bufferedBytes();
+    metTimeWord |= report.metTimeWord();
     for (Report.Task task : report.tasks()) {
       funnels.merge(task.fragment(), task.funnel(), Funnel::plus);
       answers += task.answers();
@@ -47,7 +49,8 @@ final class TaskTally {
   }
 
   void add(int fragment, Piece piece) {
-    answers += piece.answers(); metTimeWord |= piece.metTimeWord();
+    answers += piece.answers();
+    metTimeWord |= piece.metTimeWord();
     add(piece.sites());
     add(fragment, piece.rowsByNode(), piece.writtenRows(), piece.failedRows());
   }
@@ -86,11 +89,13 @@ final class TaskTally {
     return writtenRows;
   }
 
-/** Like {@link #answers}, the failures count in each copy of an expression. */
-Submitter.Totals totals() {
-  long failures = failedRows.values().stream().mapToLong(Long::longValue).sum() - failedRows.getOrDefault(Answer.Reason.NOT_STORED, 0L);
-  return new Submitter.Totals(answers, failures, metTimeWord);
-}
+  /** Like {@link #answers}, the failures count in each copy of an expression. */
+  Submitter.Totals totals() {
+    long failures =
+        failedRows.values().stream().mapToLong(Long::longValue).sum()
+            - failedRows.getOrDefault(Answer.Reason.NOT_STORED, 0L);
+    return new Submitter.Totals(answers, failures, metTimeWord);
+  }
 
   /** An input's rows count only in the copy that had most of them. */
   Map<Answer.Reason, Long> failedRows() {

@@ -134,6 +134,9 @@ public final class ArrayFunctions {
   private static List<?> sortTies(Row row) {
     List<?> elements = row.array(0);
     List<?> ranks = row.array(1);
+    if (ranks.size() != elements.size() || ranks.stream().anyMatch(Objects::isNull)) {
+      throw Errors.invalidParameter("sort_ties needs a rank for each element");
+    }
     Comparator<Object> byValue = Comparator.nullsLast(Ordering.ofValues(row.type(0).elementType()));
     return IntStream.range(0, elements.size())
         .boxed()

@@ -1,12 +1,12 @@
 package dev.lanternfish.expr.library;
 
-import dev.lanternfish.core.expr.Expr;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.attachment.AttachmentSource;
 import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.core.attachment.RowInput;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Overload;
 import dev.lanternfish.expr.function.Row;
@@ -41,10 +41,11 @@ public final class FileFunctions {
   }
 
   public static boolean attachesFile(Expr expr) {
- return (expr instanceof Expr.Call call && call.function().equals(FILE_SOURCE)) || expr.arguments().stream().anyMatch(FileFunctions::attachesFile);
-}
+    return (expr instanceof Expr.Call call && call.function().equals(FILE_SOURCE))
+        || expr.arguments().stream().anyMatch(FileFunctions::attachesFile);
+  }
 
-static void declare(Library library) {
+  static void declare(Library library) {
     // Volatile, so that no plan, sample or earlier refresh stands in for a file.
     declare(library, READ + "(text, text, text", (row, path) -> read(file(row, path)))
         .forEach(Overload::volatileResult);

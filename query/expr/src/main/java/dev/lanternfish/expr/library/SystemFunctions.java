@@ -1,6 +1,5 @@
 package dev.lanternfish.expr.library;
 
-import java.net.URLEncoder;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
@@ -17,6 +16,7 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
 import java.math.RoundingMode;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -42,8 +42,9 @@ final class SystemFunctions {
                 .putDouble(row.real(1))
                 .hash()
                 .asLong());
-    library.add("sample_path(text) text", row -> URLEncoder.encode(row.text(0), StandardCharsets.UTF_8));
-library.addKernel("sample_draw(bigint, bigint) float8", SystemFunctions::draws);
+    library.add(
+        "sample_path(text) text", row -> URLEncoder.encode(row.text(0), StandardCharsets.UTF_8));
+    library.addKernel("sample_draw(bigint, bigint) float8", SystemFunctions::draws);
     library.add("text_hash(text) bigint", row -> XxHash64.hash(row.utf8(0)));
     library.add("row_digest(any?...) bytea", SystemFunctions::digest).seesNulls();
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();

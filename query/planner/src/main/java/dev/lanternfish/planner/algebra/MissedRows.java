@@ -1,16 +1,19 @@
 package dev.lanternfish.planner.algebra;
 
-import dev.lanternfish.plan.logical.Term;
-import java.util.HashSet;
-import java.util.Collection;
-import dev.lanternfish.plan.logical.Rel;
-import java.util.Collections;
-import java.util.Set;
-import java.util.List;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /**
- * Follows, from a relation upwards, what it does to a plan if that relation misses some rows. Joins with {@code recall} and vector indexes may miss rows only where no node makes a false row of that.
+ * Follows, from a relation upwards, what it does to a plan if that relation misses some rows. Joins
+ * with {@code recall} and vector indexes may miss rows only where no node makes a false row of
+ * that.
  */
 public final class MissedRows {
   /** Values that sum up the rows found, such as their count. They may be shown, but not tested. */
@@ -31,7 +34,8 @@ public final class MissedRows {
         yield true;
       }
       case Rel.SetOperation set -> {
-        set.branches().forEach(branch -> noteValues(Assignment.zip(set.variables(), branch.outputs())));
+        set.branches()
+            .forEach(branch -> noteValues(Assignment.zip(set.variables(), branch.outputs())));
         yield set.kind() == Rel.SetKind.UNION_ALL || set.kind() == Rel.SetKind.UNION;
       }
       case Rel.Aggregate groups -> {
@@ -40,24 +44,35 @@ public final class MissedRows {
       }
       case Rel.Window window -> {
         // A row's number only picks among the rows found, as a LIMIT does.
-        if (!RowNumbers.areAllOf(window)) { noteTotals(Rels.defined(window)); }
+        if (!RowNumbers.areAllOf(window)) {
+          noteTotals(Rels.defined(window));
+        }
         yield true;
       }
-      case Rel.Join join -> !tests && Collections.disjoint(Rels.free(join.right()), totals) && switch (join.kind()) {
-        case INNER, SEMI -> true;
-        case RIGHT -> input.equals(join.right());
-        case FULL -> false;
-        default -> input.equals(join.left());
-      };
+      case Rel.Join join ->
+          !tests
+              && Collections.disjoint(Rels.free(join.right()), totals)
+              && switch (join.kind()) {
+                case INNER, SEMI -> true;
+                case RIGHT -> input.equals(join.right());
+                case FULL -> false;
+                default -> input.equals(join.left());
+              };
       case Rel.Recursive _, Rel.LastRound _, Rel.Scan _, Rel.Rows _ -> false;
     };
   }
 
-  public void noteTotals(Collection<Variable> variables) { totals.addAll(variables); }
+  public void noteTotals(Collection<Variable> variables) {
+    totals.addAll(variables);
+  }
 
-  public boolean usesTotals(Term term) { return Terms.uses(term, totals); }
+  public boolean usesTotals(Term term) {
+    return Terms.uses(term, totals);
+  }
 
   private void noteValues(List<Assignment> assignments) {
-    assignments.stream().filter(each -> usesTotals(each.value())).forEach(each -> totals.add(each.variable()));
+    assignments.stream()
+        .filter(each -> usesTotals(each.value()))
+        .forEach(each -> totals.add(each.variable()));
   }
 }

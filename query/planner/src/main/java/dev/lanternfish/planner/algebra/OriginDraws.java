@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.algebra;
 
-import java.util.function.Predicate;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
@@ -10,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes a salt and a row's {@link RowOrigins origin} to a number from 0 to 1. */
@@ -19,13 +19,19 @@ public final class OriginDraws {
   private OriginDraws() {}
 
   /** Independent for any two rows. */
-public static Term draw(List<Variable> origin, long salt) { return draw(origin, salt, RowOrigins::isUniquelyNamedFile); }
+  public static Term draw(List<Variable> origin, long salt) {
+    return draw(origin, salt, RowOrigins::isUniquelyNamedFile);
+  }
 
-/** Stored answers are found by this, so it must never change. It ignores files' folders. */
-public static Term answerKey(List<Variable> origin) { return draw(origin, 0, RowOrigins::isFile); }
+  /** Stored answers are found by this, so it must never change. It ignores files' folders. */
+  public static Term answerKey(List<Variable> origin) {
+    return draw(origin, 0, RowOrigins::isFile);
+  }
 
-/** Takes the keys a name and a position at a time, and each pair's draw is the next one's salt. */
-private static Term draw(List<Variable> origin, long salt, Predicate<Variable> byLastPart) {
+  /**
+   * Takes the keys a name and a position at a time, and each pair's draw is the next one's salt.
+   */
+  private static Term draw(List<Variable> origin, long salt, Predicate<Variable> byLastPart) {
     Term unnamed = new Term.Literal(SqlType.TEXT, "");
     Deque<Variable> keys = new ArrayDeque<>(origin);
     Term draw = new Term.Literal(SqlType.DOUBLE, (double) salt);
@@ -91,8 +97,14 @@ private static Term draw(List<Variable> origin, long salt, Predicate<Variable> b
   }
 
   /** A stream reads only the last part of a path, so other keys lose their slashes first. */
-  private static Term nameOf(Variable key, Predicate<Variable> byLastPart) { if (byLastPart.test(key)) { return key; }
-return RowOrigins.isFile(key) ? new Term.Call("sample_path", List.of(key), SqlType.TEXT) : new Term.Call( "md5",
+  private static Term nameOf(Variable key, Predicate<Variable> byLastPart) {
+    if (byLastPart.test(key)) {
+      return key;
+    }
+    return RowOrigins.isFile(key)
+        ? new Term.Call("sample_path", List.of(key), SqlType.TEXT)
+        : new Term.Call(
+            "md5",
             List.of(new Term.Call("quote_nullable", List.of(key), SqlType.TEXT)),
             SqlType.TEXT);
   }

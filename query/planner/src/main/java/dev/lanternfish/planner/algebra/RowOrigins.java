@@ -45,7 +45,7 @@ public final class RowOrigins {
   }
 
   private static final Variable FILE = new Variable("file", SqlType.TEXT);
-private static final Variable PATH = new Variable("file", SqlType.TEXT);
+  private static final Variable PATH = new Variable("file", SqlType.TEXT);
 
   /** The columns that {@link #throughSharedQueries} has added. */
   private final Set<Variable> sharedKeys = new HashSet<>();
@@ -96,7 +96,10 @@ private static final Variable PATH = new Variable("file", SqlType.TEXT);
       case Rel.Scan scan when hasPlaces(scan.source()) ->
           Optional.of(
               withHidden(
-                  withHidden(new Traced(scan, List.of()), Scan.FIRST_FILE, (hasUniqueNames(scan.source()) ? FILE : PATH).fresh()),
+                  withHidden(
+                      new Traced(scan, List.of()),
+                      Scan.FIRST_FILE,
+                      (hasUniqueNames(scan.source()) ? FILE : PATH).fresh()),
                   Scan.FIRST_POSITION,
                   position()));
       case Rel.Rows rows -> Optional.of(numbered(rows));
@@ -144,18 +147,26 @@ private static final Variable PATH = new Variable("file", SqlType.TEXT);
 
   /** Whether a key names a scanned file. */
   static boolean isFile(Variable key) {
-    return key.origin() == FILE || key.origin() == PATH; }
+    return key.origin() == FILE || key.origin() == PATH;
+  }
 
-/** Whether it does, and no other file of the scan has the same name in another folder. */
-static boolean isUniquelyNamedFile(Variable key) { return key.origin() == FILE; }
+  /** Whether it does, and no other file of the scan has the same name in another folder. */
+  static boolean isUniquelyNamedFile(Variable key) {
+    return key.origin() == FILE;
+  }
 
-private static boolean hasUniqueNames(ScanSource source) {
-  return switch (source) {
-    case ScanSource.Table table -> table.schemaHash() == null && table.outside() == null;
-    case ScanSource.Files found -> found.files().stream().map(file -> file.uri().substring(file.uri().lastIndexOf('/') + 1)).distinct().count() == found.files().size();
-    default -> false;
-  };
-}
+  private static boolean hasUniqueNames(ScanSource source) {
+    return switch (source) {
+      case ScanSource.Table table -> table.schemaHash() == null && table.outside() == null;
+      case ScanSource.Files found ->
+          found.files().stream()
+                  .map(file -> file.uri().substring(file.uri().lastIndexOf('/') + 1))
+                  .distinct()
+                  .count()
+              == found.files().size();
+      default -> false;
+    };
+  }
 
   /** A VALUES list with the position of each row. */
   public static Traced numbered(Rel.Rows rows) {

@@ -1,22 +1,24 @@
 package dev.lanternfish.planner.algebra;
 
-import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.expr.function.FunctionKind;
-import dev.lanternfish.plan.logical.Rel;
-import java.util.Set;
-import java.util.List;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.library.Functions;
-import dev.lanternfish.plan.logical.Assignment;
 import com.google.common.collect.Sets;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import dev.lanternfish.plan.logical.Ordering;
-import java.util.function.Predicate;
-import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.function.FunctionKind;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.Window;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
- * Makes the nodes that pick among tied rows, or list them, do so alike in every reading. Ties go by the rows' origin or, if they have none, their values.
+ * Makes the nodes that pick among tied rows, or list them, do so alike in every reading. Ties go by
+ * the rows' origin or, if they have none, their values.
  *
  * <pre>
  * Window row_number order day     Window row_number order day, file, position
@@ -30,28 +32,45 @@ public final class SettleTies {
   private SettleTies() {}
 
   public static Rel apply(Rel plan, Predicate<Rel> isReadAgain) {
-    return SharedQueries.everywhere(plan, rel -> Rels.rewrite(rel, node -> !Sharing.isDetermined(node) && canSettle(node) && isReadAgain.test(node) ? settle(node) : node));
+    return SharedQueries.everywhere(
+        plan,
+        rel ->
+            Rels.rewrite(
+                rel,
+                node ->
+                    !Sharing.isDetermined(node) && canSettle(node) && isReadAgain.test(node)
+                        ? settle(node)
+                        : node));
   }
 
   /** Whether, after {@link #apply}, a node's rows follow from those of its inputs. */
   public static boolean canSettle(Rel node) {
-    return Sharing.isDetermined(node) || (Rels.terms(node).stream().noneMatch(Terms::isVolatile) && switch (node) {
-      case Rel.Limit limit -> !Rels.order(limit).isEmpty();
-      case Rel.Window window -> window.calls().stream().allMatch(call -> Sharing.isSameForTies(call) || ignoresPeers(call));
-      case Rel.Aggregate groups -> Sharing.haveOneSpelling(groups.keyValues());
-      // Its numbers only tell the rows apart.
-      case Rel.Numbered _ -> true;
-      default -> false;
-    });
+    return Sharing.isDetermined(node)
+        || (Rels.terms(node).stream().noneMatch(Terms::isVolatile)
+            && switch (node) {
+              case Rel.Limit limit -> !Rels.order(limit).isEmpty();
+              case Rel.Window window ->
+                  window.calls().stream()
+                      .allMatch(call -> Sharing.isSameForTies(call) || ignoresPeers(call));
+              case Rel.Aggregate groups -> Sharing.haveOneSpelling(groups.keyValues());
+              // Its numbers only tell the rows apart.
+              case Rel.Numbered _ -> true;
+              default -> false;
+            });
   }
 
   /** Whether more sort keys leave it one of the values that it could have had. */
   private static boolean ignoresPeers(Rel.WindowValue call) {
     Rel.Frame frame = call.frame();
-    boolean fromTheStart = frame.start().kind() == Window.BoundKind.UNBOUNDED_PRECEDING && frame.end().offset() == null;
+    boolean fromTheStart =
+        frame.start().kind() == Window.BoundKind.UNBOUNDED_PRECEDING
+            && frame.end().offset() == null;
     return BY_POSITION.contains(call.function())
         || (frame.exclusion() == Window.Exclusion.NO_OTHERS
-            && (frame.unit() == Window.Unit.ROWS || (fromTheStart && (call.function().equals("first_value") || frame.end().kind() == Window.BoundKind.UNBOUNDED_FOLLOWING))));
+            && (frame.unit() == Window.Unit.ROWS
+                || (fromTheStart
+                    && (call.function().equals("first_value")
+                        || frame.end().kind() == Window.BoundKind.UNBOUNDED_FOLLOWING))));
   }
 
   private static Rel settle(Rel node) {
@@ -59,14 +78,22 @@ public final class SettleTies {
       case Rel.Limit limit -> settleSort(limit);
       case Rel.Window window -> {
         RowOrigins.Traced rows = toldApart(window.input());
-        List<Rel.WindowValue> same = window.calls().stream().filter(Sharing::isSameForTies).toList();
+        List<Rel.WindowValue> same =
+            window.calls().stream().filter(Sharing::isSameForTies).toList();
         yield new Rel.Window(
-            same.isEmpty() ? rows.rel() : new Rel.Window(rows.rel(), window.partitionBy(), window.orderBy(), same),
-            window.partitionBy(), then(window.orderBy(), rows), window.calls().stream().filter(call -> !same.contains(call)).toList());
+            same.isEmpty()
+                ? rows.rel()
+                : new Rel.Window(rows.rel(), window.partitionBy(), window.orderBy(), same),
+            window.partitionBy(),
+            then(window.orderBy(), rows),
+            window.calls().stream().filter(call -> !same.contains(call)).toList());
       }
       case Rel.Aggregate groups -> {
         RowOrigins.Traced rows = toldApart(groups.input());
-        yield new Rel.Aggregate(rows.rel(), groups.keys(), groups.calls().stream().map(call -> ordered(call, rows)).toList());
+        yield new Rel.Aggregate(
+            rows.rel(),
+            groups.keys(),
+            groups.calls().stream().map(call -> ordered(call, rows)).toList());
       }
       default -> node;
     };
@@ -81,9 +108,14 @@ public final class SettleTies {
   }
 
   private static Rel.AggregateValue ordered(Rel.AggregateValue call, RowOrigins.Traced rows) {
-    if (Sharing.ignoresOrder(call.function(), call.arguments()) || Functions.kindOf(call.function()).orElseThrow() == FunctionKind.ORDERED_SET) { return call; }
+    if (Sharing.ignoresOrder(call.function(), call.arguments())
+        || Functions.kindOf(call.function()).orElseThrow() == FunctionKind.ORDERED_SET) {
+      return call;
+    }
     if (call.distinct()) {
-      return call.orderBy().isEmpty() ? call.withOrder(List.of(Ordering.ascending(call.arguments().getFirst()))) : call;
+      return call.orderBy().isEmpty()
+          ? call.withOrder(List.of(Ordering.ascending(call.arguments().getFirst())))
+          : call;
     }
     return call.withOrder(then(call.orderBy(), rows));
   }
@@ -94,12 +126,26 @@ public final class SettleTies {
 
   private static RowOrigins.Traced toldApart(Rel rows) {
     // These differ from run to run.
-    Set<Variable> numbers = SharedQueries.nodes(rows).stream().filter(Rel.Numbered.class::isInstance).map(node -> ((Rel.Numbered) node).id().origin()).collect(Collectors.toSet());
+    Set<Variable> numbers =
+        SharedQueries.nodes(rows).stream()
+            .filter(Rel.Numbered.class::isInstance)
+            .map(node -> ((Rel.Numbered) node).id().origin())
+            .collect(Collectors.toSet());
     Predicate<Variable> lasts = variable -> !numbers.contains(variable.origin());
-    return RowOrigins.acrossRuns().of(rows).filter(traced -> traced.keys().stream().allMatch(lasts)).orElseGet(() -> {
-      List<Term> values = List.copyOf(Sets.difference(Rels.variables(rows), Rels.answers(rows)).stream().filter(lasts).toList());
-      Assignment digest = Assignment.of("digest", new Term.Call("row_digest", values, SqlType.BYTEA));
-      return new RowOrigins.Traced(new Rel.Compute(rows, List.of(digest)), List.of(digest.variable()));
-    });
+    return RowOrigins.acrossRuns()
+        .of(rows)
+        .filter(traced -> traced.keys().stream().allMatch(lasts))
+        .orElseGet(
+            () -> {
+              List<Term> values =
+                  List.copyOf(
+                      Sets.difference(Rels.variables(rows), Rels.answers(rows)).stream()
+                          .filter(lasts)
+                          .toList());
+              Assignment digest =
+                  Assignment.of("digest", new Term.Call("row_digest", values, SqlType.BYTEA));
+              return new RowOrigins.Traced(
+                  new Rel.Compute(rows, List.of(digest)), List.of(digest.variable()));
+            });
   }
 }

@@ -87,9 +87,11 @@ public final class EstimateSite {
   }
 
   /** The rows that the least demanding one takes. */
-public long smallestSize() { return population.measures().stream().mapToLong(Measure::size).min().orElseThrow(); }
+  public long smallestSize() {
+    return population.measures().stream().mapToLong(Measure::size).min().orElseThrow();
+  }
 
-/** No more of a stratum's rows are used. */
+  /** No more of a stratum's rows are used. */
   public long mostRows() {
     return SamplePlan.mostRows(population);
   }

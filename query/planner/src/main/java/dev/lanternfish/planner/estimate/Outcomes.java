@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.estimate;
 
-import java.util.stream.IntStream;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
@@ -12,46 +10,69 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Conditions that tell why a term with model calls is NULL. */
 final class Outcomes {
   /** Functions that are NULL just if an argument is. */
-private static final Set<String> ADD_NO_NULL = Set.of("=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "~", "~*", "~~", "~~*", "length", "lower", "upper", "abs", "round");
+  private static final Set<String> ADD_NO_NULL =
+      Set.of(
+          "=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "~", "~*", "~~", "~~*", "length",
+          "lower", "upper", "abs", "round");
 
-private Outcomes() {}
+  private Outcomes() {}
 
-  /** Whether the term has a value, or a failed call leaves that unknown. It asks only if nothing else tells. */
-static Term hasValueOrFailed(Term term) {
-  return isForeseeable(term) ? mayHaveValue(term)
-     : Logic.and(List.of(mayHaveValue(term), Logic.or(List.of(Logic.not(Logic.isNull(term)), failed(term)))));
-}
-
-/** Whether only a failed call makes it NULL in a row that {@link #mayHaveValue}. */
-private static boolean isForeseeable(Term term) {
-  if (!Terms.hasCalls(term) || Logic.isTwoValued(term)) { return true; }
-  List<Term> parts = term.arguments();
-  if (Logic.is(term, Expr.Form.CASE)) {
-    return IntStream.range(0, parts.size()).filter(i -> i % 2 == 1 || i == parts.size() - 1).mapToObj(parts::get).allMatch(Outcomes::isForeseeable);
+  /**
+   * Whether the term has a value, or a failed call leaves that unknown. It asks only if nothing
+   * else tells.
+   */
+  static Term hasValueOrFailed(Term term) {
+    return isForeseeable(term)
+        ? mayHaveValue(term)
+        : Logic.and(
+            List.of(
+                mayHaveValue(term),
+                Logic.or(List.of(Logic.not(Logic.isNull(term)), failed(term)))));
   }
-  return parts.stream().allMatch(Outcomes::isForeseeable) && switch (term) {
-    case Term.ModelAnswer _ -> parts.stream().skip(1).allMatch(Term.Literal.class::isInstance);
-    case Term.Call call when call.function().equals("= any") -> parts.getLast() instanceof Term.ModelAnswer && isPresent(parts.getFirst());
-    case Term.Call call -> ADD_NO_NULL.contains(call.function());
-    case Term.Special special -> switch (special.form()) {
-      case CAST, ASSIGN, NOT, COALESCE -> true;
-      case IN -> parts.stream().skip(1).allMatch(Outcomes::isPresent);
-      case AND, OR -> parts.stream().map(Outcomes::mayHaveValue).distinct().count() == 1;
-      default -> false;
-    };
-    default -> false;
-  };
-}
 
-private static boolean isPresent(Term term) { return term instanceof Term.Literal literal && literal.value() != null; }
+  /** Whether only a failed call makes it NULL in a row that {@link #mayHaveValue}. */
+  private static boolean isForeseeable(Term term) {
+    if (!Terms.hasCalls(term) || Logic.isTwoValued(term)) {
+      return true;
+    }
+    List<Term> parts = term.arguments();
+    if (Logic.is(term, Expr.Form.CASE)) {
+      return IntStream.range(0, parts.size())
+          .filter(i -> i % 2 == 1 || i == parts.size() - 1)
+          .mapToObj(parts::get)
+          .allMatch(Outcomes::isForeseeable);
+    }
+    return parts.stream().allMatch(Outcomes::isForeseeable)
+        && switch (term) {
+          case Term.ModelAnswer _ ->
+              parts.stream().skip(1).allMatch(Term.Literal.class::isInstance);
+          case Term.Call call when call.function().equals("= any") ->
+              parts.getLast() instanceof Term.ModelAnswer && isPresent(parts.getFirst());
+          case Term.Call call -> ADD_NO_NULL.contains(call.function());
+          case Term.Special special ->
+              switch (special.form()) {
+                case CAST, ASSIGN, NOT, COALESCE -> true;
+                case IN -> parts.stream().skip(1).allMatch(Outcomes::isPresent);
+                case AND, OR -> parts.stream().map(Outcomes::mayHaveValue).distinct().count() == 1;
+                default -> false;
+              };
+          default -> false;
+        };
+  }
 
-/**
- * False only in rows where the term is NULL though no call failed. It makes only the calls that
+  private static boolean isPresent(Term term) {
+    return term instanceof Term.Literal literal && literal.value() != null;
+  }
+
+  /**
+   * False only in rows where the term is NULL though no call failed. It makes only the calls that
    * choose a branch of a CASE, so a sample can pass over such rows without asking about them.
    */
   private static Term mayHaveValue(Term term) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.matching;
 
-import dev.lanternfish.planner.algebra.SettleTies;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
@@ -18,6 +17,7 @@ import dev.lanternfish.planner.algebra.CostlyConditions;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
+import dev.lanternfish.planner.algebra.SettleTies;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
@@ -70,16 +70,20 @@ public final class ModelJoin {
         : List.of();
   }
 
-  /** A join that names a {@code recall} reads its sides several times, and must get the same rows. */
-public static Rel settleSides(Rel plan) {
-  return namesRecall(plan) ? SettleTies.apply(plan, node -> !namesRecall(node)) : plan;
-}
+  /**
+   * A join that names a {@code recall} reads its sides several times, and must get the same rows.
+   */
+  public static Rel settleSides(Rel plan) {
+    return namesRecall(plan) ? SettleTies.apply(plan, node -> !namesRecall(node)) : plan;
+  }
 
-private static boolean namesRecall(Rel rel) {
-  return SharedQueries.nodes(rel).stream().flatMap(node -> filters(node).stream()).anyMatch(call -> call.recall() != null);
-}
+  private static boolean namesRecall(Rel rel) {
+    return SharedQueries.nodes(rel).stream()
+        .flatMap(node -> filters(node).stream())
+        .anyMatch(call -> call.recall() != null);
+  }
 
-public Rel.Join join() {
+  public Rel.Join join() {
     return join;
   }
 

@@ -51,7 +51,9 @@ public final class PairSampler {
 
   private static Rel withKey(Rel side, Term condition, Variable key, long salt) {
     // Rows' numbers, and the positions in an array that was collected in no order, differ by run.
-boolean mayMove = Rels.nodes(side).stream().anyMatch(node -> node instanceof Rel.Generate || node instanceof Rel.Numbered);
+    boolean mayMove =
+        Rels.nodes(side).stream()
+            .anyMatch(node -> node instanceof Rel.Generate || node instanceof Rel.Numbered);
     RowOrigins.Traced rows =
         RowOrigins.acrossRuns()
             .of(side)

@@ -1,25 +1,18 @@
 package dev.lanternfish.planner.matching;
 
-import dev.lanternfish.planner.algebra.MissedRows;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.JoinKind;
-import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.MissedRows;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.estimate.EstimateSite;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -29,7 +22,7 @@ import java.util.function.Predicate;
 public final class RecallPlacement {
   private final Term.ModelAnswer call;
 
-private final MissedRows missed = new MissedRows();
+  private final MissedRows missed = new MissedRows();
 
   private RecallPlacement(Term.ModelAnswer call) {
     this.call = call;
@@ -127,11 +120,13 @@ private final MissedRows missed = new MissedRows();
                         && !missed.usesTotals(exists.value()));
   }
 
-/** In a subquery for each row, only the nodes of a plain EXISTS do. */
-private boolean passesOn(Rel node, Rel input, boolean correlated) {
-  return missed.passesOn(node, input) && switch (node) {
-    case Rel.Aggregate _, Rel.Expand _, Rel.Window _, Rel.SetOperation _, Rel.Limit _ -> !correlated;
-    default -> true;
-  };
-}
+  /** In a subquery for each row, only the nodes of a plain EXISTS do. */
+  private boolean passesOn(Rel node, Rel input, boolean correlated) {
+    return missed.passesOn(node, input)
+        && switch (node) {
+          case Rel.Aggregate _, Rel.Expand _, Rel.Window _, Rel.SetOperation _, Rel.Limit _ ->
+              !correlated;
+          default -> true;
+        };
+  }
 }

@@ -1,12 +1,12 @@
 package dev.lanternfish.planner.refresh;
 
-import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.sql.bind.RowPlaces;
 import java.util.List;
 import java.util.Optional;
@@ -56,9 +56,12 @@ public sealed interface TracedView permits TracedRows, TracedGroups {
   Preview preview(SourceChanges changes, ScanSource view);
 
   /** Whether a row of the source may reach a call several times. */
-default boolean mayRepeatRows() { return Rels.nodes(all().rel()).stream().anyMatch(node -> node instanceof Rel.Join || node instanceof Rel.Generate); }
+  default boolean mayRepeatRows() {
+    return Rels.nodes(all().rel()).stream()
+        .anyMatch(node -> node instanceof Rel.Join || node instanceof Rel.Generate);
+  }
 
-/** Whether a row is made from a group. */
+  /** Whether a row is made from a group. */
   default boolean isGrouped() {
     return this instanceof TracedGroups;
   }

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.rewrite;
 
-import java.util.stream.Stream;
-import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.Distance;
 import dev.lanternfish.plan.logical.Rel;
@@ -9,12 +7,14 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.ColumnLineage.StoredColumn;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Makes the marks that let operators use a vector index. They change no value, and an operator that
@@ -25,20 +25,35 @@ import java.util.function.UnaryOperator;
  */
 public record IndexMarks(
     Function<StoredColumn, Optional<String>> codebooks, double recall, Consumer<String> used) {
-  /** Whether a view that hides rows from the user measures distances. Their setting must not change what it gives. */
-public static boolean measuresInSecret(Rel plan) {
-  return allNodes(plan).filter(node -> node instanceof Rel.Barrier view && view.secret()).anyMatch(IndexMarks::measures);
-}
+  /**
+   * Whether a view that hides rows from the user measures distances. Their setting must not change
+   * what it gives.
+   */
+  public static boolean measuresInSecret(Rel plan) {
+    return allNodes(plan)
+        .filter(node -> node instanceof Rel.Barrier view && view.secret())
+        .anyMatch(IndexMarks::measures);
+  }
 
-static boolean measures(Rel rel) {
-  return allNodes(rel).flatMap(node -> Stream.concat(Rels.terms(node).stream(), Rels.subqueries(node).stream().map(Term.Subquery::value))).anyMatch(term -> Terms.anyPart(term, IndexMarks::isMeasure));
-}
+  static boolean measures(Rel rel) {
+    return allNodes(rel)
+        .flatMap(
+            node ->
+                Stream.concat(
+                    Rels.terms(node).stream(),
+                    Rels.subqueries(node).stream().map(Term.Subquery::value)))
+        .anyMatch(term -> Terms.anyPart(term, IndexMarks::isMeasure));
+  }
 
-static Stream<Rel> allNodes(Rel rel) { return SharedQueries.relations(rel).stream().flatMap(each -> Rels.allNodes(each).stream()); }
+  static Stream<Rel> allNodes(Rel rel) {
+    return SharedQueries.relations(rel).stream().flatMap(each -> Rels.allNodes(each).stream());
+  }
 
-static boolean isMeasure(Term term) { return term instanceof Term.Call call && Distance.named(call.function()).isPresent(); }
+  static boolean isMeasure(Term term) {
+    return term instanceof Term.Call call && Distance.named(call.function()).isPresent();
+  }
 
-static boolean seeksNearest(Term.Call measure, boolean largest) {
+  static boolean seeksNearest(Term.Call measure, boolean largest) {
     return Distance.named(measure.function())
         .filter(named -> named.isSimilarity() == largest)
         .isPresent();

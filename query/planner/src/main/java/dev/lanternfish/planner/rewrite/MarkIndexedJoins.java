@@ -1,11 +1,8 @@
 package dev.lanternfish.planner.rewrite;
 
-import java.util.Map;
 import com.google.common.collect.Iterables;
-import java.util.HashMap;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.Distance;
-import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -19,29 +16,36 @@ import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Adds an index to each {@link Distance#AMONG_BEST} whose join may miss some pairs. */
 public record MarkIndexedJoins(IndexMarks marks, Estimator estimator) {
   /** For a plan in which {@link MatchNearest} has marked the joins. */
   public Rel apply(Rel plan) {
     var lineage = new ColumnLineage(new Query(plan, List.of()));
-// Decided on the plan as it is. A hint's variables tell it from those of other joins.
-Map<Term, Term> marked = new HashMap<>();
-for (Rel.Join join : Iterables.filter(IndexMarks.allNodes(plan).toList(), Rel.Join.class)) {
-  for (Term hint : Logic.conjuncts(join.condition())) {
-    mark(plan, join, hint, lineage).ifPresent(indexed -> marked.put(hint, indexed));
+    // Decided on the plan as it is. A hint's variables tell it from those of other joins.
+    Map<Term, Term> marked = new HashMap<>();
+    for (Rel.Join join : Iterables.filter(IndexMarks.allNodes(plan).toList(), Rel.Join.class)) {
+      for (Term hint : Logic.conjuncts(join.condition())) {
+        mark(plan, join, hint, lineage).ifPresent(indexed -> marked.put(hint, indexed));
+      }
+    }
+    return IndexMarks.everywhere(
+        plan,
+        node ->
+            node instanceof Rel.Join
+                ? Rels.mapTerms(
+                    node,
+                    condition -> Terms.rewrite(condition, part -> marked.getOrDefault(part, part)))
+                : node);
   }
-}
-return IndexMarks.everywhere(plan, node -> node instanceof Rel.Join ? Rels.mapTerms(node, condition -> Terms.rewrite(condition, part -> marked.getOrDefault(part, part))) : node);
-}
 
-private Optional<Term> mark(Rel plan, Rel.Join join, Term hint, ColumnLineage lineage) {
+  private Optional<Term> mark(Rel plan, Rel.Join join, Term hint, ColumnLineage lineage) {
     if (!(hint instanceof Term.Call(String name, List<Term> given, _)
         && name.equals(Distance.AMONG_BEST)
         && given.size() == 5
@@ -54,8 +58,12 @@ private Optional<Term> mark(Rel plan, Rel.Join join, Term hint, ColumnLineage li
     }
     List<Term> searchedFirst =
         given.get(4).equals(Logic.TRUE) ? measure.arguments().reversed() : measure.arguments();
-    if (!(bound.isInfinite() ? IndexPlacement.allowsBestPartners(plan, join, sideOf(join, searchedFirst.getFirst())) : IndexPlacement.allowsPairs(plan, join))) { return Optional.empty(); }
-return searchedFirst.stream()
+    if (!(bound.isInfinite()
+        ? IndexPlacement.allowsBestPartners(plan, join, sideOf(join, searchedFirst.getFirst()))
+        : IndexPlacement.allowsPairs(plan, join))) {
+      return Optional.empty();
+    }
+    return searchedFirst.stream()
         .limit(count == 0 ? 2 : 1)
         .flatMap(
             vector ->
@@ -92,9 +100,11 @@ return searchedFirst.stream()
             .allMatch(each -> asksForNearness(each, measure) || comparesIds(each, side));
   }
 
-  private static Rel sideOf(Rel.Join join, Term vector) { return Terms.uses(vector, Rels.variables(join.left())) ? join.left() : join.right(); }
+  private static Rel sideOf(Rel.Join join, Term vector) {
+    return Terms.uses(vector, Rels.variables(join.left())) ? join.left() : join.right();
+  }
 
-private static boolean keepsEveryVector(Rel node, Term vector) {
+  private static boolean keepsEveryVector(Rel node, Term vector) {
     return switch (node) {
       case Rel.Filter filter -> filter.condition().equals(Logic.not(Logic.isNull(vector)));
       case Rel.Scan _, Rel.Compute _, Rel.Barrier _, Rel.Numbered _, Rel.Shared _ -> true;

@@ -13,7 +13,6 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.ColumnLineage.StoredColumn;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,8 +38,7 @@ public record MarkIndexedSearches(IndexMarks marks) {
    * @param evaluate computes a sought vector
    */
   public Rel apply(Rel plan, UnaryOperator<Term> evaluate) {
-    List<Rel> nodes =
-        IndexMarks.allNodes(plan).toList();
+    List<Rel> nodes = IndexMarks.allNodes(plan).toList();
     Map<Term, Term> values = new HashMap<>();
     Function<Term, Optional<Term>> valueOf =
         sought ->
@@ -59,7 +57,9 @@ public record MarkIndexedSearches(IndexMarks marks) {
                 node instanceof Rel.Limit limit
                         && limit.count() > 0
                         && limit.rowsRead() <= TopK.MOST_ROWS
-                        && limit.input() instanceof Rel.Sort sort && IndexPlacement.allowsSearch(plan, limit) ? search(sort, valueOf).map(rows -> Rels.withInput(limit, rows)).orElse(node)
+                        && limit.input() instanceof Rel.Sort sort
+                        && IndexPlacement.allowsSearch(plan, limit)
+                    ? search(sort, valueOf).map(rows -> Rels.withInput(limit, rows)).orElse(node)
                     : node);
     return values.isEmpty()
         ? marked

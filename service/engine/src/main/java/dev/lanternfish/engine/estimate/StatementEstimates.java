@@ -68,7 +68,7 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks) im
     }
     long all = design.rows(Long.MAX_VALUE);
     long largest = design.rows(site.fewestRows());
-long sampled = largest < all ? largest : design.rows(site.smallestSize());
+    long sampled = largest < all ? largest : design.rows(site.smallestSize());
     if (sampled == all) {
       remark("no group is larger than its sample, so all %,d rows are used", all);
       return;

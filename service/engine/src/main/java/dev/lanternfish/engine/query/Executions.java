@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.tables.backup.Totals;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -20,6 +19,7 @@ import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.Submitter;
+import dev.lanternfish.tables.backup.Totals;
 import io.trino.spi.Page;
 import java.util.Collections;
 import java.util.HashMap;
@@ -51,9 +51,13 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
 
     @Override
     public boolean isFresh() {
-      return main.isFresh(); }
+      return main.isFresh();
+    }
 
-@Override public void ended(Totals totals) { main.ended(totals); }
+    @Override
+    public void ended(Totals totals) {
+      main.ended(totals);
+    }
 
     @Override
     public int mostScanningWorkers() {

@@ -57,7 +57,9 @@ record IndexStrategy(StatementScope scope, Subplans subplans, Consumer<String> r
   private PlannedQuery mark(PlannedQuery plan, boolean inJob, UnaryOperator<Term> evaluate) {
     String recall = scope.caller().settings().get(Setting.VECTOR_RECALL);
     // A materialized view holds what its query gives, whoever refreshes it.
-    if (Double.parseDouble(recall) == 1 || scope.refresh() != null || IndexMarks.measuresInSecret(plan.after(Phase.NORMALIZE).rel())) {
+    if (Double.parseDouble(recall) == 1
+        || scope.refresh() != null
+        || IndexMarks.measuresInSecret(plan.after(Phase.NORMALIZE).rel())) {
       return plan;
     }
     CatalogSnapshot catalog = scope.transaction().tableCatalog();

@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.tables.backup.Totals;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -27,6 +25,7 @@ import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.backup.Totals;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One refresh of a materialized view. Unless it can be a {@link RowRefresh}, it runs the view's
@@ -61,7 +61,7 @@ public final class Refresh implements Submitter, CarryOver {
   private final Supplier<Optional<RowRefresh>> byRows;
 
   private @Nullable RowRefresh running;
-private String madeLineage = "";
+  private String madeLineage = "";
   private List<Piece> made = List.of();
 
   /** Whether the view's files are those of {@link #made}. */
@@ -174,7 +174,8 @@ private String madeLineage = "";
     try {
       if (byRows.get().orElse(null) instanceof RowRefresh rows
           && rows.takeCensus(lastState()).orElse(null) instanceof SourceCensus census) {
-        running = rows; return rows.run(
+        running = rows;
+        return rows.run(
             lastState(),
             census,
             plan -> lineageOf(plan).filter(madeLineage::equals).map(_ -> made));
@@ -305,9 +306,14 @@ private String madeLineage = "";
   }
 
   @Override
-public void ended(Totals totals) { if (running != null) { running.ended(totals); } }
+  public void ended(Totals totals) {
+    if (running != null) {
+      running.ended(totals);
+    }
+  }
 
-@Override public void checkFailuresWereJudged() {
+  @Override
+  public void checkFailuresWereJudged() {
     scope.caller().checkFailuresWereJudged();
   }
 

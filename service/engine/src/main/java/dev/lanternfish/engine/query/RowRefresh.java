@@ -1,8 +1,7 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.scheduler.Submitter;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
@@ -19,6 +18,7 @@ import dev.lanternfish.planner.refresh.SourceChanges;
 import dev.lanternfish.planner.refresh.TracedView;
 import dev.lanternfish.planner.refresh.ViewRows;
 import dev.lanternfish.planner.refresh.ViewShapes;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLineage;
 import dev.lanternfish.scheduler.piece.StageKey;
@@ -49,10 +49,18 @@ final class RowRefresh {
    * @param lineage stands for all that decides the view's rows, apart from its source's
    * @param redone the first files whose rows must be computed again
    * @param retried those whose rows must be if they show a NULL answer
- */ record State(String lineage, SourceCensus census, Set<String> redone, Set<String> retried, AnswerCount answers) {
-/** Earlier releases kept no count. */
-State { answers = requireNonNullElse(answers, AnswerCount.UNKNOWN); }
-}
+   */
+  record State(
+      String lineage,
+      SourceCensus census,
+      Set<String> redone,
+      Set<String> retried,
+      AnswerCount answers) {
+    /** Earlier releases kept no count. */
+    State {
+      answers = requireNonNullElse(answers, AnswerCount.UNKNOWN);
+    }
+  }
 
   private final StatementScope scope;
   private final Queries queries;
@@ -61,10 +69,10 @@ State { answers = requireNonNullElse(answers, AnswerCount.UNKNOWN); }
   private final PlannedQuery wholePlan;
   private final String lineage;
   private volatile AnswerCount kept = AnswerCount.NONE;
-private Submitter.Totals lastPlan = Submitter.Totals.NONE;
+  private Submitter.Totals lastPlan = Submitter.Totals.NONE;
 
-/** In any of its plans, since those that find the changed groups evaluate casts too. */
-private boolean metTimeWord;
+  /** In any of its plans, since those that find the changed groups evaluate casts too. */
+  private boolean metTimeWord;
 
   private RowRefresh(
       StatementScope scope, Table table, TracedView view, PlannedQuery wholePlan, String lineage) {
@@ -123,9 +131,13 @@ private boolean metTimeWord;
 
   /** See {@link Submitter#keptAnswers}. */
   long keptAnswers() {
-    return kept.most(); }
+    return kept.most();
+  }
 
-void ended(Submitter.Totals plan) { lastPlan = plan; metTimeWord |= plan.metTimeWord(); }
+  void ended(Submitter.Totals plan) {
+    lastPlan = plan;
+    metTimeWord |= plan.metTimeWord();
+  }
 
   /** Empty if the source has too many files to follow. */
   Optional<SourceCensus> takeCensus(Optional<State> last) {
@@ -180,19 +192,24 @@ void ended(Submitter.Totals plan) { lastPlan = plan; metTimeWord |= plan.metTime
             .map(found -> queries.plan(found.fresh(), target(table), Long.MAX_VALUE))
             .orElse(wholePlan);
     List<WrittenFile> written = queries.write(plan, Map.of());
-long lost = delta.isEmpty() ? 0 : mostAnswersLost(last.orElseThrow(), census, stale.map(StaleRows::count).orElse(0L));
-AnswerCount answers = kept.minusUpTo(lost).plus(lastPlan.answers());
-if (delta.isPresent() && !answers.surelyAllows(lastPlan.failures(), scope.caller().maxFailureRate())) {
-  // Only the whole query can tell. It finds all its answers stored.
-  return run(Optional.empty(), census, pieces);
-}
+    long lost =
+        delta.isEmpty()
+            ? 0
+            : mostAnswersLost(last.orElseThrow(), census, stale.map(StaleRows::count).orElse(0L));
+    AnswerCount answers = kept.minusUpTo(lost).plus(lastPlan.answers());
+    if (delta.isPresent()
+        && !answers.surelyAllows(lastPlan.failures(), scope.caller().maxFailureRate())) {
+      // Only the whole query can tell. It finds all its answers stored.
+      return run(Optional.empty(), census, pieces);
+    }
     Set<String> computed =
         changes
             .filter(_ -> !view.isGrouped())
             .<Set<String>>map(
                 found -> Sets.union(found.added().firstFiles(), found.retried().firstFiles()))
             .orElseGet(() -> census.firstFilesIn(census.files().keySet()));
-    Optional<State> next = stateAfter(plan.plan(), pieces.apply(plan.plan()), census, computed, answers);
+    Optional<State> next =
+        stateAfter(plan.plan(), pieces.apply(plan.plan()), census, computed, answers);
 
     if (stale.isPresent()) {
       stale.get().replaceWith(written);
@@ -205,16 +222,23 @@ if (delta.isPresent() && !answers.surelyAllows(lastPlan.failures(), scope.caller
     return next;
   }
 
-  /** Of the last refresh's answers, through the rows that this one has removed or computed again. */
-private long mostAnswersLost(State last, SourceCensus census, long staleRows) {
-  long sourceRows = census.rowsLostSince(last.census) + last.census.rowsFirstIn(last.redone);
-  if (!view.isGrouped() && !view.answerColumns().isEmpty()) { return staleRows * wholePlan.plan().callSites().size(); }
-  if (sourceRows > 0 && view.mayRepeatRows()) { return Long.MAX_VALUE; }
-  // A changed group's other rows have been asked about again.
-  return sourceRows * wholePlan.plan().callSites().size() + (view.isGrouped() ? lastPlan.answers() : 0);
-}
+  /**
+   * Of the last refresh's answers, through the rows that this one has removed or computed again.
+   */
+  private long mostAnswersLost(State last, SourceCensus census, long staleRows) {
+    long sourceRows = census.rowsLostSince(last.census) + last.census.rowsFirstIn(last.redone);
+    if (!view.isGrouped() && !view.answerColumns().isEmpty()) {
+      return staleRows * wholePlan.plan().callSites().size();
+    }
+    if (sourceRows > 0 && view.mayRepeatRows()) {
+      return Long.MAX_VALUE;
+    }
+    // A changed group's other rows have been asked about again.
+    return sourceRows * wholePlan.plan().callSites().size()
+        + (view.isGrouped() ? lastPlan.answers() : 0);
+  }
 
-private Optional<SourceChanges> changesSince(State last, SourceCensus census) {
+  private Optional<SourceChanges> changesSince(State last, SourceCensus census) {
     // A materialized view's row may be marked as deleted, and live on in another file.
     boolean marksAreFinal = !readsMaterializedView(scope.refreshing().orElseThrow());
     return census.changesSince(last.census, last.redone, last.retried, marksAreFinal);
@@ -243,7 +267,8 @@ private Optional<SourceChanges> changesSince(State last, SourceCensus census) {
       DistributedPlan plan,
       Optional<List<Piece>> pieces,
       SourceCensus census,
-      Set<String> computed, AnswerCount answers) {
+      Set<String> computed,
+      AnswerCount answers) {
     Function<Predicate<Piece>, Set<String>> readBy =
         which ->
             new TreeSet<>(
@@ -252,8 +277,7 @@ private Optional<SourceChanges> changesSince(State last, SourceCensus census) {
                     .<Set<String>>map(
                         files -> Sets.intersection(census.firstFilesIn(files), computed))
                     .orElse(computed));
-    Set<String> timed =
-        metTimeWord ? readBy.apply(Piece::metTimeWord) : Set.of();
+    Set<String> timed = metTimeWord ? readBy.apply(Piece::metTimeWord) : Set.of();
     Set<String> failed =
         scope.tracked().lastPlanHadFailedRows()
             ? readBy.apply(piece -> !piece.failedRows().isEmpty())
@@ -262,7 +286,9 @@ private Optional<SourceChanges> changesSince(State last, SourceCensus census) {
         view.answerColumns().isEmpty()
             ? new State(lineage, census, Sets.union(timed, failed), Set.of(), answers)
             : new State(lineage, census, timed, Sets.difference(failed, timed), answers);
-    return view.isGrouped() && (metTimeWord || !state.redone.isEmpty()) ? Optional.empty() : Optional.of(state);
+    return view.isGrouped() && (metTimeWord || !state.redone.isEmpty())
+        ? Optional.empty()
+        : Optional.of(state);
   }
 
   /** The source's data files. Empty if the pieces share out some other input. */

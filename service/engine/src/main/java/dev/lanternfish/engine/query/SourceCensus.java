@@ -125,9 +125,13 @@ record SourceCensus(SortedMap<String, Counts> files) {
         .sum();
   }
 
-  long rowsFirstIn(Set<String> firstFiles) { return Maps.filterKeys(totals(), firstFiles::contains).values().stream().mapToLong(Long::longValue).sum(); }
+  long rowsFirstIn(Set<String> firstFiles) {
+    return Maps.filterKeys(totals(), firstFiles::contains).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
 
-/** Those of the rows that these data files hold. */
+  /** Those of the rows that these data files hold. */
   SortedSet<String> firstFilesIn(Set<String> dataFiles) {
     SortedSet<String> firstFiles = new TreeSet<>();
     Maps.filterKeys(files, dataFiles::contains)

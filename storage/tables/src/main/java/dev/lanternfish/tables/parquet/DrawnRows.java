@@ -29,7 +29,16 @@ final class DrawnRows {
 
   /** None of these can fail, or depends on the session. */
   private static final Set<String> FUNCTIONS =
-      Set.of(DRAW, "sample_stream", "sample_takes", "sample_listed", "sample_path", "<", "<=", ">", ">=");
+      Set.of(
+          DRAW,
+          "sample_stream",
+          "sample_takes",
+          "sample_listed",
+          "sample_path",
+          "<",
+          "<=",
+          ">",
+          ">=");
 
   private static final Set<Expr.Form> FORMS =
       Set.of(Expr.Form.AND, Expr.Form.OR, Expr.Form.COALESCE);

@@ -1,7 +1,5 @@
 package dev.lanternfish.acceptance.calls;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.within;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.knownbugs.KnownBug;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -454,36 +454,57 @@ class EstimatesTest {
     assertThat(cluster.gateway().stats().arrivals).isZero();
   }
 
-
-@Test
-void filesOfOneNameAreDrawnApart() throws Exception {
-  Path first = cluster.dir().resolve("part-0.parquet");
-  sql.run("COPY (SELECT 'note ' || n AS body, n < 2 AS early FROM generate_series(1, 2) n) TO '%s' (FORMAT parquet)".formatted(first));
-  for (int day = 0; day < 600; day++) {
-    Files.copy(first, Files.createDirectories(cluster.dir().resolve("days/d" + day)).resolve(first.getFileName()));
+  @Test
+  void filesOfOneNameAreDrawnApart() throws Exception {
+    Path first = cluster.dir().resolve("part-0.parquet");
+    sql.run(
+        "COPY (SELECT 'note ' || n AS body, n < 2 AS early FROM generate_series(1, 2) n) TO '%s' (FORMAT parquet)"
+            .formatted(first));
+    for (int day = 0; day < 600; day++) {
+      Files.copy(
+          first,
+          Files.createDirectories(cluster.dir().resolve("days/d" + day))
+              .resolve(first.getFileName()));
+    }
+    assertThat(
+            sql.number(
+                "SELECT estimate_share(early AND %s IS NOT NULL, error => 0.07) FROM read_parquet('%s/days/*/*.parquet')"
+                    .formatted(ANGRY, cluster.dir())))
+        .isBetween(0.29, 0.71);
   }
-  assertThat(sql.number("SELECT estimate_share(early AND %s IS NOT NULL, error => 0.07) FROM read_parquet('%s/days/*/*.parquet')".formatted(ANGRY, cluster.dir()))).isBetween(0.29, 0.71);
-}
 
-@ParameterizedTest
-@ValueSource(strings = {
-  "nullif(greatest(SCORE, 89), 89) > 94",
-  "substring(SCORE::text FROM '^9(.)')::int > 4",
-  "ai_score(CASE WHEN id % 10 = 5 THEN body END, 'How urgent?') > 49 OR id < 0",
-  "ai_score(CASE WHEN id % 10 = 5 THEN body END, 'How urgent?') > 49 AND id > 0",
-  "ai_score(body, CASE WHEN id % 10 = 5 THEN 'How urgent?' END) > 49"})
-void aSampleGrowsUntilEnoughRowsHaveAValue(String sparse) throws Exception {
-  List<Double> ends = numbers(withModel("SELECT %s FROM tickets WHERE id %% 10 > 2".formatted(interval("estimate_share(" + sparse + ", error => 0.1)"))));
-  assertThat(ends.getLast() - ends.getFirst()).isLessThanOrEqualTo(0.2);
-}
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "nullif(greatest(SCORE, 89), 89) > 94",
+        "substring(SCORE::text FROM '^9(.)')::int > 4",
+        "ai_score(CASE WHEN id % 10 = 5 THEN body END, 'How urgent?') > 49 OR id < 0",
+        "ai_score(CASE WHEN id % 10 = 5 THEN body END, 'How urgent?') > 49 AND id > 0",
+        "ai_score(body, CASE WHEN id % 10 = 5 THEN 'How urgent?' END) > 49"
+      })
+  void aSampleGrowsUntilEnoughRowsHaveAValue(String sparse) throws Exception {
+    List<Double> ends =
+        numbers(
+            withModel(
+                "SELECT %s FROM tickets WHERE id %% 10 > 2"
+                    .formatted(interval("estimate_share(" + sparse + ", error => 0.1)"))));
+    assertThat(ends.getLast() - ends.getFirst()).isLessThanOrEqualTo(0.2);
+  }
 
-@Test
-void theNoticeTellsOfTheSmallerOfTwoSamples() throws Exception {
-  assertThat(notices("SELECT %s, estimate_avg(%s) FROM tickets WHERE id < 900".formatted(SHARE, SCORE))).contains("from a sample of about 405 of the 899 rows");
-}
+  @Test
+  void theNoticeTellsOfTheSmallerOfTwoSamples() throws Exception {
+    assertThat(
+            notices(
+                "SELECT %s, estimate_avg(%s) FROM tickets WHERE id < 900".formatted(SHARE, SCORE)))
+        .contains("from a sample of about 405 of the 899 rows");
+  }
 
-@Test
-void anEstimateThatNothingReadsCostsNothing() throws Exception {
-  assertThat(coldCalls("SELECT a FROM (SELECT %s AS a, estimate_share(%s > 97, relative_error => 0.3) FROM tickets) both_".formatted(SHARE, SCORE))).isLessThanOrEqualTo(SAMPLE);
-}
+  @Test
+  void anEstimateThatNothingReadsCostsNothing() throws Exception {
+    assertThat(
+            coldCalls(
+                "SELECT a FROM (SELECT %s AS a, estimate_share(%s > 97, relative_error => 0.3) FROM tickets) both_"
+                    .formatted(SHARE, SCORE)))
+        .isLessThanOrEqualTo(SAMPLE);
+  }
 }

@@ -310,25 +310,30 @@ class RecallJoinTest {
     assertThat(sql.rows("TABLE system.provenance")).asString().contains("the join is approximate");
   }
 
-
-/** Each customer has four tickets in four files, and each of those has one issue. */
-@ParameterizedTest
-@ValueSource(strings = {
-  "SELECT DISTINCT ON (customer) * FROM tied ORDER BY customer",
-  "SELECT * FROM (SELECT *, row_number() OVER w AS n, rank() OVER w AS r FROM tied WINDOW w AS (PARTITION BY customer)) s WHERE n = 2 AND r = 1",
-  "SELECT t.* FROM tickets t JOIN (SELECT any_value(id) AS id FROM tied GROUP BY customer) s USING (id)",
-  "SELECT * FROM tied ORDER BY product / 2 LIMIT 112",
-  "SELECT DISTINCT ON (customer) * FROM (TABLE tied EXCEPT ALL SELECT * FROM tied WHERE id < 0) s",
-  "SELECT s.* FROM generate_series(0, 111) c, LATERAL (SELECT * FROM tied WHERE customer = c LIMIT 1) s"})
-void aSideThatPicksAmongTiesIsReadAlikeEachTime(String side) throws Exception {
-  sql.run("CREATE TABLE IF NOT EXISTS tied WITH (partitioning = 'part') AS SELECT id, issue, product, body, n % 112 AS customer, n / 112 AS part FROM (SELECT *, row_number() OVER (ORDER BY id) - 1 AS n FROM tickets WHERE id % 50 > 0) t WHERE n < 448");
-  sql.run("SET small_table_rows = 10");
-  String exists = "SELECT t.id FROM (%s) t WHERE EXISTS (SELECT FROM issues i WHERE i.id = t.issue AND %s)".formatted(side, MATCH.replace("0.9", "1"));
-  String join = "SELECT t.id FROM (%s) t JOIN issues i ON %s".formatted(side, MATCH.replace("0.9", "0.7"));
-  assertThat(explain(join)).doesNotContain("leaves out no pair");
-  for (int run = 0; run < 4; run++) {
-    assertThat(sql.rows(exists)).hasSize(112);
-    assertThat(sql.rows(join)).hasSize(112);
+  /** Each customer has four tickets in four files, and each of those has one issue. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT ON (customer) * FROM tied ORDER BY customer",
+        "SELECT * FROM (SELECT *, row_number() OVER w AS n, rank() OVER w AS r FROM tied WINDOW w AS (PARTITION BY customer)) s WHERE n = 2 AND r = 1",
+        "SELECT t.* FROM tickets t JOIN (SELECT any_value(id) AS id FROM tied GROUP BY customer) s USING (id)",
+        "SELECT * FROM tied ORDER BY product / 2 LIMIT 112",
+        "SELECT DISTINCT ON (customer) * FROM (TABLE tied EXCEPT ALL SELECT * FROM tied WHERE id < 0) s",
+        "SELECT s.* FROM generate_series(0, 111) c, LATERAL (SELECT * FROM tied WHERE customer = c LIMIT 1) s"
+      })
+  void aSideThatPicksAmongTiesIsReadAlikeEachTime(String side) throws Exception {
+    sql.run(
+        "CREATE TABLE IF NOT EXISTS tied WITH (partitioning = 'part') AS SELECT id, issue, product, body, n % 112 AS customer, n / 112 AS part FROM (SELECT *, row_number() OVER (ORDER BY id) - 1 AS n FROM tickets WHERE id % 50 > 0) t WHERE n < 448");
+    sql.run("SET small_table_rows = 10");
+    String exists =
+        "SELECT t.id FROM (%s) t WHERE EXISTS (SELECT FROM issues i WHERE i.id = t.issue AND %s)"
+            .formatted(side, MATCH.replace("0.9", "1"));
+    String join =
+        "SELECT t.id FROM (%s) t JOIN issues i ON %s".formatted(side, MATCH.replace("0.9", "0.7"));
+    assertThat(explain(join)).doesNotContain("leaves out no pair");
+    for (int run = 0; run < 4; run++) {
+      assertThat(sql.rows(exists)).hasSize(112);
+      assertThat(sql.rows(join)).hasSize(112);
+    }
   }
-}
 }

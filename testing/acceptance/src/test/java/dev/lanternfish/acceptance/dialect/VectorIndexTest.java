@@ -1,9 +1,9 @@
 package dev.lanternfish.acceptance.dialect;
 
-import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
@@ -376,37 +376,51 @@ class VectorIndexTest {
     }
   }
 
-
-@Test
-void noSearchOrJoinUsesTheIndexWhereItsAbsenceIsTested() throws Exception {
-  List<String> neighbours = List.of(
-     "SELECT id, v <=> %1$s AS d FROM t ORDER BY v <=> %1$s LIMIT 50".formatted("array_fill(1::real, '{40}')"),
-     "SELECT n.* FROM few a, LATERAL (SELECT id, a.v <=> b.v AS d FROM t b ORDER BY 2 LIMIT 2) n",
-     "SELECT b.id, a.v <=> b.v AS d FROM few a JOIN t b ON a.v <=> b.v < 0.2");
-  List<String> harmless = List.of("?", "SELECT * FROM (?) s WHERE id > 3", "SELECT s.* FROM (?) s JOIN odd USING (id)", "(?) UNION ALL SELECT 1, 0", "WITH w AS (?) TABLE w UNION ALL TABLE w");
-  List<String> falsified = List.of(
-     "SELECT id FROM t WHERE id NOT IN (SELECT id FROM (?) p)",
-     "DELETE FROM t WHERE NOT EXISTS (SELECT FROM (?) p WHERE p.id = t.id)",
-     "SELECT id FROM t EXCEPT SELECT id FROM (?) p",
-     "SELECT t.id FROM t LEFT JOIN (?) p ON p.id = t.id WHERE d IS NULL",
-     "SELECT id FROM (?) p GROUP BY 1 HAVING count(*) = 1",
-     "SELECT id FROM (SELECT id, count(*) OVER (PARTITION BY id) AS n FROM (?) p) q WHERE n = 1",
-     "SELECT id FROM t, (SELECT array_agg(id) AS ids FROM (?) p) q WHERE id <> ALL (ids)",
-     "SELECT id FROM t WHERE id <> ALL (ARRAY(SELECT id FROM (?) p))",
-     "SELECT id FROM t WHERE (SELECT min(d) FROM (?) p) > 0.1");
-  try (Sql sql = cluster.connect()) {
-    for (List<String> parts : Lists.cartesianProduct(harmless, neighbours)) {
-      String rows = parts.getFirst().replace("?", parts.getLast());
-      assertThat(at(sql, 0.5, "EXPLAIN " + rows).toString()).as(rows).contains("approximate");
-      for (String test : falsified) {
-        String query = test.replace("?", rows);
-        assertThat(sql.rows("EXPLAIN " + query).toString()).as(query).doesNotContain("approximate");
+  @Test
+  void noSearchOrJoinUsesTheIndexWhereItsAbsenceIsTested() throws Exception {
+    List<String> neighbours =
+        List.of(
+            "SELECT id, v <=> %1$s AS d FROM t ORDER BY v <=> %1$s LIMIT 50"
+                .formatted("array_fill(1::real, '{40}')"),
+            "SELECT n.* FROM few a, LATERAL (SELECT id, a.v <=> b.v AS d FROM t b ORDER BY 2 LIMIT 2) n",
+            "SELECT b.id, a.v <=> b.v AS d FROM few a JOIN t b ON a.v <=> b.v < 0.2");
+    List<String> harmless =
+        List.of(
+            "?",
+            "SELECT * FROM (?) s WHERE id > 3",
+            "SELECT s.* FROM (?) s JOIN odd USING (id)",
+            "(?) UNION ALL SELECT 1, 0",
+            "WITH w AS (?) TABLE w UNION ALL TABLE w");
+    List<String> falsified =
+        List.of(
+            "SELECT id FROM t WHERE id NOT IN (SELECT id FROM (?) p)",
+            "DELETE FROM t WHERE NOT EXISTS (SELECT FROM (?) p WHERE p.id = t.id)",
+            "SELECT id FROM t EXCEPT SELECT id FROM (?) p",
+            "SELECT t.id FROM t LEFT JOIN (?) p ON p.id = t.id WHERE d IS NULL",
+            "SELECT id FROM (?) p GROUP BY 1 HAVING count(*) = 1",
+            "SELECT id FROM (SELECT id, count(*) OVER (PARTITION BY id) AS n FROM (?) p) q WHERE n = 1",
+            "SELECT id FROM t, (SELECT array_agg(id) AS ids FROM (?) p) q WHERE id <> ALL (ids)",
+            "SELECT id FROM t WHERE id <> ALL (ARRAY(SELECT id FROM (?) p))",
+            "SELECT id FROM t WHERE (SELECT min(d) FROM (?) p) > 0.1");
+    try (Sql sql = cluster.connect()) {
+      for (List<String> parts : Lists.cartesianProduct(harmless, neighbours)) {
+        String rows = parts.getFirst().replace("?", parts.getLast());
+        assertThat(at(sql, 0.5, "EXPLAIN " + rows).toString()).as(rows).contains("approximate");
+        for (String test : falsified) {
+          String query = test.replace("?", rows);
+          assertThat(sql.rows("EXPLAIN " + query).toString())
+              .as(query)
+              .doesNotContain("approximate");
+        }
+      }
+      for (String best : neighbours.subList(0, 2)) {
+        assertThat(
+                sql.rows("EXPLAIN SELECT id FROM (%s) p WHERE d > 0.1".formatted(best)).toString())
+            .doesNotContain("approximate");
+        assertThat(
+                sql.rows("EXPLAIN SELECT id FROM (%s) p WHERE d < 0.1".formatted(best)).toString())
+            .contains("approximate");
       }
     }
-    for (String best : neighbours.subList(0, 2)) {
-      assertThat(sql.rows("EXPLAIN SELECT id FROM (%s) p WHERE d > 0.1".formatted(best)).toString()).doesNotContain("approximate");
-      assertThat(sql.rows("EXPLAIN SELECT id FROM (%s) p WHERE d < 0.1".formatted(best)).toString()).contains("approximate");
-    }
   }
-}
 }

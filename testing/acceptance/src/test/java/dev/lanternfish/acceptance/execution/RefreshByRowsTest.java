@@ -167,51 +167,68 @@ class RefreshByRowsTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {
-  "SELECT id FROM messages WHERE md5(ai_summarize(body)) < '1'",
-  "SELECT id, CASE WHEN id % 10 = 0 THEN ai_summarize(body) END FROM messages",
-  "SELECT id, ai_summarize(CASE WHEN id % 10 = 0 THEN body END) FROM messages",
-  "SELECT id, length(ai_summarize(body || n)) FROM messages, generate_series(0, id % 3) n",
-  "SELECT id / 20 AS lot, max(ai_summarize(body)) FROM messages GROUP BY 1"})
-void aRefreshJudgesItsFailuresAsItsQueryDoes(String query) throws Exception {
-  var random = new Random(Long.getLong("seed", query.hashCode()));
-  sql.run("CREATE TABLE messages AS SELECT n AS id, 'text ' || n AS body FROM generate_series(1, 200) n");
-  sql.run("SET model_error_policy = 'null'; CREATE MATERIALIZED VIEW rated AS " + query);
-  for (double rate : List.of(0.02, 0.06, 0.25, 0.005)) {
-    sql.run("SET max_model_failure_rate = " + rate);
-    sql.run("UPDATE messages SET body = 'REFUSEDROW ' || id WHERE id = " + 10 * random.nextInt(1, 10));
-    sql.run("DELETE FROM messages WHERE id > " + random.nextInt(100, 200));
-    assertThat(commits("REFRESH MATERIALIZED VIEW rated")).as("at %s", rate).isEqualTo(commits("CREATE TABLE afresh AS " + query + "; DROP TABLE afresh"));
+  @ValueSource(
+      strings = {
+        "SELECT id FROM messages WHERE md5(ai_summarize(body)) < '1'",
+        "SELECT id, CASE WHEN id % 10 = 0 THEN ai_summarize(body) END FROM messages",
+        "SELECT id, ai_summarize(CASE WHEN id % 10 = 0 THEN body END) FROM messages",
+        "SELECT id, length(ai_summarize(body || n)) FROM messages, generate_series(0, id % 3) n",
+        "SELECT id / 20 AS lot, max(ai_summarize(body)) FROM messages GROUP BY 1"
+      })
+  void aRefreshJudgesItsFailuresAsItsQueryDoes(String query) throws Exception {
+    var random = new Random(Long.getLong("seed", query.hashCode()));
+    sql.run(
+        "CREATE TABLE messages AS SELECT n AS id, 'text ' || n AS body FROM generate_series(1, 200) n");
+    sql.run("SET model_error_policy = 'null'; CREATE MATERIALIZED VIEW rated AS " + query);
+    for (double rate : List.of(0.02, 0.06, 0.25, 0.005)) {
+      sql.run("SET max_model_failure_rate = " + rate);
+      sql.run(
+          "UPDATE messages SET body = 'REFUSEDROW ' || id WHERE id = "
+              + 10 * random.nextInt(1, 10));
+      sql.run("DELETE FROM messages WHERE id > " + random.nextInt(100, 200));
+      assertThat(commits("REFRESH MATERIALIZED VIEW rated"))
+          .as("at %s", rate)
+          .isEqualTo(commits("CREATE TABLE afresh AS " + query + "; DROP TABLE afresh"));
+    }
   }
-}
 
-private boolean commits(String write) {
-  try { sql.run(write); return true; } catch (SQLException e) { assertThat(e.getMessage()).contains("max_model_failure_rate"); return false; }
-}
+  private boolean commits(String write) {
+    try {
+      sql.run(write);
+      return true;
+    } catch (SQLException e) {
+      assertThat(e.getMessage()).contains("max_model_failure_rate");
+      return false;
+    }
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {"%s", "SUBMIT JOB recount AS %s; WAIT FOR JOB recount"})
-void countingAllAnswersAgainBuysNothing(String how) throws Exception {
-  sql.run("CREATE TABLE messages AS " + messages(1, 60));
-  sql.run("SET model_error_policy = 'null'; SET max_model_failure_rate = 0.1");
-  sql.run("CREATE MATERIALIZED VIEW recounted AS SELECT length(ai_summarize(body || label)) FROM messages JOIN labels USING (kind)");
-  sql.run("UPDATE messages SET body = 'REFUSEDROW' WHERE id = 2");
-  long before = rig.calls();
-  sql.run(how.formatted("REFRESH MATERIALIZED VIEW recounted"));
-  assertThat(rig.calls() - before).isOne();
-}
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "SUBMIT JOB recount AS %s; WAIT FOR JOB recount"})
+  void countingAllAnswersAgainBuysNothing(String how) throws Exception {
+    sql.run("CREATE TABLE messages AS " + messages(1, 60));
+    sql.run("SET model_error_policy = 'null'; SET max_model_failure_rate = 0.1");
+    sql.run(
+        "CREATE MATERIALIZED VIEW recounted AS SELECT length(ai_summarize(body || label)) FROM messages JOIN labels USING (kind)");
+    sql.run("UPDATE messages SET body = 'REFUSEDROW' WHERE id = 2");
+    long before = rig.calls();
+    sql.run(how.formatted("REFRESH MATERIALIZED VIEW recounted"));
+    assertThat(rig.calls() - before).isOne();
+  }
 
-@Test
-void groupsThatCastTextsToDatesAreKeptUntilOneIsAWordForTheTime() throws Exception {
-  sql.run("CREATE TABLE messages AS SELECT n % 5 AS thread, '2020-01-' || n AS day FROM generate_series(1, 20) n");
-  sql.run("CREATE MATERIALIZED VIEW dated AS SELECT thread, max(day::date) FROM messages WHERE day::date < '2021-01-01' GROUP BY 1");
-  sql.run("REFRESH MATERIALIZED VIEW dated");
-  assertThat(how("dated")).startsWith("Refresh: incremental");
-  sql.run("INSERT INTO messages VALUES (9, 'today'); REFRESH MATERIALIZED VIEW dated");
-  assertThat(how("dated")).startsWith("Refresh: in full");
-}
+  @Test
+  void groupsThatCastTextsToDatesAreKeptUntilOneIsAWordForTheTime() throws Exception {
+    sql.run(
+        "CREATE TABLE messages AS SELECT n % 5 AS thread, '2020-01-' || n AS day FROM generate_series(1, 20) n");
+    sql.run(
+        "CREATE MATERIALIZED VIEW dated AS SELECT thread, max(day::date) FROM messages WHERE day::date < '2021-01-01' GROUP BY 1");
+    sql.run("REFRESH MATERIALIZED VIEW dated");
+    assertThat(how("dated")).startsWith("Refresh: incremental");
+    sql.run("INSERT INTO messages VALUES (9, 'today'); REFRESH MATERIALIZED VIEW dated");
+    assertThat(how("dated")).startsWith("Refresh: in full");
+  }
 
-@Test void aJobThatOnlyRetriesRefusedRowsCommits() throws Exception {
+  @Test
+  void aJobThatOnlyRetriesRefusedRowsCommits() throws Exception {
     sql.run(
         "CREATE TABLE messages AS SELECT n AS id, CASE WHEN n % 4 = 0 THEN 'REFUSEDROW ' ELSE 'text ' END || n AS body FROM generate_series(1, 500) n");
     sql.run("SET model_error_policy = 'null'; SET max_model_failure_rate = 0.5");

@@ -498,16 +498,20 @@ class AttachmentsTest {
   }
 
   @Test
-void aRefreshSeesAChangedFileWhosePathIsAConstant() throws Exception {
-  write("policy", MediaType.PDF, "first");
-  sql.run("CREATE TABLE cases AS SELECT 1 AS id");
-  sql.run("CREATE MATERIALIZED VIEW judged AS SELECT %s FROM cases".formatted(summary(FILE.replace("path", "'policy'"))));
-  String seen = write("policy", MediaType.PDF, "second");
-  sql.run("REFRESH MATERIALIZED VIEW judged");
-  assertThat(sql.rows("TABLE judged")).containsExactly(List.of(Answers.to("[tag:" + tag + "]" + seen).text()));
-}
+  void aRefreshSeesAChangedFileWhosePathIsAConstant() throws Exception {
+    write("policy", MediaType.PDF, "first");
+    sql.run("CREATE TABLE cases AS SELECT 1 AS id");
+    sql.run(
+        "CREATE MATERIALIZED VIEW judged AS SELECT %s FROM cases"
+            .formatted(summary(FILE.replace("path", "'policy'"))));
+    String seen = write("policy", MediaType.PDF, "second");
+    sql.run("REFRESH MATERIALIZED VIEW judged");
+    assertThat(sql.rows("TABLE judged"))
+        .containsExactly(List.of(Answers.to("[tag:" + tag + "]" + seen).text()));
+  }
 
-@Test void aJobWithADeadlineUsesTheFlexTierButNoBatch() throws SQLException {
+  @Test
+  void aJobWithADeadlineUsesTheFlexTierButNoBatch() throws SQLException {
     CLUSTER.gateway().configure(Map.of("flex_delay", "1ms"));
     sql.run(
         """

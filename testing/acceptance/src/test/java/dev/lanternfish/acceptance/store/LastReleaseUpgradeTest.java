@@ -6,7 +6,6 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.FakeModelClient;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
