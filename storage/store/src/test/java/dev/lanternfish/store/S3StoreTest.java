@@ -122,7 +122,8 @@ class S3StoreTest extends ObjectStoreContract {
               client
                   .listObjectVersions(it -> it.bucket("versioned").prefix("catalog/head"))
                   .versions())
-          .hasSize(1);
+          .extracting(version -> version.key())
+          .containsExactly("catalog/head", "catalog/head-next");
     }
   }
 

@@ -69,6 +69,9 @@ public final class Catalog {
   /** When a read was last answered, or null. */
   private volatile @Nullable Long answeredAt;
 
+  /** Whether the store's last clear answer to a read was that the catalog is missing or damaged. */
+  private volatile boolean unreadable;
+
   /** Whether the thread that holds the writing lock is owed an interrupt. */
   private boolean interrupted;
 
@@ -119,7 +122,16 @@ public final class Catalog {
   }
 
   private CatalogSnapshot readAndSettle() {
-    CatalogSnapshot current = reader.catchUp();
+    CatalogSnapshot current;
+    try {
+      current = reader.catchUp();
+    } catch (SqlException e) {
+      if (!StoreException.isUnclear(e)) {
+        unreadable = true;
+      }
+      throw e;
+    }
+    unreadable = false;
     unansweredSince = null;
     answeredAt = sleeper.nanoTime();
     long number = current.version() + 1;
@@ -170,14 +182,17 @@ public final class Catalog {
   /**
    * Throws unless the store answers, and still holds a catalog. Every node asks, and a remote
    * store's readers hold up its writers. So there it reads the first entry, which outlasts pruning,
-   * and stays away from the keys that commits write.
+   * and stays away from the keys that commits write, unless the last read of those failed.
    */
   public void checkStore() {
+    if (unreadable) {
+      var _ = snapshot();
+    }
     if (store.isRemote() && store.get(CatalogLog.entryKey(1)).isPresent()) {
       return;
     }
-    if (Head.read(store).isEmpty()) {
-      throw StoreException.missing(store.uri(Head.KEY));
+    if (Heads.read(store).isEmpty()) {
+      throw StoreException.missing(store.uri(Heads.MAIN));
     }
   }
 
@@ -290,11 +305,12 @@ public final class Catalog {
   /** Deletes the entries that are needed neither to start a node nor to go back to a version. */
   public void pruneBefore(long version) {
     long floor = Math.min(version, log.oldestCheckpoint());
-    Head head = reader.head();
-    while (head.floor() < floor && !head.raiseFloor(store, floor)) {
-      head = reader.head();
+    reader.raiseFloor(floor);
+    if (reader.durableFloor() < floor) {
+      // Another process wrote that floor to a copy. An entry makes this one write both.
+      settle();
     }
-    log.deleteUpTo(floor, StoreIdentity.recordedAt(cached()));
+    log.deleteUpTo(Math.min(floor, reader.durableFloor()), StoreIdentity.recordedAt(cached()));
   }
 
   /**
@@ -362,7 +378,7 @@ public final class Catalog {
       }
       if (base.lastEntry() == null) {
         untilAnswered(
-            patience, () -> Head.create(store, base.version(), CatalogSnapshot.ABSENT, null));
+            patience, () -> Heads.create(store, new Head(base.version(), CatalogSnapshot.ABSENT, null, null)));
       }
       Entry entry = reader.entryAfter(base, combined.and(StoreIdentity.recordWriter(base, writer)));
       try {

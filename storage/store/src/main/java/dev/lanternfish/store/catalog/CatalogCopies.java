@@ -43,7 +43,7 @@ public final class CatalogCopies {
   /** Nodes, unlike the tools, read the head only in their own store's form. */
   public static void verifyHead(ObjectStore store, CatalogSnapshot catalog) {
     if (StoreIdentity.of(catalog).filter(identity -> store.isAt(identity.location())).isPresent()) {
-      Head.read(store);
+      Heads.read(store);
     }
   }
 
@@ -62,7 +62,7 @@ public final class CatalogCopies {
     check.accept(
         () -> {
           long listed = log.lastListed();
-          Optional<Head> head = Head.read(new CopyView(store));
+          Optional<Head> head = Heads.read(new CopyView(store)).map(Heads::head);
           long last = Math.max(listed, head.map(Head::version).orElse(listed));
           LongStream.rangeClosed(head.map(Head::floor).orElse(0L) + 1, last)
               .forEach(number -> check.accept(() -> log.require(number)));

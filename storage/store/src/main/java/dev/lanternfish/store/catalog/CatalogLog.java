@@ -93,6 +93,20 @@ final class CatalogLog {
     }
   }
 
+  /** Throws unless each entry after one, up to another, names the one before. Null is any id. */
+  void requireChain(long first, @Nullable UUID firstId, long last, @Nullable UUID lastId) {
+    UUID id = lastId;
+    for (long number = last; number > first; number--) {
+      id = require(number, id).previous();
+    }
+    if (id != null && firstId != null && !id.equals(firstId)) {
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED,
+          "\"%s\" and the head are from two different copies of the store"
+              .formatted(store.uri(entryKey(last))));
+    }
+  }
+
   CatalogSnapshot apply(Entry entry, CatalogSnapshot before) {
     if (!entry.follows(before)) {
       throw foreign(before.version() + 1);

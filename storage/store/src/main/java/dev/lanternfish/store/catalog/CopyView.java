@@ -1,5 +1,8 @@
 package dev.lanternfish.store.catalog;
 
+import dev.lanternfish.store.StoreException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.lanternfish.store.ObjectStore;
@@ -11,13 +14,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store or a copy of one, as the tools read it: nothing is written, and the head is raised only
+ * A store or a copy of one, as the tools read it: nothing is written, and the head is raised or mended only
  * in memory. A copy has the head in the form of the store that it came from, which is an object's
  * content on S3 and a file's name in a directory. A copy made in several passes has several names.
  */
 final class CopyView implements ObjectStore {
   private final ObjectStore store;
-  private volatile @Nullable String raised;
+  private final Map<String, Head> raised = new ConcurrentHashMap<>();
 
   CopyView(ObjectStore store) {
     this.store = store;
@@ -35,23 +38,27 @@ final class CopyView implements ObjectStore {
                         .map(file -> file.key().substring(file.key().lastIndexOf('=') + 1))
                         .toList());
     // A listing that overlaps a commit may show no name, which the store's own read allows for.
-    return stored.isEmpty()
-        ? store.cell(key).map(cell -> highest(List.of(cell.value())))
-        : Optional.of(highest(stored));
-  }
-
-  /** If no value is sound, any, so that the head is found to be damaged. */
-  private Cell highest(List<String> stored) {
-    return Stream.concat(stored.stream(), Stream.ofNullable(raised))
-        .flatMap(value -> Head.parse(new Cell(value, value)).stream())
-        .max(Comparator.comparingLong(Head::floor).thenComparingLong(Head::version))
-        .map(Head::cell)
-        .orElse(new Cell(stored.getFirst(), ""));
+    if (stored.isEmpty()) {
+      stored = store.cell(key).map(Cell::value).stream().toList();
+    }
+    List<Head> sound = stored.stream().flatMap(value -> Head.parse(value).stream()).toList();
+    if (sound.isEmpty() && !stored.isEmpty()) {
+      throw StoreException.damaged(uri(key), null);
+    }
+    return Stream.concat(Stream.ofNullable(raised.get(key)), sound.stream())
+        .reduce(Head::max)
+        .map(head -> new Cell(head.text(), head.text()));
   }
 
   @Override
   public boolean swap(String key, @Nullable Cell expected, String value) {
-    raised = value;
+    raised.put(key, Head.parse(value).orElseThrow());
+    return true;
+  }
+
+  /** It stands for whichever store it shows, since no write reaches that. */
+  @Override
+  public boolean isAt(String location) {
     return true;
   }
 

@@ -5,9 +5,6 @@ import static java.time.temporal.ChronoUnit.MICROS;
 
 import com.google.common.base.Joiner;
 import com.google.common.hash.Hashing;
-import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.ObjectStore.Cell;
-import dev.lanternfish.store.StoreException;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.UUID;
@@ -17,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The two ends of the log, which only rise. They are what a missing entry cannot tell: a store may
- * deny having an entry that it has, and a pruned number can be won again.
+ * deny having an entry that it has, and a pruned number can be won again. It is stored twice, as {@link Heads}.
  *
  * @param version every commit that was acknowledged or read is at or under it
  * @param floor entries up to it may be gone, or be the late writes of paused processes
@@ -27,32 +24,19 @@ import org.jspecify.annotations.Nullable;
  *     before anyone acts on that, so no reader missed the entry later or saw it sooner. Null if the
  *     head was made at this version, and from an earlier release
  */
-record Head(long version, long floor, @Nullable UUID entry, @Nullable Instant raisedAt, Cell cell) {
-  static final String KEY = "catalog/head";
+record Head(long version, long floor, @Nullable UUID entry, @Nullable Instant raisedAt) {
   private static final Pattern FORM =
       Pattern.compile(
           "(\\d{1,18})-(\\d{1,18})-(?:(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})-"
               + "(?:(\\d{1,18})-)?)?\\w+");
 
-  static Optional<Head> read(ObjectStore store) {
-    return store
-        .cell(KEY)
-        .map(cell -> parse(cell).orElseThrow(() -> StoreException.damaged(store.uri(KEY), null)));
+  /** The higher of each end. At equal versions, the entry and its time are this one's. */
+  Head max(Head other) {
+    return other.version > version ? other.withFloorAtLeast(floor) : withFloorAtLeast(other.floor);
   }
 
-  /** False if there is a head. */
-  static boolean create(ObjectStore store, long version, long floor, @Nullable UUID entry) {
-    return store.swap(KEY, null, format(version, floor, entry, null));
-  }
-
-  /** False if the stored head is no longer this one. */
-  boolean raise(ObjectStore store, CatalogSnapshot to, Instant now) {
-    return store.swap(KEY, cell, format(to.version(), floor, to.lastEntry(), now));
-  }
-
-  /** False if the stored head is no longer this one. */
-  boolean raiseFloor(ObjectStore store, long to) {
-    return store.swap(KEY, cell, format(version, to, entry, raisedAt));
+  Head withFloorAtLeast(long least) {
+    return new Head(version, Math.max(floor, least), entry, raisedAt);
   }
 
   /** Whether the log cannot be the one in which a snapshot was read. */
@@ -62,9 +46,9 @@ record Head(long version, long floor, @Nullable UUID entry, @Nullable Instant ra
             || (version == seen.version() && entry != null && !entry.equals(seen.lastEntry())));
   }
 
-  /** Empty if the cell is damaged. */
-  static Optional<Head> parse(Cell cell) {
-    Matcher parts = FORM.matcher(cell.value());
+  /** Empty if the text is damaged. */
+  static Optional<Head> parse(String text) {
+    Matcher parts = FORM.matcher(text);
     if (parts.matches()) {
       Head head =
           new Head(
@@ -73,17 +57,15 @@ record Head(long version, long floor, @Nullable UUID entry, @Nullable Instant ra
               parts.group(3) == null ? null : UUID.fromString(parts.group(3)),
               parts.group(4) == null
                   ? null
-                  : Instant.EPOCH.plus(Long.parseLong(parts.group(4)), MICROS),
-              cell);
-      if (format(head.version, head.floor, head.entry, head.raisedAt).equals(cell.value())) {
+                  : Instant.EPOCH.plus(Long.parseLong(parts.group(4)), MICROS));
+      if (head.text().equals(text)) {
         return Optional.of(head);
       }
     }
     return Optional.empty();
   }
 
-  private static String format(
-      long version, long floor, @Nullable UUID entry, @Nullable Instant raisedAt) {
+  String text() {
     Long micros =
         entry == null || raisedAt == null ? null : MICROS.between(Instant.EPOCH, raisedAt);
     String ends = Joiner.on('-').skipNulls().join(version, floor, entry, micros);

@@ -40,7 +40,7 @@ public final class Installation {
   }
 
   public static void requireNoStore(ObjectStore store) {
-    if (store.cell(Head.KEY).isPresent()) {
+    if (Heads.exist(store)) {
       throw alreadyAStore(store, "choose an empty place");
     }
   }
@@ -65,12 +65,12 @@ public final class Installation {
     try {
       Draft chosen = Sealed.read(read(CHOSEN), Draft.class, store.uri(CHOSEN));
       chosen.keys.forEach(key -> store.put(key, read(aside(chosen.id, key))));
-      Head.create(store, chosen.version + 2, chosen.version + 1, chosen.lastEntry);
+      Heads.create(store, new Head(chosen.version + 2, chosen.version + 1, chosen.lastEntry, null));
       if (chosen.version != restored.version()) {
         throw alreadyAStore(store, "an earlier run restored version " + chosen.version + " there");
       }
     } finally {
-      if (store.cell(Head.KEY).isPresent()) {
+      if (Heads.exist(store)) {
         store.list(DRAFTS).forEach(file -> store.delete(file.key()));
       }
     }

@@ -1,5 +1,9 @@
 package dev.lanternfish.store.catalog;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -12,19 +16,23 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the log. Entries count only once the {@link Head}, read after them, shows that they were
- * not pruned, and has been raised over them. Thread-safe.
+ * not pruned, and both its copies have been raised over them. Thread-safe.
  */
 final class LogReader {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
   private static final int ONE_AT_A_TIME = 4;
+
+  /** Each write that is cut off can take a copy back one version. A head further back is stale. */
+  static final int MOST_UNDONE_RAISES = 8;
 
   private final ObjectStore store;
   private final CatalogLog log;
+  private final HeadWriter writer;
   private final WritePriority writes;
   private final RoundTrips roundTrips;
   private final AtomicReference<CatalogSnapshot> newest;
@@ -33,6 +41,9 @@ final class LogReader {
   private final AtomicReference<Raise> lastRaise =
       new AtomicReference<>(new Raise(CatalogSnapshot.ABSENT, null));
 
+  /** The highest floor of a head that confirmed a snapshot here. */
+  private final AtomicLong confirmedFloor = new AtomicLong();
+
   private final CompletableFuture<SqlException> successor = new CompletableFuture<>();
 
   private record Raise(long version, @Nullable Instant at) {}
@@ -40,6 +51,7 @@ final class LogReader {
   LogReader(ObjectStore store, CatalogLog log, WritePriority writes, RoundTrips roundTrips) {
     this.store = store;
     this.log = log;
+    writer = new HeadWriter(store);
     this.writes = writes;
     this.roundTrips = roundTrips;
     newest = new AtomicReference<>(log.newestCheckpoint().orElse(CatalogSnapshot.EMPTY));
@@ -54,19 +66,20 @@ final class LogReader {
     CatalogSnapshot start = cached();
     try {
       CatalogSnapshot end = readOn(start);
-      Optional<Head> head = end.lastEntry() == null ? Head.read(store) : Optional.of(head());
-      if (head.isEmpty()) {
+      Optional<Heads> heads = end.lastEntry() == null ? Heads.read(store) : Optional.of(heads());
+      if (heads.isEmpty()) {
         // Format 1 has no head, and was never pruned.
         return advance(end);
       }
-      requireSameLog(head.get(), start, end);
+      Head head = heads.get().head();
+      requireSameLog(head, start, end);
 
-      if (head.get().floor() <= start.version()) {
-        boolean behind = end.version() < head.get().version();
-        while (end.version() < head.get().version()) {
+      if (head.floor() <= start.version()) {
+        boolean behind = end.version() < head.version();
+        while (end.version() < head.version()) {
           end = log.apply(log.require(end.version() + 1), end);
         }
-        if (confirmRead(start.version() + 1, end, behind ? head() : head.get())) {
+        if (confirmRead(start.version() + 1, end, behind ? headsBefore(end) : heads.get())) {
           return cached();
         }
       }
@@ -88,28 +101,33 @@ final class LogReader {
 
   /** Takes up a version whose last entry was just won. False if that was pruned. */
   boolean confirmWon(CatalogSnapshot next) {
-    return confirm(next.version(), next, headBefore(next), head -> raise(head, next));
+    return confirm(next.version(), next, headsBefore(next), heads -> stepTowards(next, heads));
   }
 
   /** The same for another's entry. */
   boolean confirmRead(CatalogSnapshot next) {
-    return confirmRead(next.version(), next, headBefore(next));
+    return confirmRead(next.version(), next, headsBefore(next));
   }
 
   /** The entry's writer gets the first chance to raise the head. */
-  private boolean confirmRead(long firstRead, CatalogSnapshot end, Head seen) {
-    Predicate<Head> raise = head -> writes.write(() -> raise(head, end));
-    return seen.version() >= end.version()
-        ? confirm(firstRead, end, seen, raise)
-        : writes.repair(waited -> confirm(firstRead, end, waited ? headBefore(end) : seen, raise));
+  private boolean confirmRead(long firstRead, CatalogSnapshot end, Heads seen) {
+    Predicate<Heads> step =
+        heads -> {
+          // A node's first read comes before anything has told a store from its copy.
+          StoreIdentity.of(end).ifPresent(own -> Catalogs.requireAt(store, own.location()));
+          return writes.write(() -> stepTowards(end, heads));
+        };
+    return seen.cover(end.version())
+        ? confirm(firstRead, end, seen, step)
+        : writes.repair(waited -> confirm(firstRead, end, waited ? headsBefore(end) : seen, step));
   }
 
-  /** The head, checked to be of the log that a version is about to be taken from. */
-  private Head headBefore(CatalogSnapshot next) {
+  /** The heads, checked to be of the log that a version is about to be taken from. */
+  private Heads headsBefore(CatalogSnapshot next) {
     CatalogSnapshot known = cached();
-    Head head = head();
-    requireSameLog(head, known, next);
-    return head;
+    Heads heads = heads();
+    requireSameLog(heads.head(), known, next);
+    return heads;
   }
 
   /**
@@ -117,7 +135,7 @@ final class LogReader {
    * would stop there. So it takes away the entries that go on from its own log.
    */
   private void requireSameLog(Head head, CatalogSnapshot known, CatalogSnapshot end) {
-    if (head.contradicts(known)) {
+    if (head.contradicts(known) && !lostOnlyItsLastRaises(head, known)) {
       if (log.newestCheckpoint().filter(this::isOfAnotherStore).isPresent()) {
         LongStream.rangeClosed(known.version() + 1, end.version())
             .forEach(number -> store.delete(CatalogLog.entryKey(number)));
@@ -126,14 +144,37 @@ final class LogReader {
     }
   }
 
+  /** A store that was put back or replaced lacks the entries too. */
+  private boolean lostOnlyItsLastRaises(Head head, CatalogSnapshot known) {
+    long behind = known.version() - head.version();
+    if (behind < 1
+        || behind > MOST_UNDONE_RAISES
+        || log.read(known.version()).filter(it -> it.id().equals(known.lastEntry())).isEmpty()) {
+      return false;
+    }
+    requireLinked(head, known);
+    LOG.warn("The head has gone back from version {} to {}", known.version(), head.version());
+    return true;
+  }
+
+  /** Throws unless the log leads from the earlier of the two to the later. */
+  private void requireLinked(Head head, CatalogSnapshot snapshot) {
+    if (head.version() < snapshot.version()) {
+      log.requireChain(head.version(), head.entry(), snapshot.version(), snapshot.lastEntry());
+    } else {
+      log.requireChain(snapshot.version(), snapshot.lastEntry(), head.version(), head.entry());
+    }
+  }
+
   private boolean isOfAnotherStore(CatalogSnapshot checkpoint) {
     Optional<StoreIdentity> own = StoreIdentity.of(cached());
     return own.isPresent() && !own.equals(StoreIdentity.of(checkpoint));
   }
 
-  private boolean confirm(long firstRead, CatalogSnapshot end, Head seen, Predicate<Head> raise) {
-    for (Head head = seen; head.floor() < firstRead; head = head()) {
-      if (head.version() >= end.version() || raise.test(head)) {
+  private boolean confirm(long firstRead, CatalogSnapshot end, Heads seen, Predicate<Heads> step) {
+    for (Heads heads = seen; heads.head().floor() < firstRead; heads = headsBefore(end)) {
+      if (heads.cover(end.version()) || step.test(heads)) {
+        confirmedFloor.accumulateAndGet(heads.head().floor(), Math::max);
         advance(end);
         return true;
       }
@@ -141,23 +182,55 @@ final class LogReader {
     return false;
   }
 
-  private boolean raise(Head head, CatalogSnapshot to) {
-    Instant now = Instant.now().truncatedTo(ChronoUnit.MICROS);
-    boolean raised = head.raise(store, to, now);
+  /** True if it raised both copies to the snapshot. Otherwise they must be read again. */
+  private boolean stepTowards(CatalogSnapshot to, Heads heads) {
+    Raise last = requireNonNull(lastRaise.get());
+    Instant at =
+        last.version() == to.version() ? last.at() : Instant.now().truncatedTo(ChronoUnit.MICROS);
+    Head next = new Head(to.version(), confirmedFloor.get(), to.lastEntry(), at);
+    boolean raised = levelOrRaise(heads, to, heads.head().max(next));
     if (raised) {
-      note(new Raise(to.version(), now));
+      note(next);
     }
     return raised;
   }
 
-  Head head() {
-    Head head = store.require(Head.KEY, () -> roundTrips.measure(() -> Head.read(store)));
-    note(new Raise(head.version(), head.raisedAt()));
-    return head;
+  /** Copies that differ are only made equal, once the higher is seen to be of a snapshot's log. */
+  private boolean levelOrRaise(Heads heads, CatalogSnapshot known, Head to) {
+    Optional<Heads.Copy> lagging = heads.lagging();
+    if (lagging.isEmpty()) {
+      return writer.raise(heads, to);
+    }
+    requireLinked(heads.head(), known);
+    writer.level(lagging.get(), heads.head());
+    return false;
   }
 
-  private void note(Raise raise) {
-    lastRaise.accumulateAndGet(raise, (a, b) -> a.version() >= b.version() ? a : b);
+  void raiseFloor(long floor) {
+    while (true) {
+      CatalogSnapshot known = catchUp();
+      Heads heads = headsBefore(known);
+      if (heads.head().floor() >= floor
+          || writes.write(() -> levelOrRaise(heads, known, heads.head().withFloorAtLeast(floor)))) {
+        return;
+      }
+    }
+  }
+
+  /** See {@link HeadWriter#durableFloor}. */
+  long durableFloor() {
+    return writer.durableFloor();
+  }
+
+  private Heads heads() {
+    Heads heads = store.require(Heads.MAIN, () -> roundTrips.measure(() -> Heads.read(store)));
+    note(heads.head());
+    return heads;
+  }
+
+  private void note(Head head) {
+    lastRaise.accumulateAndGet(
+        new Raise(head.version(), head.raisedAt()), (a, b) -> a.version() > b.version() ? a : b);
   }
 
   /** Whether a head that has been read is past a snapshot. */
@@ -179,7 +252,7 @@ final class LogReader {
   }
 
   long floor() {
-    return Head.read(store).map(Head::floor).orElse(CatalogSnapshot.ABSENT);
+    return Heads.read(store).map(heads -> heads.head().floor()).orElse(CatalogSnapshot.ABSENT);
   }
 
   private CatalogSnapshot readOn(CatalogSnapshot start) {
@@ -199,7 +272,7 @@ final class LogReader {
   }
 
   private void reloadCheckpoint() {
-    long floor = head().floor();
+    long floor = heads().head().floor();
     CatalogSnapshot found =
         log.newestCheckpoint()
             .filter(checkpoint -> checkpoint.version() >= floor)
@@ -211,7 +284,7 @@ final class LogReader {
                             .formatted(log.checkpointFolder())));
     requireOwn(found);
     // Read for its time, since the checkpoint may be newer than the last head that was.
-    var _ = head();
+    var _ = heads();
     advance(found);
   }
 
@@ -230,7 +303,7 @@ final class LogReader {
     return new SqlException(
         SqlState.DATA_CORRUPTED,
         "\"%s\" has gone back, or to another log: the store was replaced while this node ran"
-            .formatted(store.uri(Head.KEY)));
+            .formatted(store.uri(Heads.MAIN)));
   }
 
   private CatalogSnapshot advance(CatalogSnapshot seen) {

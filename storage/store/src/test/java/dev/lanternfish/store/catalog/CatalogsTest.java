@@ -102,6 +102,25 @@ class CatalogsTest {
   }
 
   @Test
+  void aCopyWhoseHeadIsBehindOrLacksItsTwinIsLeftAsItIs() {
+    Catalogs.init(at("store"));
+    at("copy").swap(Heads.MAIN, null, at("store").cell(Heads.MAIN).orElseThrow().value());
+    for (int commits = 0; commits < 2; commits++) {
+      for (ObjectStore.Listed entry : at("store").list("catalog/log/")) {
+        at("copy").put(entry.key(), at("store").get(entry.key()).orElseThrow());
+      }
+      List<ObjectStore.Listed> copied = at("copy").list("");
+
+      assertThatThrownBy(() -> Catalogs.open(at("copy"), Migration.NONE))
+          .hasMessageContaining("is a copy");
+
+      assertThat(at("copy").list("")).isEqualTo(copied);
+      at("copy").swap(Heads.TWIN, null, at("copy").cell(Heads.MAIN).orElseThrow().value());
+      new Catalog(at("store")).commit(_ -> Change.NONE.put("n", 1));
+    }
+  }
+
+  @Test
   void format1IsUpgradedOnceAndItsEarlierVersionsAreReadUpgraded() {
     ObjectStore store = at("store");
     IntStream.rangeClosed(1, 3).forEach(number -> writeFormat1(store, number, "" + number));

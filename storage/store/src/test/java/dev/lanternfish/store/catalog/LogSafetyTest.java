@@ -127,25 +127,89 @@ class LogSafetyTest {
     assertFails(() -> catalog.snapshotAt(1), SqlState.DATA_CORRUPTED, key);
   }
 
-  @Test
-  void aHeadThatIsMissingDamagedOrOlderIsAnError() {
-    increment(catalog, 1);
-    byte[] older = store.get(Head.KEY).orElseThrow();
-    increment(catalog, 1);
-
-    store.put(Head.KEY, older);
-    assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, "gone back");
-    store.put(Head.KEY, new String(older, UTF_8).replaceFirst("1", "3").getBytes(UTF_8));
-    assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, Head.KEY);
-    store.delete(Head.KEY);
-    assertFails(catalog::snapshot, SqlState.UNDEFINED_FILE, Head.KEY);
+  private void writeHeads(byte[] value) {
+    Heads.KEYS.forEach(key -> store.put(key, value));
   }
 
   @Test
-  @KnownBug("Z1800")
+  void aHeadThatIsMissingDamagedOrOlderIsAnError() {
+    increment(catalog, 1);
+    byte[] older = store.get(Heads.MAIN).orElseThrow();
+    increment(catalog, LogReader.MOST_UNDONE_RAISES + 1);
+    byte[] newest = store.get(Heads.MAIN).orElseThrow();
+
+    writeHeads(older);
+    assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, "gone back");
+    for (String key : Heads.KEYS) {
+      writeHeads(newest);
+      store.put(key, new String(newest, UTF_8).replaceFirst("1", "3").getBytes(UTF_8));
+      assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, key);
+    }
+    Heads.KEYS.forEach(store::delete);
+    assertFails(catalog::snapshot, SqlState.UNDEFINED_FILE, Heads.MAIN);
+    assertThat(Heads.exist(store)).isFalse();
+  }
+
+  @Test
+  void aStoreThatWasPutBackByOneCommitIsRefusedAndNotMended() {
+    increment(catalog, 1);
+    byte[] older = store.get(Heads.MAIN).orElseThrow();
+    increment(catalog, 1);
+    writeHeads(older);
+    store.delete(CatalogLog.entryKey(2));
+
+    assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, "gone back");
+    store.delete(Heads.MAIN);
+    assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, "gone back");
+    assertThat(store.get(Heads.MAIN)).isEmpty();
+  }
+
+  @Test
+  void headsThatLostTheirLastRaiseAreRaisedAgainWithTheFloor() {
+    increment(catalog, 549);
+    byte[] older = store.get(Heads.MAIN).orElseThrow();
+    catalog.pruneBefore(Long.MAX_VALUE);
+    increment(catalog, 1);
+    byte[] newest = store.get(Heads.MAIN).orElseThrow();
+    writeHeads(older);
+
+    assertThat(count(catalog.snapshot())).isEqualTo(550);
+
+    assertThat(Heads.KEYS).allSatisfy(key -> assertThat(store.get(key)).hasValue(newest));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Heads.MAIN, Heads.TWIN})
+  void aSurvivorIsNotCopiedUnlessTheLogLeadsToIt(String survivor) {
+    increment(catalog, 2);
+    for (int commits = 1; commits <= 3; commits++) {
+      ObjectStore elsewhere = new InMemoryStore();
+      increment(new Catalog(elsewhere), commits);
+      Heads.KEYS.forEach(store::delete);
+      store.put(survivor, elsewhere.get(survivor).orElseThrow());
+
+      assertThatThrownBy(this::countOnANewNode).hasMessageContaining("catalog/log/");
+      assertThat(store.list(Heads.MAIN)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aStaleCopyIsNotBelievedWhileTheStoreDeniesTheOther() {
+    increment(catalog, 5);
+    byte[] stale = store.get(Heads.MAIN).orElseThrow();
+    runAndPrune(500);
+    store.put(Heads.MAIN, stale);
+    denied.add(Heads.TWIN);
+
+    increment(catalog, 1);
+
+    assertThat(countOnANewNode()).isEqualTo(506);
+  }
+
+  @Test
   void aHeadThatTheStoreLostIsWrittenAgainByANodeThatKnewIt() {
     increment(catalog, 2);
-    store.delete(Head.KEY);
+    store.delete(Heads.MAIN);
 
     increment(catalog, 1);
 
@@ -155,7 +219,7 @@ class LogSafetyTest {
   @Test
   void aHeadThatIsWrittenAsTheManualSaysOpensTheWholeLog() {
     increment(catalog, 285);
-    store.put(Head.KEY, "285-0-e39bf24c".getBytes(UTF_8));
+    writeHeads("285-0-e39bf24c".getBytes(UTF_8));
 
     increment(new Catalog(store), 1);
 
@@ -186,7 +250,7 @@ class LogSafetyTest {
   void aReadDoesNotBelieveThatAnAcknowledgedCommitIsMissing() {
     increment(catalog, 1);
     increment(new Catalog(store), 2);
-    denied.addAll(Set.of(CatalogLog.entryKey(2), CatalogLog.entryKey(3), Head.KEY));
+    denied.addAll(Set.of(CatalogLog.entryKey(2), CatalogLog.entryKey(3), Heads.MAIN));
 
     assertThat(count(catalog.snapshot())).isEqualTo(3);
   }

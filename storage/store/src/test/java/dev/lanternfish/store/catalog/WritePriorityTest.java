@@ -108,7 +108,7 @@ class WritePriorityTest {
                 assertThat(catalog.snapshot().version()).isGreaterThanOrEqualTo(before);
               }
             });
-    await().until(() -> reads.count(Head.KEY) > 50);
+    await().until(() -> reads.count(Heads.MAIN) > 50);
 
     var writers =
         inEach(
@@ -133,7 +133,7 @@ class WritePriorityTest {
     catalog.writePriority().hear(new Notice(UUID.randomUUID(), false));
 
     assertThat(catalog.snapshot().version()).isEqualTo(2);
-    assertThat(Head.read(store).orElseThrow().version()).isEqualTo(2);
+    assertThat(Heads.read(store).orElseThrow().head().version()).isEqualTo(2);
   }
 
   @Test
@@ -157,6 +157,23 @@ class WritePriorityTest {
 
     assertThat(reads).containsExactly(CatalogLog.entryKey(1));
     store.list("").forEach(file -> store.delete(file.key()));
-    assertThatThrownBy(catalog::checkStore).hasMessageContaining(Head.KEY);
+    assertThatThrownBy(catalog::checkStore).hasMessageContaining(Heads.MAIN);
+  }
+
+  @Test
+  void aCheckOfTheStoreFailsForAsLongAsTheHeadThatAReadMissedIsGone() {
+    var catalog = new Catalog(store);
+    increment(catalog);
+    byte[] head = store.get(Heads.MAIN).orElseThrow();
+    Heads.KEYS.forEach(store::delete);
+    assertThatThrownBy(catalog::snapshot).hasMessageContaining(Heads.MAIN);
+
+    assertThatThrownBy(catalog::checkStore).hasMessageContaining(Heads.MAIN);
+
+    store.put(Heads.MAIN, head);
+    catalog.checkStore();
+    reads.clear();
+    catalog.checkStore();
+    assertThat(reads).containsExactly(CatalogLog.entryKey(1));
   }
 }

@@ -87,14 +87,14 @@ class AlertsTest {
                     .noneMatch(name -> name.matches(".*(JobStuck|QuotaIdle)")));
 
         Files.writeString(cluster.certificate, "no certificate");
-        Path hidden = Files.move(cluster.store.resolve("catalog/head"), dir.resolve("head"));
+        Path hidden = Files.move(cluster.store.resolve("catalog"), dir.resolve("catalog"));
         for (String node : cluster.nodes()) {
           eventually(
               node + " to miss the store",
               () -> cluster.get(node, "/ready").body().contains("store"));
         }
         awaitFiring(prometheus, "ReloadFailing", "NodeNotReady");
-        Files.move(hidden, cluster.store.resolve("catalog/head"));
+        Files.move(hidden, cluster.store.resolve("catalog"));
         for (String node : cluster.nodes()) {
           eventually(node + " to recover", () -> cluster.get(node, "/ready").statusCode() == 200);
         }

@@ -118,6 +118,7 @@ class DamageTest {
     store.put(entry, sound);
     ObjectStore.Cell head = store.cell("catalog/head").orElseThrow();
     store.delete("catalog/head");
+    store.delete("catalog/head-next");
     assertThatThrownBy(() -> cluster.nodes().up()).hasMessageContaining("catalog/head");
     store.swap("catalog/head", null, head.value());
     harm(keys("keeper/0").getLast(), Harm.CUT);

@@ -1,0 +1,60 @@
+package dev.lanternfish.store.catalog;
+
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Heads.Copy;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes the {@link Heads} in the order that keeps one of them safe. Thread-safe. */
+final class HeadWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(HeadWriter.class);
+
+  private final ObjectStore store;
+
+  /** For each key, the highest floor in a write that the store acknowledged to this process. */
+  private final Map<String, Long> floors = new ConcurrentHashMap<>();
+
+  HeadWriter(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Takes copies that are equal. False if either has changed since. */
+  boolean raise(Heads equal, Head to) {
+    return write(equal.twin(), to) && write(equal.main(), to);
+  }
+
+  /** Gives a copy that is behind or missing the other's value, unless it has changed since. */
+  void level(Copy lagging, Head to) {
+    if (lagging.head() != null) {
+      write(lagging, to);
+      return;
+    }
+    // A store that wrongly denies the key refuses the write too, and is waited for.
+    String key = lagging.key();
+    boolean written =
+        store.require(
+            key, () -> write(lagging, to) ? Optional.of(true) : store.cell(key).map(_ -> false));
+    if (written) {
+      LOG.warn("Wrote the missing {} from its copy, at version {}", store.uri(key), to.version());
+    }
+  }
+
+  /**
+   * The floor that neither copy can fall below. One that was only read may be that of a write which
+   * was cut off, and the store may yet undo it.
+   */
+  long durableFloor() {
+    return Math.min(floors.getOrDefault(Heads.MAIN, 0L), floors.getOrDefault(Heads.TWIN, 0L));
+  }
+
+  private boolean write(Copy copy, Head value) {
+    boolean written = store.swap(copy.key(), copy.cell(), value.text());
+    if (written) {
+      floors.merge(copy.key(), value.floor(), Math::max);
+    }
+    return written;
+  }
+}
