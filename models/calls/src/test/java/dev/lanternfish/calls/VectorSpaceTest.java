@@ -20,7 +20,7 @@ class VectorSpaceTest extends CallsFixture {
     get(statement().ask(embed, "one text"));
     String record = store.list(VectorSpace.FOLDER).getFirst().key();
     byte[] sound = store.get(record).orElseThrow();
-    store.put(record, Arrays.copyOf(sound, sound.length / 2));
+    store.replace(record, Arrays.copyOf(sound, sound.length / 2));
     List.copyOf(workers).forEach(Node::stop);
     startWorker("new");
 
@@ -30,7 +30,7 @@ class VectorSpaceTest extends CallsFixture {
         .isInstanceOfSatisfying(
             SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DATA_CORRUPTED));
 
-    store.put(record, sound);
+    store.replace(record, sound);
     assertThat(get(statement().ask(embed, "another text"))).isInstanceOf(Answer.Value.class);
   }
 }

@@ -39,12 +39,12 @@ class AuditLogTest {
   private final InMemoryStore store =
       new InMemoryStore() {
         @Override
-        public void put(String key, byte[] content) {
+        public void replace(String key, byte[] content) {
           if (storeIsDown) {
             throw new SqlException(SqlState.IO_ERROR, "down");
           }
           beforePut.run();
-          super.put(key, content);
+          super.replace(key, content);
         }
 
         @Override
@@ -216,7 +216,7 @@ class AuditLogTest {
       assertThat(rows(cutOff.coordinator.audit())).isEqualTo(22);
 
       // As if it had died between saving its records and deleting their file.
-      store.put(file, stale);
+      store.replace(file, stale);
       assertThat(rows(other.coordinator.audit())).isEqualTo(22);
       assertThat(store.list("audit/")).isEmpty();
     }

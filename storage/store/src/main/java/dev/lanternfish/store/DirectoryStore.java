@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -175,9 +176,11 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public void put(String key, byte[] content) {
-    try (Upload upload = create(key)) {
-      upload.write(content, 0, content.length);
-      upload.finish();
+    Optional<byte[]> present = get(key);
+    if (present.isEmpty()) {
+      replace(key, content);
+    } else if (!Arrays.equals(present.get(), content)) {
+      throw StoreException.exists(uri(key));
     }
   }
 
@@ -288,6 +291,14 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public Upload create(String key) {
+    if (Files.isRegularFile(path(key))) {
+      throw StoreException.exists(uri(key));
+    }
+    return createOrReplace(key);
+  }
+
+  @Override
+  public Upload createOrReplace(String key) {
     return upload(path(key));
   }
 

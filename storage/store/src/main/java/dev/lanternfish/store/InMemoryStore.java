@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import java.util.Arrays;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayOutputStream;
@@ -47,6 +49,14 @@ public class InMemoryStore implements ObjectStore {
 
   @Override
   public void put(String key, byte[] content) {
+    Stored present = objects.putIfAbsent(key, new Stored(content.clone(), clock.instant()));
+    if (present != null && !Arrays.equals(present.content(), content)) {
+      throw StoreException.exists(uri(key));
+    }
+  }
+
+  @Override
+  public void replace(String key, byte[] content) {
     objects.put(key, new Stored(content.clone(), clock.instant()));
   }
 
@@ -109,6 +119,15 @@ public class InMemoryStore implements ObjectStore {
 
   @Override
   public Upload create(String key) {
+    return upload(content -> put(key, content));
+  }
+
+  @Override
+  public Upload createOrReplace(String key) {
+    return upload(content -> replace(key, content));
+  }
+
+  private static Upload upload(Consumer<byte[]> onFinish) {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     return new Upload() {
       @Override
@@ -118,7 +137,7 @@ public class InMemoryStore implements ObjectStore {
 
       @Override
       public void finish() {
-        put(key, content.toByteArray());
+        onFinish.accept(content.toByteArray());
       }
 
       @Override

@@ -9,9 +9,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whole objects under keys such as {@code a/b/c}. A write is atomic, and is durable and visible to
- * every reader once it returns. Methods block, are thread-safe, and fail with {@link
+ * Whole objects under keys such as {@code a/b/c}. A write is durable and visible to every reader once it returns. Methods block, are thread-safe, and fail with {@link
  * StoreException}.
+ *
+ * <p>A write onto an existing key that is cut off may leave the old content, the new, or nothing. A
+ * request that is sent twice is such a write. So only {@link #replace}, {@link #createOrReplace} and
+ * {@link #swap} overwrite, and none of them may be given the only copy of anything.
  */
 public interface ObjectStore extends AutoCloseable {
   /** The name by which other programs find a key. */
@@ -41,8 +44,16 @@ public interface ObjectStore extends AutoCloseable {
 
   Optional<Listed> stat(String key);
 
-  /** Creates or replaces an object. */
+  /** Creates an object. If the key exists, equal content is a success, and other content fails. */
   void put(String key, byte[] content);
+
+  /** Creates or overwrites an object that can be done without, or made again. */
+  default void replace(String key, byte[] content) {
+    try (Upload upload = createOrReplace(key)) {
+      upload.write(content, 0, content.length);
+      upload.finish();
+    }
+  }
 
   /**
    * Creates an object unless the key exists; of any number of racing writers, one wins.
@@ -77,8 +88,11 @@ public interface ObjectStore extends AutoCloseable {
   /** Opens an object for reads at any position. A missing one fails here or at the first read. */
   Reader open(String key);
 
-  /** Starts an object of any size, which is written with bounded memory. */
+  /** Starts an object of any size under a new key. It is written with bounded memory. */
   Upload create(String key);
+
+  /** The same for a key that may exist, with the risk of {@link #replace}. */
+  Upload createOrReplace(String key);
 
   /**
    * Frees the space of uploads to the chosen keys that a crash left neither finished nor closed.

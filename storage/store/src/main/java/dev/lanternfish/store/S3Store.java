@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import java.util.Arrays;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNullElse;
 
@@ -60,6 +62,7 @@ public final class S3Store implements ObjectStore {
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int NOT_IMPLEMENTED = 501;
   private static final int INSUFFICIENT_STORAGE = 507;
 
   private final S3Client client;
@@ -155,14 +158,49 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public void put(String key, byte[] content) {
-    request(
+    PutObjectRequest.Builder put =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(prefix + key)
+            .contentMD5(md5(content, content.length));
+    boolean created =
+        createOnly(
+            uri(key),
+            condition ->
+                client.putObject(
+                    put.overrideConfiguration(condition).build(), RequestBody.fromBytes(content)));
+    if (!created && !Arrays.equals(content, require(key, () -> get(key)))) {
+      throw StoreException.exists(uri(key));
+    }
+  }
+
+  /** Sends a request that makes an object, with the headers that a condition adds. */
+  interface Write {
+    void send(Consumer<AwsRequestOverrideConfiguration.Builder> condition);
+  }
+
+  /**
+   * Sends a write so that no attempt of it, however late, can overwrite another. False if the key
+   * exists, maybe by an attempt whose reply was lost.
+   */
+  static boolean createOnly(String uri, Write write) {
+    return request(
         "write",
-        uri(key),
-        () ->
-            client.putObject(
-                put ->
-                    put.bucket(bucket).key(prefix + key).contentMD5(md5(content, content.length)),
-                RequestBody.fromBytes(content)));
+        uri,
+        () -> {
+          try {
+            write.send(options -> options.putHeader("If-None-Match", "*"));
+          } catch (S3Exception e) {
+            if (e.statusCode() == PRECONDITION_FAILED) {
+              return false;
+            } else if (e.statusCode() != NOT_IMPLEMENTED) {
+              throw e;
+            }
+            // Only the cluster's own store must have conditions, and a lake's need not.
+            write.send(_ -> {});
+          }
+          return true;
+        });
   }
 
   @Override
@@ -339,7 +377,12 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public Upload create(String key) {
-    return new S3Upload(client, bucket, prefix + key);
+    return new S3Upload(client, bucket, prefix + key, /* mayOverwrite= */ false);
+  }
+
+  @Override
+  public Upload createOrReplace(String key) {
+    return new S3Upload(client, bucket, prefix + key, /* mayOverwrite= */ true);
   }
 
   @Override

@@ -29,12 +29,14 @@ final class S3Upload extends ObjectStore.Upload {
   private final S3Client client;
   private final String bucket;
   private final String key;
+  private final boolean mayOverwrite;
   private final List<CompletedPart> parts = new ArrayList<>();
   private byte[] part = new byte[0];
   private int filled;
   private @Nullable String uploadId;
 
-  S3Upload(S3Client client, String bucket, String key) {
+  S3Upload(S3Client client, String bucket, String key, boolean mayOverwrite) {
+    this.mayOverwrite = mayOverwrite;
     this.client = client;
     this.bucket = bucket;
     this.key = key;
@@ -63,12 +65,19 @@ final class S3Upload extends ObjectStore.Upload {
 
   @Override
   public void finish() {
-    publish(_ -> {});
+    publish(
+        write -> {
+          if (mayOverwrite) {
+            send(write, _ -> {});
+          } else if (!S3Store.createOnly(uri(), write) && !isInPlace()) {
+            throw StoreException.unclear("could not write \"" + uri() + "\": it already exists", null);
+          }
+        });
   }
 
   @Override
   public void finishReplacing(ObjectStore.@Nullable Listed replaced) {
-    publish(
+    Consumer<AwsRequestOverrideConfiguration.Builder> unchanged =
         options -> {
           // MinIO ends the connection after a 412 without saying so.
           options.putHeader("Connection", "close");
@@ -77,17 +86,28 @@ final class S3Upload extends ObjectStore.Upload {
           } else if (replaced.tag() != null) {
             options.putHeader("If-Match", '"' + replaced.tag() + '"');
           }
+        };
+    publish(write -> send(write, unchanged));
+  }
+
+  private void send(S3Store.Write write, Consumer<AwsRequestOverrideConfiguration.Builder> condition) {
+    request(
+        () -> {
+          write.send(condition);
+          return true;
         });
   }
 
-  private void publish(Consumer<AwsRequestOverrideConfiguration.Builder> condition) {
+  /** Takes the way to send the last request. */
+  private void publish(Consumer<S3Store.Write> sender) {
     if (uploadId == null) {
-      request(
-          () ->
+      sender.accept(
+          condition ->
               client.putObject(
                   put ->
                       put.bucket(bucket)
                           .key(key)
+                          .metadata(Map.of(WRITER, writer))
                           .contentMD5(S3Store.md5(part, filled))
                           .overrideConfiguration(condition),
                   body()));
@@ -96,8 +116,8 @@ final class S3Upload extends ObjectStore.Upload {
     sendPart();
     StoreException failure;
     try {
-      request(
-          () ->
+      sender.accept(
+          condition ->
               client.completeMultipartUpload(
                   complete ->
                       complete

@@ -32,6 +32,10 @@ public final class StoreException extends SqlException {
     return refused(SqlState.DATA_CORRUPTED, "file \"" + uri + "\" is damaged", cause);
   }
 
+  static StoreException exists(String uri) {
+    return refused(SqlState.IO_ERROR, "file \"" + uri + "\" already exists", null);
+  }
+
   public static boolean isUnclear(RuntimeException failure) {
     return failure instanceof StoreException store && store.isUnclear();
   }

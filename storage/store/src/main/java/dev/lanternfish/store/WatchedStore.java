@@ -119,6 +119,11 @@ public final class WatchedStore implements ObjectStore {
   }
 
   @Override
+  public void replace(String key, byte[] content) {
+    tell(() -> store.replace(key, content));
+  }
+
+  @Override
   public boolean putIfAbsent(String key, byte[] content) {
     return ask(() -> store.putIfAbsent(key, content));
   }
@@ -188,7 +193,15 @@ public final class WatchedStore implements ObjectStore {
 
   @Override
   public Upload create(String key) {
-    Upload upload = store.create(key);
+    return watch(store.create(key));
+  }
+
+  @Override
+  public Upload createOrReplace(String key) {
+    return watch(store.createOrReplace(key));
+  }
+
+  private Upload watch(Upload upload) {
     return new Upload() {
       private long unsentBytes;
 

@@ -40,13 +40,32 @@ abstract class ObjectStoreContract {
   void anObjectIsPutReplacedAndDeleted() {
     assertThat(store.get("a/b c+é")).isEmpty();
     store.put("a/b c+é", ONE);
-    store.put("a/b c+é", TWO);
+    store.replace("a/b c+é", TWO);
     assertThat(store.get("a/b c+é")).hasValue(TWO);
     assertThat(store.stat("a/b c+é").orElseThrow().size()).isEqualTo(2);
     assertThat(store.stat("a")).isEmpty();
     store.delete("a/b c+é");
     store.delete("a/b c+é");
     assertThat(store.stat("a/b c+é")).isEmpty();
+  }
+
+  @Test
+  void aPutOrAnUploadNeverOverwrites() {
+    store.put("key", ONE);
+    store.put("key", ONE);
+
+    assertThatThrownBy(() -> store.put("key", TWO)).hasMessageContaining("already exists");
+    for (int size : new int[] {2, 6 << 20}) {
+      assertThatThrownBy(
+              () -> {
+                try (ObjectStore.Upload upload = store.create("key")) {
+                  upload.write(new byte[size], 0, size);
+                  upload.finish();
+                }
+              })
+          .hasMessageContaining("already exists");
+    }
+    assertThat(store.get("key")).hasValue(ONE);
   }
 
   @Test

@@ -17,7 +17,7 @@ class RacingCheckTest {
         new InMemoryStore() {
           @Override
           public boolean putIfAbsent(String key, byte[] content) {
-            put(key, content);
+            replace(key, content);
             return true;
           }
         });
@@ -33,7 +33,7 @@ class RacingCheckTest {
             boolean absent = stat(key).isEmpty();
             races.computeIfAbsent(key, _ -> new Phaser(RacingCheck.RACERS)).arriveAndAwaitAdvance();
             if (absent) {
-              put(key, content);
+              replace(key, content);
             }
             return absent;
           }

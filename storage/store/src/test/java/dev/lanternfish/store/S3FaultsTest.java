@@ -126,6 +126,34 @@ class S3FaultsTest {
   }
 
   @Test
+  void aWriteThatIsSentAgainCannotOverwriteItsFirstAttempt() {
+    Reply lost = error(500, "InternalError");
+    Reply exists = error(412, "PreconditionFailed");
+    replies.addAll(List.of(lost, exists, new Reply(200, "same"), lost, exists));
+
+    store.put("key", "same".getBytes(UTF_8));
+    try (ObjectStore.Upload upload = store.create("other")) {
+      upload.finish();
+    }
+
+    assertThat(requests)
+        .filteredOn(request -> request.getRequestMethod().equals("PUT"))
+        .extracting(request -> request.getRequestHeaders().getFirst("If-None-Match"))
+        .containsExactly("*", "*", "*", "*");
+  }
+
+  @Test
+  void aServiceWithoutConditionsIsStillWritten() {
+    replies.add(error(501, "NotImplemented"));
+
+    store.put("key", new byte[1]);
+
+    assertThat(requests)
+        .extracting(request -> request.getRequestHeaders().getFirst("If-None-Match"))
+        .containsExactly("*", null);
+  }
+
+  @Test
   void aListingIsSortedEvenIfTheBucketsIsNot() {
     String object = "<Contents><Key>%s</Key><Size>1</Size></Contents>";
     replies.add(

@@ -115,7 +115,7 @@ record FreedVersions(List<Replaced<TableEntry>> tables, List<Replaced<List<Strin
   /** A sweep must go on without its record, since it may be what frees a full disk. */
   private static void write(ObjectStore store, String key, FreedVersions record) {
     try {
-      store.put(key, Sealed.write(record));
+      store.replace(key, Sealed.write(record));
     } catch (SqlException e) {
       LOG.warn("Could not write {}: {}", key, e.getMessage());
     }

@@ -68,9 +68,9 @@ class BackupTest {
   private final ObjectStore backup =
       new InMemoryStore() {
         @Override
-        public Upload create(String key) {
+        public Upload createOrReplace(String key) {
           beforeWrite.accept(key);
-          return super.create(key);
+          return super.createOrReplace(key);
         }
       };
 
@@ -345,7 +345,7 @@ class BackupTest {
   }
 
   private BackupLayout withAListOfAnswers() {
-    store.put("answers/list", new byte[] {2});
+    store.replace("answers/list", new byte[] {2});
     return new BackupLayout(
         LAYOUT.folders(),
         LAYOUT.isOurs(),
@@ -388,7 +388,7 @@ class BackupTest {
       byte[] sound = backup.get(file.key()).orElseThrow();
       byte[] damaged = sound.clone();
       damaged[damaged.length / 2] ^= 1;
-      backup.put(file.key(), damaged);
+      backup.replace(file.key(), damaged);
       assertThat(Verification.of(backup, LAYOUT).problems())
           .singleElement()
           .asString()
@@ -396,7 +396,7 @@ class BackupTest {
       assertThatThrownBy(() -> restore(backup, "restored")).hasMessageContaining(file.key());
       backup.delete(file.key());
       assertThat(Verification.of(backup, LAYOUT).problems()).hasSize(1);
-      backup.put(file.key(), sound);
+      backup.replace(file.key(), sound);
     }
     assertThatThrownBy(() -> Catalogs.open(at("restored"), Migration.NONE))
         .hasMessageContaining("no store");
@@ -417,7 +417,7 @@ class BackupTest {
     String key = added.substring(store.uri("").length());
     byte[] content = store.get(key).orElseThrow();
     content[10] ^= 1;
-    store.put(key, content);
+    store.replace(key, content);
 
     assertFails(() -> Backup.run(store, backup, LAYOUT), SqlState.DATA_CORRUPTED, key);
     assertThat(restore(backup, "restored").read()).hasSize(3);
@@ -438,11 +438,11 @@ class BackupTest {
             (place, file) -> Sealed.read(place.get(key).orElseThrow(), Map.class, file.key()),
             Migration.NONE);
     byte[] content = Sealed.write(Map.of("job", "nightly"));
-    store.put(key, content);
+    store.replace(key, content);
     Backup.run(store, backup, layout);
 
     if (damaged) {
-      store.put(key, new byte[] {1});
+      store.replace(key, new byte[] {1});
     } else {
       store.delete(key);
     }
@@ -566,7 +566,7 @@ class BackupTest {
     String key = backup.list("backup/inventories/").getLast().key();
     byte[] content = backup.get(key).orElseThrow();
     content[content.length / 2] ^= 1;
-    backup.put(key, content);
+    backup.replace(key, content);
 
     assertThat(Backup.run(store, backup, LAYOUT).copied().files()).isZero();
     assertThat(restore(backup, "restored").read()).hasSize(3);
@@ -580,7 +580,7 @@ class BackupTest {
     for (ObjectStore.Listed file : copies) {
       byte[] content = backup.get(file.key()).orElseThrow();
       content[content.length / 2] ^= 1;
-      backup.put(file.key(), content);
+      backup.replace(file.key(), content);
     }
 
     assertThat(Backup.run(store, backup, LAYOUT).copied().files()).isEqualTo(copies.size());

@@ -113,11 +113,11 @@ class CachedScanTest {
     for (int position : new int[] {sound.length - 200, 1_000}) {
       byte[] damaged = sound.clone();
       damaged[position] ^= 1;
-      store.put(key, damaged);
+      store.replace(key, damaged);
       assertFails(() -> withoutFooters().read(), SqlState.DATA_CORRUPTED, key);
     }
 
-    store.put(key, sound);
+    store.replace(key, sound);
 
     assertThat(withoutFooters().read()).isEqualTo(rows);
   }
@@ -134,7 +134,7 @@ class CachedScanTest {
 
   @Test
   void filesThatOthersCanReplaceAreNotKept() {
-    store.put("imports/a.parquet", store.get(dataFile()).orElseThrow());
+    store.replace("imports/a.parquet", store.get(dataFile()).orElseThrow());
 
     assertThat(warehouse.read(warehouse.files("parquet", store.uri("imports/a.parquet"))))
         .isEqualTo(rows);

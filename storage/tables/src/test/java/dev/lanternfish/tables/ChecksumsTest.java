@@ -55,11 +55,11 @@ class ChecksumsTest {
             position -> {
               byte[] damaged = sound.clone();
               damaged[position] ^= (byte) (1 << random.nextInt(8));
-              store.put(key, damaged);
+              store.replace(key, damaged);
               assertFails(() -> new Warehouse(store).read(), SqlState.DATA_CORRUPTED, key);
             });
 
-    store.put(key, sound);
+    store.replace(key, sound);
     assertThat(new Warehouse(store).read()).hasSize(30_000);
   }
 

@@ -289,7 +289,7 @@ class CollectorTest {
         .hasValueSatisfying(holder -> assertThat(holder).contains("cannot be read"));
     assertThat(dataFiles()).isEqualTo(1);
 
-    store.put(metadata, content);
+    store.replace(metadata, content);
     assertThat(coldNode().tables.vacuum(table, Duration.ZERO)).isEmpty();
     assertThat(dataFiles()).isZero();
   }
@@ -305,7 +305,7 @@ class CollectorTest {
     byte[] content = store.get(metadata).orElseThrow();
     store.delete(metadata);
     assertThat(coldNode().tables.vacuum(table, period)).isPresent();
-    store.put(metadata, content);
+    store.replace(metadata, content);
 
     assertThat(coldNode().tables.vacuum(table, period)).isEmpty();
     assertThat(dataFiles()).as("files left by a vacuum that gave no warning").isZero();

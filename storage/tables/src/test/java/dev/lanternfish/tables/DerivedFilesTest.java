@@ -90,7 +90,7 @@ class DerivedFilesTest {
   private void damage(String key) {
     byte[] file = store.get(key).orElseThrow();
     file[file.length / 2] ^= 1;
-    store.put(key, file);
+    store.replace(key, file);
   }
 
   @Test

@@ -89,7 +89,7 @@ final class ExternalTable implements TableOperations {
   }
 
   String metadataLocation() {
-    store.put("theirs/v1.metadata.json", TableMetadataParser.toJson(current).getBytes(UTF_8));
+    store.replace("theirs/v1.metadata.json", TableMetadataParser.toJson(current).getBytes(UTF_8));
     return store.uri("theirs/v1.metadata.json");
   }
 

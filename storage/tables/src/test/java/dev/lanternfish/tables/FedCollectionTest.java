@@ -97,7 +97,7 @@ class FedCollectionTest {
     }
     assertThat(store.list("catalog/freed/")).hasSize(2);
     if (damaged) {
-      store.put(store.list("catalog/freed/").getFirst().key(), new byte[] {'{'});
+      store.replace(store.list("catalog/freed/").getFirst().key(), new byte[] {'{'});
     }
     long horizon = 20;
     warehouse.catalog.commit(newest -> Retention.vacuum(newest, folder, horizon));

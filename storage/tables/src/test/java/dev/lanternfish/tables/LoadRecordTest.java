@@ -156,7 +156,7 @@ class LoadRecordTest {
 
     node = new Warehouse(store);
     String segment = LoadRecord.segmentsIn(node.catalog.snapshot()).getFirst().key();
-    store.put(segment, new byte[] {'[', ']'});
+    store.replace(segment, new byte[] {'[', ']'});
     assertFails(() -> load("fail"), SqlState.DATA_CORRUPTED, segment);
     node.commit(transaction -> transaction.drop(T));
     assertThat(node.catalog.snapshot().containsAny(LoadRecord.PREFIX)).isFalse();

@@ -212,7 +212,7 @@ class MarkedRowsTest {
     byte[] damaged = store.get(key).orElseThrow().clone();
     damaged[damaged.length / 3] ^= 1;
 
-    store.put(key, damaged);
+    store.replace(key, damaged);
     assertFails(() -> new Warehouse(store).read(), SqlState.DATA_CORRUPTED, key);
     store.delete(key);
     assertFails(() -> new Warehouse(store).read(), SqlState.UNDEFINED_FILE, key);

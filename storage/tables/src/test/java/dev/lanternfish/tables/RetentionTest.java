@@ -151,12 +151,12 @@ class RetentionTest {
     one.commit(transaction -> transaction.drop(T));
     String key = store.list("catalog/bookmarks/").getFirst().key();
     byte[] bookmark = store.get(key).orElseThrow();
-    store.put(key, new byte[1]);
+    store.replace(key, new byte[1]);
     passDays();
 
     other.collect(now);
 
-    store.put(key, bookmark);
+    store.replace(key, bookmark);
     Warehouse cold = new Warehouse(store);
     try (Transaction job = cold.tables.beginAt(version)) {
       assertThat(cold.read(job)).containsExactly(row(1L));

@@ -67,7 +67,7 @@ class TransactionTest {
       String key = one.table().source().metadataLocation().substring(store.uri("").length());
       String tomorrow = "$1" + Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
       String ahead = key.replace("-crc", "-");
-      store.put(
+      store.replace(
           ahead,
           new String(store.get(key).orElseThrow(), UTF_8)
               .replaceAll("((?:timestamp|updated)-ms\":)\\d+", tomorrow)

@@ -179,9 +179,9 @@ class HoldTest extends Scenario {
     byte[] bytes = store.get(newest).orElseThrow().clone();
     bytes[bytes.length / 2] ^= 1;
     switch (damage) {
-      case "cut off" -> store.put(newest, Arrays.copyOf(bytes, bytes.length / 2));
-      case "flipped" -> store.put(newest, bytes);
-      default -> store.list("keeper/0").forEach(file -> store.put(file.key(), new byte[0]));
+      case "cut off" -> store.replace(newest, Arrays.copyOf(bytes, bytes.length / 2));
+      case "flipped" -> store.replace(newest, bytes);
+      default -> store.list("keeper/0").forEach(file -> store.replace(file.key(), new byte[0]));
     }
     world.machines.forEach(Machine::start);
     rate(4);

@@ -79,7 +79,7 @@ class StagedFileTest {
     for (int position = 0; position < intact.length; position++) {
       byte[] damaged = intact.clone();
       damaged[position] ^= 4;
-      store.put(key, damaged);
+      store.replace(key, damaged);
       assertThatThrownBy(() -> read(whole, PieceSpec.Input.allBucketsOf(null)))
           .hasMessageContainingAll(key, "damaged");
     }

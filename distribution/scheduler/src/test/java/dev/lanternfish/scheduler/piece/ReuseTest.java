@@ -204,7 +204,7 @@ class ReuseTest {
     assertThatThrownBy(() -> new PieceLog(silent, "jobs/one/", 0, segments, _ -> {}))
         .hasMessageContaining("timed out");
 
-    store.put(segments.getFirst(), new byte[1]);
+    store.replace(segments.getFirst(), new byte[1]);
     assertThat(open(0).pieces("stage")).isEmpty();
     store.delete(segments.getFirst());
     assertThat(open(0).pieces("stage")).isEmpty();

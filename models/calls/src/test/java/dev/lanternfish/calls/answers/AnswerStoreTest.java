@@ -132,7 +132,7 @@ class AnswerStoreTest {
     String run = SegmentListing.list(store, "").getFirst().file().key();
     byte[] bytes = store.get(run).orElseThrow();
     bytes[(int) Entry.size(fresh) - 1] ^= 1;
-    store.put(run, bytes);
+    store.replace(run, bytes);
     try (Worker late = start("a", LARGE_DISK)) {
       List<Entry> others = late.put(samples.entries(20, 100));
       late.put(old);
@@ -167,7 +167,7 @@ class AnswerStoreTest {
     store.delete(segment);
     try (Worker worker = start("a", LARGE_DISK)) {
       assertThatThrownBy(() -> worker.find(old)).hasMessageContaining(segment);
-      store.put(segment, whole);
+      store.replace(segment, whole);
       await()
           .ignoreExceptions()
           .untilAsserted(() -> assertThat(worker.find(newer)).isEqualTo(newer));
@@ -216,7 +216,7 @@ class AnswerStoreTest {
       worker.find(samples.entries(1, 1));
       store.delete(run);
       assertThatThrownBy(() -> worker.find(entries)).hasMessageContaining(run);
-      store.put(run, whole);
+      store.replace(run, whole);
       assertThat(worker.find(entries)).isEqualTo(entries);
     }
   }
@@ -240,10 +240,10 @@ class AnswerStoreTest {
     List<Entry> entries = inARun(samples.entries(50, 100));
     String run = SegmentListing.list(store, "").getFirst().file().key();
     byte[] whole = store.get(run).orElseThrow();
-    store.put(run, Arrays.copyOf(whole, whole.length / 2));
+    store.replace(run, Arrays.copyOf(whole, whole.length / 2));
     try (Worker worker = start("a", LARGE_DISK)) {
       assertThatThrownBy(() -> worker.find(entries)).hasMessageContaining(run);
-      store.put(run, whole);
+      store.replace(run, whole);
       assertThat(worker.find(entries)).isEqualTo(entries);
     }
   }
@@ -404,7 +404,7 @@ class AnswerStoreTest {
   void aReplacedAnswerDoesNotStandInForOneThatCannotBeRead() {
     List<Entry> old = stored(samples.entries(3, 100));
     String damaged = fileThatReplaces(old.get(0));
-    store.put(damaged, new byte[100]);
+    store.replace(damaged, new byte[100]);
     store.unreadableKey = fileThatReplaces(old.get(1));
 
     try (Worker wiped = start("b", LARGE_DISK)) {
@@ -440,7 +440,7 @@ class AnswerStoreTest {
       if (segment.name().replaces()) {
         byte[] bytes = store.get(segment.file().key()).orElseThrow();
         bytes[bytes.length - 1] ^= 1;
-        store.put(segment.file().key(), bytes);
+        store.replace(segment.file().key(), bytes);
       }
     }
 

@@ -155,7 +155,7 @@ class RunsTest {
     for (int at = sound.length - 1; at >= 0; at -= at > sound.length - 10 ? 1 : 29) {
       byte[] damaged = sound.clone();
       damaged[at] ^= 4;
-      store.put(run.key(), damaged);
+      store.replace(run.key(), damaged);
       assertThatThrownBy(() -> AnswerFiles.verify(store, run)).hasMessageContaining(run.key());
       try (RunCache cache = cache(1 << 30)) {
         assertThat(found(cache.of(NAMESPACE), entries)).hasSize(at < Entry.size(entries) ? 19 : 20);
@@ -170,7 +170,7 @@ class RunsTest {
     String key = files().getFirst().file().key();
     byte[] bytes = store.get(key).orElseThrow();
     bytes[bytes.length - 1] ^= 1;
-    store.put(key, bytes);
+    store.replace(key, bytes);
 
     assertThatThrownBy(() -> compactAll(NOW)).hasMessageContaining(key);
     assertThat(Listed.keys(files())).containsExactly(key);
@@ -181,7 +181,7 @@ class RunsTest {
     List<Entry> entries = samples.entries(3000, 9);
     BitSet folded = new BitSet();
     entries.forEach(entry -> folded.set(entry.key().shard() % 512));
-    store.put(
+    store.replace(
         CacheNamespace.prefix(NAMESPACE) + new Segment.Name(NOW, NOW + DAY, 1, folded),
         SegmentTest.versionOne(entries));
     compactAll(NOW);
@@ -272,7 +272,7 @@ class RunsTest {
   void aDamagedManifestHidesNoRun() {
     upload(samples.entries(10, 9));
     compactAll(NOW);
-    store.put(store.list("").getFirst().key(), new byte[3]);
+    store.replace(store.list("").getFirst().key(), new byte[3]);
 
     assertThat(RunListing.list(store, NAMESPACE)).hasSize(1).isEqualTo(files());
   }

@@ -201,7 +201,7 @@ class SegmentTest {
     for (int at = 0; at < sound.length; at += 37) {
       byte[] damaged = sound.clone();
       damaged[at] ^= 4;
-      store.put(file.key(), damaged);
+      store.replace(file.key(), damaged);
       assertThatThrownBy(() -> AnswerFiles.verify(store, file)).hasMessageContaining(file.key());
     }
   }
@@ -218,7 +218,7 @@ class SegmentTest {
 
   /** How many of the entries are both indexed and read back exactly. */
   private long readable(byte[] file, List<Entry> entries) {
-    store.put("segment", file);
+    store.replace("segment", file);
     ObjectStore.Listed listed = store.stat("segment").orElseThrow();
     Set<Fingerprint> indexed = new HashSet<>();
     Set<ByteBuffer> read = new HashSet<>();
@@ -296,7 +296,7 @@ class SegmentTest {
     ObjectStore.Listed file = store.list("").getFirst();
     byte[] content = store.get(file.key()).orElseThrow();
     content[content.length - answer.bytes().length + Records.HEADER_BYTES - 1] ^= 1;
-    store.put(file.key(), content);
+    store.replace(file.key(), content);
 
     assertThatThrownBy(() -> AnswerFiles.verify(store, file)).hasMessageContaining(file.key());
   }

@@ -101,7 +101,7 @@ class BatchFilesTest {
     for (int i = 0; i < whole.length; i++) {
       byte[] damaged = whole.clone();
       damaged[i] ^= 1;
-      store.put(file.key(), damaged);
+      store.replace(file.key(), damaged);
       assertThatThrownBy(() -> BatchLines.read(store, file, (_, _) -> {}))
           .hasMessageContaining(file.key());
     }

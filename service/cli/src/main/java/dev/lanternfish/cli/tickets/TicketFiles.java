@@ -33,7 +33,7 @@ public record TicketFiles(Tickets tickets, int files) {
     long end = tickets.rows() * (file + 1) / files;
     try (var writer =
         new ParquetFileWriter(
-            out.create("tickets-%05d.parquet".formatted(file)),
+            out.createOrReplace("tickets-%05d.parquet".formatted(file)),
             TableSchema.ofColumns(Ticket.COLUMNS))) {
       for (long id = tickets.rows() * file / files; id < end; id += PAGE_ROWS) {
         writer.append(

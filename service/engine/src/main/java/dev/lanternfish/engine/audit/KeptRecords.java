@@ -107,7 +107,7 @@ final class KeptRecords {
       }
       try {
         List<Kept> records = slot.unsaved().flatMap(each -> each.asKept(self).stream()).toList();
-        store.put(slot.key, Sealed.write(new Content(records)));
+        store.replace(slot.key, Sealed.write(new Content(records)));
         release(slot);
         written.complete(null);
       } catch (RuntimeException | Error e) {

@@ -131,17 +131,24 @@ final class JobFiles {
   /** What an earlier run kept under the name. If that is missing or damaged, it is made again. */
   byte[] once(String name, Supplier<byte[]> make) {
     String key = folder(job) + "once-" + Hashing.sha256().hashString(name, UTF_8);
-    try {
-      if (store.get(key).orElse(null) instanceof byte[] sealed) {
-        return Sealed.read(sealed, byte[].class, store.uri(key));
+    byte[] sealed = store.get(key).orElse(null);
+    if (sealed == null) {
+      byte[] made = make.get();
+      if (store.putIfAbsent(key, Sealed.write(made))) {
+        return made;
       }
+      // Another run came first, and its pieces may rest on what it kept.
+      sealed = store.require(key, () -> store.get(key));
+    }
+    try {
+      return Sealed.read(sealed, byte[].class, store.uri(key));
     } catch (SqlException e) {
       if (e.state() != SqlState.DATA_CORRUPTED) {
         throw e;
       }
     }
     byte[] made = make.get();
-    store.put(key, Sealed.write(made));
+    store.replace(key, Sealed.write(made));
     return made;
   }
 

@@ -139,14 +139,15 @@ public final class ProxyStore {
   Stored add(ProxySite.Eligible site, Asker asker, Proxy proxy) {
     byte[] bytes = proxy.encode();
     String key = prefix(site, asker) + UUID.nameUUIDFromBytes(bytes);
-    store.put(key, bytes);
+    // An equal proxy that has expired gets a new time.
+    store.replace(key, bytes);
     return new Stored(key, proxy, true, false);
   }
 
   /** Lets a statement that reads the same texts beside other tables find these weights. */
   void share(ProxySite.Eligible site, Asker asker, Stored stored) {
     if (!site.tables().equals(site.textTables())) {
-      store.put(
+      store.replace(
           folder(site, asker, site.textTables()) + "shared-" + stored.id(), stored.proxy.encode());
     }
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -203,18 +204,17 @@ final class CatalogLog {
 
   /** Leaves a blank for the first entry of each format. */
   void deleteUpTo(long floor, long firstOfFormat) {
+    List<Long> blanks =
+        Stream.of(1L, firstOfFormat).filter(number -> number > 0 && number <= floor).toList();
     Requests.forEach(
-        numbers(ENTRIES).stream().filter(number -> number <= floor).toList(),
-        number -> {
-          if (number != 1 && number != firstOfFormat) {
-            store.delete(entryKey(number));
-          } else if (store
-              .stat(entryKey(number))
-              .filter(it -> it.size() == BLANK.length)
-              .isEmpty()) {
-            store.put(entryKey(number), BLANK);
-          }
-        });
+        numbers(ENTRIES).stream().filter(n -> n <= floor && !blanks.contains(n)).toList(),
+        number -> store.delete(entryKey(number)));
+    // Also one that is gone, as after an overwrite that was cut off.
+    for (long number : blanks) {
+      if (store.stat(entryKey(number)).filter(it -> it.size() == BLANK.length).isEmpty()) {
+        store.replace(entryKey(number), BLANK);
+      }
+    }
   }
 
   private Optional<CatalogSnapshot> soundCheckpoint(long version) {

@@ -111,4 +111,9 @@ final class CopyView implements ObjectStore {
   public Upload create(String key) {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public Upload createOrReplace(String key) {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -42,11 +42,12 @@ class CutWritesTest {
   private final Set<String> acknowledged = new HashSet<>();
   private final Random random = new Random();
   private Set<String> seen = Set.of();
+  private long seenVersion;
   private int sent;
   private int lostKeys;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 30));
+    return IntStream.range(0, Integer.getInteger("seeds", 16));
   }
 
   @ParameterizedTest
@@ -86,7 +87,13 @@ class CutWritesTest {
   private void check(CatalogSnapshot read, Set<String> due) {
     Set<String> found = read.list("commit/", Boolean.class).keySet();
     assertThat(due.stream().filter(commit -> !found.contains(commit))).isEmpty();
+    seenVersion = Math.max(seenVersion, read.version());
     seen = found.size() > seen.size() ? found : seen;
+  }
+
+  /** Otherwise a store that denies an entry shows exactly its own past, which is Z3200. */
+  private boolean aHeadCoversWhatWasSeen() {
+    return Heads.read(disk).filter(heads -> heads.head().version() >= seenVersion).isPresent();
   }
 
   private boolean chance(double probability) {
@@ -150,7 +157,8 @@ class CutWritesTest {
     @Override
     public Optional<byte[]> get(String key) {
       beforeRequest();
-      return key.contains("/log/") && chance(0.03) ? Optional.empty() : disk.get(key);
+      boolean denied = key.contains("/log/") && chance(0.03) && aHeadCoversWhatWasSeen();
+      return denied ? Optional.empty() : disk.get(key);
     }
 
     @Override

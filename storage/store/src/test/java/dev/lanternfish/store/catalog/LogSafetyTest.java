@@ -107,7 +107,7 @@ class LogSafetyTest {
     for (int bit = 0; bit < 8 * sound.length; bit++) {
       byte[] damaged = sound.clone();
       damaged[bit / 8] ^= (byte) (1 << (bit % 8));
-      store.put(key, damaged);
+      store.replace(key, damaged);
 
       assertThatThrownBy(this::countOnANewNode)
           .isInstanceOf(SqlException.class)
@@ -121,14 +121,14 @@ class LogSafetyTest {
     increment(new Catalog(elsewhere), 2);
     increment(catalog, 2);
     String key = CatalogLog.entryKey(2);
-    store.put(key, elsewhere.get(key).orElseThrow());
+    store.replace(key, elsewhere.get(key).orElseThrow());
 
     assertFails(this::countOnANewNode, SqlState.DATA_CORRUPTED, key);
     assertFails(() -> catalog.snapshotAt(1), SqlState.DATA_CORRUPTED, key);
   }
 
   private void writeHeads(byte[] value) {
-    Heads.KEYS.forEach(key -> store.put(key, value));
+    Heads.KEYS.forEach(key -> store.replace(key, value));
   }
 
   @Test
@@ -142,7 +142,7 @@ class LogSafetyTest {
     assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, "gone back");
     for (String key : Heads.KEYS) {
       writeHeads(newest);
-      store.put(key, new String(newest, UTF_8).replaceFirst("1", "3").getBytes(UTF_8));
+      store.replace(key, new String(newest, UTF_8).replaceFirst("1", "3").getBytes(UTF_8));
       assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, key);
     }
     Heads.KEYS.forEach(store::delete);
@@ -186,7 +186,7 @@ class LogSafetyTest {
       ObjectStore elsewhere = new InMemoryStore();
       increment(new Catalog(elsewhere), commits);
       Heads.KEYS.forEach(store::delete);
-      store.put(survivor, elsewhere.get(survivor).orElseThrow());
+      store.replace(survivor, elsewhere.get(survivor).orElseThrow());
 
       assertThatThrownBy(this::countOnANewNode).hasMessageContaining("catalog/log/");
       assertThat(store.list(Heads.MAIN)).hasSize(1);
@@ -194,11 +194,23 @@ class LogSafetyTest {
   }
 
   @Test
+  @KnownBug("Z3200")
+  void aCommitIsSeenThoughBothHeadsLoseItAndItsEntryIsDenied() {
+    increment(catalog, 1);
+    byte[] older = store.get(Heads.MAIN).orElseThrow();
+    increment(new Catalog(store), 1);
+    writeHeads(older);
+    denied.add(CatalogLog.entryKey(2));
+
+    assertThat(count(catalog.snapshot())).isEqualTo(2);
+  }
+
+  @Test
   void aStaleCopyIsNotBelievedWhileTheStoreDeniesTheOther() {
     increment(catalog, 5);
     byte[] stale = store.get(Heads.MAIN).orElseThrow();
     runAndPrune(500);
-    store.put(Heads.MAIN, stale);
+    store.replace(Heads.MAIN, stale);
     denied.add(Heads.TWIN);
 
     increment(catalog, 1);
@@ -270,7 +282,7 @@ class LogSafetyTest {
   void aDamagedCheckpointFallsBackOnAnOlderOneEvenAfterPruning() {
     runAndPrune(550);
     List<ObjectStore.Listed> checkpoints = store.list("catalog/checkpoints/");
-    store.put(checkpoints.getLast().key(), "{\"format\":2,\"cr".getBytes(UTF_8));
+    store.replace(checkpoints.getLast().key(), "{\"format\":2,\"cr".getBytes(UTF_8));
     store.delete(checkpoints.get(1).key());
 
     assertThat(countOnANewNode()).isEqualTo(550);
@@ -339,7 +351,7 @@ class LogSafetyTest {
   @Test
   void aLoneCheckpointFallsBackOnTheLog() {
     runAndPrune(150);
-    store.put(store.list("catalog/checkpoints/").getFirst().key(), new byte[1]);
+    store.replace(store.list("catalog/checkpoints/").getFirst().key(), new byte[1]);
 
     assertThat(countOnANewNode()).isEqualTo(150);
   }

@@ -80,7 +80,7 @@ public final class Backup {
 
     source.forEachPinned(
         version ->
-            target.put(
+            target.replace(
                 Inventory.versionKey(source.catalog(), version.version()),
                 CatalogCopies.seal(version)));
     addAll(tableFiles);

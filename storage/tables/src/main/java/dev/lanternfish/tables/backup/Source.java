@@ -309,7 +309,7 @@ final class Source {
 
   /** Copies a file under the same key. A damaged one is not finished. */
   Inventory.File copy(File file, ObjectStore target, Runnable beforeFinish) {
-    try (ObjectStore.Upload upload = target.create(file.key())) {
+    try (ObjectStore.Upload upload = target.createOrReplace(file.key())) {
       Inventory.File copied = read(file, bytes -> upload.write(bytes, 0, bytes.length));
       beforeFinish.run();
       upload.finish();

@@ -136,7 +136,7 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
 
   /** Starts to write the file, as COPY TO does. */
   public ObjectStore.Upload export() {
-    return store instanceof DirectoryStore local ? local.export(key) : store.create(key);
+    return store instanceof DirectoryStore local ? local.export(key) : store.createOrReplace(key);
   }
 
   public long size() {

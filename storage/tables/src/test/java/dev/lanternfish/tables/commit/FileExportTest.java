@@ -35,7 +35,7 @@ class FileExportTest implements OutsideCommit.Host {
 
   /** Has one coordinator die, after doing this with its request, and another take over. */
   private String afterTakeover(Consumer<OutsideWrite.Request> lastAct) {
-    bucket.put(file.key(), "yesterday".getBytes(UTF_8));
+    bucket.replace(file.key(), "yesterday".getBytes(UTF_8));
     try (OutsideWrite.Request request = export.read().prepare(null)) {
       lastAct.accept(request);
       new OutsideCommit(this, Duration.ZERO, request.attempt()).commit(export);
@@ -68,7 +68,7 @@ class FileExportTest implements OutsideCommit.Host {
   void aRestoredJobReplacesOnlyAFileThatIsOlderThanItself() {
     Instant now = Instant.now();
     assertThat(export.read().outcomeSince(now)).isEqualTo(OutsideWrite.Outcome.UNKNOWN);
-    bucket.put(file.key(), "maybe its own".getBytes(UTF_8));
+    bucket.replace(file.key(), "maybe its own".getBytes(UTF_8));
     assertThat(export.read().outcomeSince(now)).isEqualTo(OutsideWrite.Outcome.UNKNOWN);
     assertThat(export.read().outcomeSince(now.plus(Duration.ofHours(1))))
         .isEqualTo(OutsideWrite.Outcome.LOST);
@@ -80,7 +80,7 @@ class FileExportTest implements OutsideCommit.Host {
         new FileExport(
             file,
             out -> {
-              bucket.put(file.key(), "another's".getBytes(UTF_8));
+              bucket.replace(file.key(), "another's".getBytes(UTF_8));
               new PrintStream(out, true, UTF_8).print("ours");
             });
     new OutsideCommit(this, Duration.ZERO, null).commit(overtaken);
@@ -103,7 +103,7 @@ class FileExportTest implements OutsideCommit.Host {
   void aCoordinatorThatWakesLateDoesNotReplaceANewerFile() {
     try (OutsideWrite.Request frozen = export.read().prepare(null)) {
       new OutsideCommit(this, Duration.ZERO, frozen.attempt()).commit(export);
-      bucket.put(file.key(), "newer".getBytes(UTF_8));
+      bucket.replace(file.key(), "newer".getBytes(UTF_8));
       var _ = catchThrowable(frozen::send);
     }
     assertThat(file.read()).asString(UTF_8).isEqualTo("newer");
@@ -111,7 +111,7 @@ class FileExportTest implements OutsideCommit.Host {
 
   @Test
   void aFileThatAnotherWriterHasSinceReplacedIsLeftInDoubt() {
-    assertThatThrownBy(() -> afterTakeover(_ -> bucket.put(file.key(), "newer".getBytes(UTF_8))))
+    assertThatThrownBy(() -> afterTakeover(_ -> bucket.replace(file.key(), "newer".getBytes(UTF_8))))
         .isInstanceOfSatisfying(
             SqlException.class, e -> assertThat(e.state().code()).isEqualTo("08007"));
     assertThat(file.read()).asString(UTF_8).isEqualTo("newer");

@@ -217,7 +217,7 @@ class OnlyNewTest {
             ObjectStores.open("s3://" + Minio.BUCKET + "/drop", minio.settings())) {
       Function<String, ScanSource.File> upload =
           content -> {
-            bucket.put("a.csv", content.getBytes(StandardCharsets.UTF_8));
+            bucket.replace("a.csv", content.getBytes(StandardCharsets.UTF_8));
             return new Location(bucket, "*.csv").expandOnly((_, _) -> true).getFirst();
           };
       ScanSource.File loaded = upload.apply("id\n1");

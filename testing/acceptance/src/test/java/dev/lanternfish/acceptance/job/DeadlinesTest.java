@@ -507,7 +507,7 @@ class DeadlinesTest {
     var store = new DirectoryStore(CLUSTER.dir().resolve("store"));
     store
         .list("jobs/" + column("query_id") + "/batch-")
-        .forEach(file -> store.put(file.key(), new byte[1]));
+        .forEach(file -> store.replace(file.key(), new byte[1]));
     sql.run("CANCEL JOB " + job);
     await().atMost(Duration.ofMinutes(1)).until(() -> stats().batches.filesLeft == 0);
 

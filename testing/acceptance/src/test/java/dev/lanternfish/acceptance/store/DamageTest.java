@@ -48,8 +48,8 @@ class DamageTest {
     byte[] content = store.get(key).orElseThrow();
     content[content.length / 2] ^= 4;
     switch (harm) {
-      case FLIPPED -> store.put(key, content);
-      case CUT -> store.put(key, Arrays.copyOf(content, content.length / 2));
+      case FLIPPED -> store.replace(key, content);
+      case CUT -> store.replace(key, Arrays.copyOf(content, content.length / 2));
       case REMOVED -> store.delete(key);
     }
     return key;
@@ -115,7 +115,7 @@ class DamageTest {
       harm(entry, harm);
       assertThatThrownBy(() -> cluster.nodes().up()).hasMessageContaining(entry);
     }
-    store.put(entry, sound);
+    store.replace(entry, sound);
     ObjectStore.Cell head = store.cell("catalog/head").orElseThrow();
     store.delete("catalog/head");
     store.delete("catalog/head-next");

@@ -38,7 +38,7 @@ final class TpchFiles {
             part -> {
               try (var writer =
                   new ParquetFileWriter(
-                      store.create("%04d.parquet".formatted(part)),
+                      store.createOrReplace("%04d.parquet".formatted(part)),
                       TableSchema.ofColumns(columns))) {
                 for (List<E> rows :
                     Iterables.partition(table.createGenerator(scale, part, parts), PAGE_ROWS)) {
