@@ -40,7 +40,7 @@ spec:
             matchLabels: {app: lanternfish, role: coordinator, release: 0-4-0}
       containers:
         - name: node
-          image: lanternfish:0.4.0
+          image: lanternfish:0.5.0
           args:
             - node
             - --role=coordinator
@@ -113,7 +113,7 @@ spec:
             matchLabels: {app: lanternfish, role: worker, release: 0-4-0}
       containers:
         - name: node
-          image: lanternfish:0.4.0
+          image: lanternfish:0.5.0
           args:
             - node
             - --role=worker

@@ -1,6 +1,5 @@
 package dev.lanternfish.store;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -29,6 +28,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -9,12 +9,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whole objects under keys such as {@code a/b/c}. A write is durable and visible to every reader once it returns. Methods block, are thread-safe, and fail with {@link
- * StoreException}.
+ * Whole objects under keys such as {@code a/b/c}. A write is durable and visible to every reader
+ * once it returns. Methods block, are thread-safe, and fail with {@link StoreException}.
  *
  * <p>A write onto an existing key that is cut off may leave the old content, the new, or nothing. A
- * request that is sent twice is such a write. So only {@link #replace}, {@link #createOrReplace} and
- * {@link #swap} overwrite, and none of them may be given the only copy of anything.
+ * request that is sent twice is such a write. So only {@link #replace}, {@link #createOrReplace}
+ * and {@link #swap} overwrite, and none of them may be given the only copy of anything.
  */
 public interface ObjectStore extends AutoCloseable {
   /** The name by which other programs find a key. */

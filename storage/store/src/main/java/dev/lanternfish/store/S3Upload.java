@@ -70,7 +70,8 @@ final class S3Upload extends ObjectStore.Upload {
           if (mayOverwrite) {
             send(write, _ -> {});
           } else if (!S3Store.createOnly(uri(), write) && !isInPlace()) {
-            throw StoreException.unclear("could not write \"" + uri() + "\": it already exists", null);
+            throw StoreException.unclear(
+                "could not write \"" + uri() + "\": it already exists", null);
           }
         });
   }
@@ -90,7 +91,8 @@ final class S3Upload extends ObjectStore.Upload {
     publish(write -> send(write, unchanged));
   }
 
-  private void send(S3Store.Write write, Consumer<AwsRequestOverrideConfiguration.Builder> condition) {
+  private void send(
+      S3Store.Write write, Consumer<AwsRequestOverrideConfiguration.Builder> condition) {
     request(
         () -> {
           write.send(condition);

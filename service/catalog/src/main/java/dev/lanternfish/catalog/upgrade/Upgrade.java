@@ -24,8 +24,15 @@ public final class Upgrade {
       List.of(
           ErasureUpgrade::changeOf, UsageUpgrade::changeOf, _ -> Change.NONE.put(UNFINISHED, true));
 
+  private static final List<Migration> TO_FORMAT_4 =
+      List.of(_ -> Change.NONE.put(UNFINISHED, true));
+
   public static final Migration STEPS =
-      Migration.of(List.of(Migration.toFormat(2, TO_FORMAT_2), Migration.toFormat(3, TO_FORMAT_3)));
+      Migration.of(
+          List.of(
+              Migration.toFormat(2, TO_FORMAT_2),
+              Migration.toFormat(3, TO_FORMAT_3),
+              Migration.toFormat(4, TO_FORMAT_4)));
 
   private Upgrade() {}
 

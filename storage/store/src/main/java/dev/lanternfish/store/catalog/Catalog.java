@@ -378,7 +378,9 @@ public final class Catalog {
       }
       if (base.lastEntry() == null) {
         untilAnswered(
-            patience, () -> Heads.create(store, new Head(base.version(), CatalogSnapshot.ABSENT, null, null)));
+            patience,
+            () ->
+                Heads.create(store, new Head(base.version(), CatalogSnapshot.ABSENT, null, null)));
       }
       Entry entry = reader.entryAfter(base, combined.and(StoreIdentity.recordWriter(base, writer)));
       try {

@@ -28,7 +28,8 @@ public final class Catalogs {
       return false;
     }
     // An init that was interrupted, or runs at the same time, may have written these.
-    requireEmpty(store, List.of(RacingCheck.FOLDER, Heads.MAIN, Heads.TWIN, CatalogLog.entryKey(1)));
+    requireEmpty(
+        store, List.of(RacingCheck.FOLDER, Heads.MAIN, Heads.TWIN, CatalogLog.entryKey(1)));
     RacingCheck.verify(store);
     StoreIdentity identity = newIdentity(store);
     catalog.commit(

@@ -1,22 +1,22 @@
 package dev.lanternfish.store.catalog;
 
-import dev.lanternfish.store.StoreException;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.lanternfish.store.ObjectStore;
-import java.util.Comparator;
+import dev.lanternfish.store.StoreException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store or a copy of one, as the tools read it: nothing is written, and the head is raised or mended only
- * in memory. A copy has the head in the form of the store that it came from, which is an object's
- * content on S3 and a file's name in a directory. A copy made in several passes has several names.
+ * A store or a copy of one, as the tools read it: nothing is written, and the head is raised or
+ * mended only in memory. A copy has the head in the form of the store that it came from, which is
+ * an object's content on S3 and a file's name in a directory. A copy made in several passes has
+ * several names.
  */
 final class CopyView implements ObjectStore {
   private final ObjectStore store;

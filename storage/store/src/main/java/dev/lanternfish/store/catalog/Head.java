@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The two ends of the log, which only rise. They are what a missing entry cannot tell: a store may
- * deny having an entry that it has, and a pruned number can be won again. It is stored twice, as {@link Heads}.
+ * deny having an entry that it has, and a pruned number can be won again. It is stored twice, as
+ * {@link Heads}.
  *
  * @param version every commit that was acknowledged or read is at or under it
  * @param floor entries up to it may be gone, or be the late writes of paused processes

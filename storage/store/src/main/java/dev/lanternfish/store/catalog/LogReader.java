@@ -1,9 +1,5 @@
 package dev.lanternfish.store.catalog;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -15,9 +11,13 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows the log. Entries count only once the {@link Head}, read after them, shows that they were

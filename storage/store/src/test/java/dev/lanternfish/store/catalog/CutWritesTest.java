@@ -25,9 +25,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Three processes commit, read and prune on a store that behaves like a distributed MinIO. Before
- * any request, its process may be killed, or paused while the others go on. An overwrite that is cut
- * off leaves the old value, the new one, nothing, or the new one for a while; or it arrives late.
- * The plain way to the same result is a set of the acknowledged commits.
+ * any request, its process may be killed, or paused while the others go on. An overwrite that is
+ * cut off leaves the old value, the new one, nothing, or the new one for a while; or it arrives
+ * late. The plain way to the same result is a set of the acknowledged commits.
  */
 class CutWritesTest {
   private static final int COMMITS = 450;

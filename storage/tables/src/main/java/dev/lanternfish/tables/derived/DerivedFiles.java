@@ -72,7 +72,8 @@ public final class DerivedFiles {
 
   /** Ends the file with a checksum, which also covers its key. */
   static void write(ObjectStore store, String key, byte[] content) {
-    store.replace(key, Bytes.concat(content, Ints.toByteArray(checksum(key, content, content.length))));
+    store.replace(
+        key, Bytes.concat(content, Ints.toByteArray(checksum(key, content, content.length))));
   }
 
   /**

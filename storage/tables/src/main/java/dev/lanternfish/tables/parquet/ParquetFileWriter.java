@@ -49,7 +49,8 @@ public final class ParquetFileWriter implements AutoCloseable {
   public static ParquetFileWriter create(Path file, List<Column> columns) {
     Path path = file.toAbsolutePath();
     return new ParquetFileWriter(
-        new DirectoryStore(requireNonNull(path.getParent())).createOrReplace(path.getFileName().toString()),
+        new DirectoryStore(requireNonNull(path.getParent()))
+            .createOrReplace(path.getFileName().toString()),
         TableSchema.ofColumns(columns));
   }
 

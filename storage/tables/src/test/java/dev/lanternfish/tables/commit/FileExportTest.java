@@ -111,7 +111,8 @@ class FileExportTest implements OutsideCommit.Host {
 
   @Test
   void aFileThatAnotherWriterHasSinceReplacedIsLeftInDoubt() {
-    assertThatThrownBy(() -> afterTakeover(_ -> bucket.replace(file.key(), "newer".getBytes(UTF_8))))
+    assertThatThrownBy(
+            () -> afterTakeover(_ -> bucket.replace(file.key(), "newer".getBytes(UTF_8))))
         .isInstanceOfSatisfying(
             SqlException.class, e -> assertThat(e.state().code()).isEqualTo("08007"));
     assertThat(file.read()).asString(UTF_8).isEqualTo("newer");
