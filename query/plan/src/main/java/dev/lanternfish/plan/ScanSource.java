@@ -2,6 +2,7 @@ package dev.lanternfish.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.collect.ImmutableSortedMap;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
@@ -113,30 +114,45 @@ public sealed interface ScanSource {
    *
    * @param table where it is, in a form that only its scanner knows
    * @param copy holds the rows and columns that a job needs
+   * @param only whether the rows of tables that inherit from it are left out
+   * @param enums the labels, in order, of each column that is an enum there and text here
    */
   record Remote(
       String name,
       List<Column> columns,
       String table,
       @Nullable Snapshot snapshot,
-      @Nullable Table copy)
+      @Nullable Table copy,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean only,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> enums)
       implements ScanSource {
+    public Remote {
+      enums = enums == null ? Map.of() : ImmutableSortedMap.copyOf(enums);
+    }
+
     /**
      * What a statement reads of the table.
      *
      * @param id the database's
-     * @param parts conditions in its SQL, which divide the rows that the statement needs
+     * @param parts FROM and WHERE clauses in its SQL, which divide the rows that the statement
+     *     needs
      * @param rows an estimate of those
      * @param limit how many of them are enough
+     * @param timeZone in which the database runs its own code for the read. Null if it runs none
      */
-    public record Snapshot(String id, List<String> parts, long rows, long limit) {}
+    public record Snapshot(
+        String id, List<String> parts, long rows, long limit, @Nullable String timeZone) {}
 
     public Remote at(Snapshot taken) {
-      return new Remote(name, columns, table, taken, null);
+      return new Remote(name, columns, table, taken, null, only, enums);
+    }
+
+    public Remote withoutChildren() {
+      return new Remote(name, columns, table, snapshot, copy, true, enums);
     }
 
     public Remote copiedTo(Table stored) {
-      return new Remote(name, columns, table, null, stored);
+      return new Remote(name, columns, table, null, stored, only, enums);
     }
 
     /** A column as a copy has it. */

@@ -30,6 +30,7 @@ import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
+import dev.lanternfish.planner.rewrite.RankEnums;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -92,7 +93,7 @@ public final class Planner {
       Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
     Demand demand = target == null ? Demand.ofClient(rowLimit) : Demand.ALL;
     return planFrom(
-        List.of(withNamedOutputs(query, target)),
+        List.of(RankEnums.apply(withNamedOutputs(query, target))),
         target,
         new Pipeline(context, new Estimator(environment), demand, smallRows));
   }

@@ -35,6 +35,13 @@ public sealed interface Relation {
     public Table naming(int first) {
       return new Table(name, columns, source, first, rowNames);
     }
+
+    /** Only another database's tables can have any. */
+    public Table withoutChildren() {
+      return source instanceof ScanSource.Remote remote
+          ? new Table(name, columns, remote.withoutChildren(), named, rowNames)
+          : this;
+    }
   }
 
   /** {@code columnNames} renames the first columns of the query, and may be empty. */

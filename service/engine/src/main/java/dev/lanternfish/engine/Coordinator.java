@@ -7,6 +7,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
@@ -254,13 +255,22 @@ public final class Coordinator implements Backend, AutoCloseable {
   }
 
   /**
-   * Answers a request to the Iceberg REST catalog, which shows the tables that the user may read.
+   * Answers a request to the Iceberg REST catalog, which shows the tables that the user may read. A
+   * materialized view that was never filled would pass for empty, and is left out.
    */
   public RestCatalogServer.Response icebergCatalog(String user, String method, String target) {
     var catalog = new CatalogView(services.catalog().snapshot());
     Principal principal = Principal.of(catalog, user);
     return new RestCatalogServer(services.tables())
-        .handle(method, target, table -> principal.mayRead(catalog, table));
+        .handle(
+            method,
+            target,
+            table ->
+                principal.mayRead(catalog, table)
+                    && catalog
+                        .relation(new QualifiedName(table.schema(), table.name()))
+                        .filter(RelationEntry::awaitsRefresh)
+                        .isEmpty());
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
+import dev.lanternfish.tables.commit.Absence;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

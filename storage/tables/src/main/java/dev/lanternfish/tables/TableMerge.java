@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.tables.commit.Absence;
 import dev.lanternfish.tables.iceberg.FileChanges;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;

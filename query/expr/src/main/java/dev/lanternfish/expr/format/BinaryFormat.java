@@ -41,6 +41,12 @@ public final class BinaryFormat {
   private static final Set<Kind> SENT_AS_TEXT =
       Set.of(Kind.TEXT, Kind.VARCHAR, Kind.CHAR, Kind.NAME, Kind.JSON, Kind.UNKNOWN);
 
+  /** As PostgreSQL sends them since version 17. */
+  private static final List<Interval> INFINITE_INTERVALS =
+      List.of(
+          new Interval(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE),
+          new Interval(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE));
+
   private BinaryFormat() {}
 
   public static byte[] encode(SqlType type, Object value) {
@@ -111,7 +117,11 @@ public final class BinaryFormat {
       case INTERVAL -> {
         long micros = in.getLong();
         int days = in.getInt();
-        yield new Interval(in.getInt(), days, micros);
+        var interval = new Interval(in.getInt(), days, micros);
+        if (INFINITE_INTERVALS.contains(interval)) {
+          throw SqlException.unsupported("an infinite interval");
+        }
+        yield interval;
       }
       case ARRAY -> readArray(type, in);
     };

@@ -184,4 +184,8 @@ public final class ColumnLineage {
   public List<Term> madeFrom(Variable variable) {
     return Collections.unmodifiableList(madeFrom.get(variable));
   }
+
+  public Optional<StoredColumn> storedAs(Variable variable) {
+    return Optional.ofNullable(stored.get(variable));
+  }
 }

@@ -73,6 +73,13 @@ final class CastBinder {
     if (cast.type().equals(TypeName.of(TypeName.ONE_BYTE))) {
       return explicit(typing.call("one_byte", typing.typed(operand)), type);
     }
+    // An enum is bound as text, so only this cast shows that it is to be ordered as one.
+    if (scope.findings().readsEnums()
+        && type.equals(SqlType.TEXT)
+        && operand.type().equals(type)
+        && !(operand instanceof Term.Literal)) {
+      return new Term.Special(Expr.Form.CAST, List.of(operand), type);
+    }
     return explicit(
         Category.of(type) == Category.STRING ? printed(cast.operand(), operand) : operand, type);
   }

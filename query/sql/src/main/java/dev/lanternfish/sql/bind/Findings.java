@@ -36,6 +36,7 @@ final class Findings {
   private int sources;
   private int hiddenSources;
   private int groupingsWithSets;
+  private boolean readsEnums;
 
   void countGroupingWithSets() {
     groupingsWithSets++;
@@ -91,6 +92,14 @@ final class Findings {
   /** Notes that a view reads a table or files that the user may not be able to. */
   void noteHiddenSource() {
     hiddenSources++;
+  }
+
+  void noteEnums() {
+    readsEnums = true;
+  }
+
+  boolean readsEnums() {
+    return readsEnums;
   }
 
   int hiddenSources() {

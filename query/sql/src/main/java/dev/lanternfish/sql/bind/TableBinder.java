@@ -48,6 +48,9 @@ final class TableBinder {
     if (table.asOf() instanceof Expression time) {
       relation = asOf(relation, time, scope);
     }
+    if (table.only() && relation instanceof Relation.Table parent) {
+      relation = parent.withoutChildren();
+    }
     Output all =
         switch (relation) {
           case Relation.Table stored -> scan(stored);
@@ -58,6 +61,11 @@ final class TableBinder {
         relation instanceof Relation.Table stored && !stored.rowNames().isEmpty()
             ? all.first(stored.rowNames().size()).renamed(stored.name().name(), stored.rowNames())
             : output;
+    if (all.rel() instanceof Rel.Scan scan
+        && scan.source() instanceof ScanSource.Remote remote
+        && !remote.enums().isEmpty()) {
+      environment.findings().noteEnums();
+    }
     if (all.rel() instanceof Rel.Scan scan && table.asOf() == null) {
       environment
           .findings()

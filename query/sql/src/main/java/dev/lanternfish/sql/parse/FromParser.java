@@ -107,13 +107,13 @@ final class FromParser {
       tokens.mentions().noteWildcards(all -> all.add(aliased, start, tokens.offset()));
       return aliased;
     }
-    tokens.accept("only");
+    boolean only = tokens.accept("only");
     QualifiedName name = tokens.qualifiedName();
     tokens.accept("*");
     int end = tokens.offset();
     Expression asOf =
         tokens.accept("for", "system_time", "as", "of") ? expressions.expression() : null;
-    FromItem.TableName table = new FromItem.TableName(name, asOf, alias());
+    FromItem.TableName table = new FromItem.TableName(name, asOf, alias(), only);
     int aliasEnd = tokens.offset();
     FromItem item = tokens.accept("tablesample") ? sample(table) : table;
     FromItem.Alias alias =

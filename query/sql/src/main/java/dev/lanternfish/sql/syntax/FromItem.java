@@ -12,10 +12,11 @@ public sealed interface FromItem {
   /**
    * @param asOf the time in FOR SYSTEM_TIME AS OF
    */
-  record TableName(QualifiedName name, @Nullable Expression asOf, @Nullable Alias alias)
+  record TableName(
+      QualifiedName name, @Nullable Expression asOf, @Nullable Alias alias, boolean only)
       implements FromItem {
     public TableName(QualifiedName name, @Nullable Alias alias) {
-      this(name, null, alias);
+      this(name, null, alias, false);
     }
   }
 

@@ -72,6 +72,7 @@ public final class TrackedStatement {
   private final Instant started = Instant.now();
   private final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
+  private final List<Runnable> afterTry = new CopyOnWriteArrayList<>();
   private final List<Run> runs = new CopyOnWriteArrayList<>();
   private final Set<RequiredPrivilege> needs = ConcurrentHashMap.newKeySet();
   private final Set<RequiredPrivilege> watched = ConcurrentHashMap.newKeySet();
@@ -384,6 +385,17 @@ public final class TrackedStatement {
   /** Takes a quick action, which runs at once if it has ended already. */
   public void whenEnded(Runnable action) {
     var _ = over.thenRun(action);
+  }
+
+  /** Runs an action, maybe twice, once the statement has ended or is about to start over. */
+  public void whenTryEnds(Runnable action) {
+    whenEnded(action);
+    afterTry.add(action);
+  }
+
+  public void endTry() {
+    afterTry.forEach(Runnable::run);
+    afterTry.clear();
   }
 
   /** Says why a job is not advancing, until it starts another plan. */

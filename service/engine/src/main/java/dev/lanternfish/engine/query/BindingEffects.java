@@ -87,7 +87,7 @@ final class BindingEffects {
     }
   }
 
-  private static List<Set<Integer>> lookUpKeys(BoundStatement statement) {
+  static List<Set<Integer>> lookUpKeys(BoundStatement statement) {
     return switch (statement) {
       case BoundStatement.Rows _ -> List.of();
       case BoundStatement.Append append ->

@@ -72,6 +72,11 @@ public interface Caller extends Submitter {
   /** The files found for each call of a {@code read_} function, which a job keeps. */
   Map<String, ScanSource> pinnedFiles();
 
+  /** Empty if each statement takes its own. */
+  default Optional<OutsideSnapshots> keptSnapshots() {
+    return Optional.empty();
+  }
+
   /**
    * Something that is costly to make. A job keeps it under the name for its later runs. May block.
    */

@@ -10,12 +10,15 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.tables.outside.OutsideCatalogs;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The tables of other systems' catalogs, as a statement sees them. */
 public final class OutsideTables {
@@ -35,6 +38,11 @@ public final class OutsideTables {
   public ScanSource require(RelationEntry table) {
     scope.transaction().requireNotWritten(table.schema() + "." + table.name());
     return scope.caller().pinnedFiles().computeIfAbsent("outside/" + table.key(), _ -> load(table));
+  }
+
+  /** For each of a write's reads of its own target, the columns that it looks rows up by. */
+  public static List<Set<Integer>> lookUpKeys(BoundStatement write) {
+    return BindingEffects.lookUpKeys(write);
   }
 
   /** Asks the catalog, unless the statement or job has seen the table. */
@@ -57,6 +65,15 @@ public final class OutsideTables {
         table
             .catalog(scope.caller().definitions())
             .orElseThrow(() -> RelationEntry.missing(table.qualifiedName()));
+    Supplier<ScanSource> present = () -> ask(catalog, outside);
+    return scope
+        .caller()
+        .keptSnapshots()
+        .map(kept -> kept.table(table.key(), present))
+        .orElseGet(present);
+  }
+
+  private ScanSource ask(CatalogEntry catalog, RelationEntry.Outside outside) {
     CompletableFuture<ScanSource> asked = catalogs.table(catalog.config(), outside.name());
     ScanSource source;
     try {

@@ -21,11 +21,14 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.postgres.ExportedSnapshot;
 import dev.lanternfish.tables.postgres.PostgresRead;
+import dev.lanternfish.tables.postgres.PostgresScanner;
+import dev.lanternfish.tables.postgres.PostgresServer;
 import dev.lanternfish.tables.postgres.PostgresTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -63,7 +66,7 @@ record RemoteReads(StatementScope scope) {
             .caller()
             .stagingFolder()
             .map(folder -> staged(reads, folder))
-            .orElseGet(() -> atSnapshots(reads, scope.tracked()::whenEnded));
+            .orElseGet(() -> atSnapshots(reads, scope.tracked()::whenTryEnds));
     UnaryOperator<Rel> rule =
         node ->
             node instanceof Rel.Scan scan
@@ -83,15 +86,39 @@ record RemoteReads(StatementScope scope) {
     Multimaps.asMap(Multimaps.index(reads, read -> PostgresTable.of(read.source()).server()))
         .forEach(
             (server, its) -> {
-              ExportedSnapshot snapshot =
-                  scope.services().storage().catalogs().postgres().snapshotOf(server);
+              Optional<OutsideSnapshots> kept = scope.caller().keptSnapshots();
+              ExportedSnapshot earlier = kept.flatMap(all -> all.of(server)).orElse(null);
+              ExportedSnapshot snapshot = postgres().snapshotOf(server, earlier);
               later.accept(snapshot::close);
               Streams.forEachPair(
                   its.stream().map(PostgresRead::source),
-                  scope.tracked().await(snapshot.take(its)).stream(),
+                  take(snapshot, its).stream(),
                   pinned::put);
+              if (kept.isPresent() && earlier == null) {
+                kept.get().keep(server, copyOf(server, snapshot));
+              }
             });
     return pinned;
+  }
+
+  /** The copy holds no lock, so it may stay open while the client thinks. */
+  private ExportedSnapshot copyOf(PostgresServer server, ExportedSnapshot snapshot) {
+    ExportedSnapshot copy = postgres().snapshotOf(server, snapshot);
+    try {
+      var _ = take(copy, List.of());
+      return copy;
+    } catch (RuntimeException | Error e) {
+      copy.close();
+      throw e;
+    }
+  }
+
+  private List<ScanSource.Remote> take(ExportedSnapshot snapshot, List<PostgresRead> reads) {
+    return scope.tracked().await(snapshot.take(reads, scope.context().timeZone()));
+  }
+
+  private PostgresScanner postgres() {
+    return scope.services().storage().catalogs().postgres();
   }
 
   /** All copies are recorded in one step, so no run mixes two snapshots. */

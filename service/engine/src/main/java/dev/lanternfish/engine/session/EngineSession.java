@@ -13,6 +13,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Caller;
+import dev.lanternfish.engine.query.OutsideSnapshots;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
@@ -361,6 +362,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   @Override
   public Map<String, ScanSource> pinnedFiles() {
     return files;
+  }
+
+  @Override
+  public Optional<OutsideSnapshots> keptSnapshots() {
+    return transaction.snapshot().outside();
   }
 
   @Override

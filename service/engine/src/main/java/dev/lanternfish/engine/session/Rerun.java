@@ -125,6 +125,7 @@ final class Rerun {
         if (!possible || (attempt >= LEAST_ATTEMPTS && now - first > PATIENCE.toNanos())) {
           throw e;
         }
+        tracked.endTry();
         restart.run();
         // At random, and about as long as an attempt takes, so that the losers do not meet again.
         long longest = Math.min(2 * (now - start), LONGEST_PAUSE.toNanos());

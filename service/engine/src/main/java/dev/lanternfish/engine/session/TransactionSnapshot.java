@@ -4,6 +4,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
+import dev.lanternfish.engine.query.OutsideSnapshots;
 import dev.lanternfish.engine.query.QueryPreview;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
@@ -33,6 +34,7 @@ final class TransactionSnapshot {
   private final CatalogReader session;
   private final SessionMemory.Charge heldRows;
   private final Supplier<Settings> settings;
+  private final OutsideSnapshots outside = new OutsideSnapshots();
   private @Nullable SqlTransaction work;
 
   /** Whether the running statement has yet to read the store. */
@@ -84,6 +86,11 @@ final class TransactionSnapshot {
     stale = false;
     session.checkSession(new CatalogView(services.catalog().cached()));
     return work;
+  }
+
+  /** See {@link Caller#keptSnapshots}. */
+  Optional<OutsideSnapshots> outside() {
+    return keepsSnapshot() ? Optional.of(outside) : Optional.empty();
   }
 
   private boolean keepsSnapshot() {
@@ -158,6 +165,7 @@ final class TransactionSnapshot {
   }
 
   void close() {
+    outside.release();
     heldRows.shrinkTo(0);
     newest = null;
     provisional = false;

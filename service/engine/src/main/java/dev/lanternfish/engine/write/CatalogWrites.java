@@ -25,6 +25,8 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.tables.ConflictException;
+import dev.lanternfish.tables.commit.OutsideCommit;
 import dev.lanternfish.tables.outside.CatalogConfig;
 import dev.lanternfish.tables.outside.IcebergAppend;
 import dev.lanternfish.tables.outside.IcebergTarget;
@@ -74,6 +76,12 @@ final class CatalogWrites {
     Query rows = slow ? StagedRows.of(scope, bound.query()) : bound.query();
     List<WrittenFile> files = new Queries(scope).write(rows, writeTarget);
     IcebergAppend append = target.append(files, scope.tracked().id());
+    // A job keeps the snapshot of its SUBMIT, so running it again would not help.
+    append.relyOnAbsence(
+        OutsideTables.lookUpKeys(bound),
+        scope.tracked().isJob()
+            ? message -> new OutsideCommit.Failure(SqlState.SERIALIZATION_FAILURE, message)
+            : ConflictException::new);
     if (!files.isEmpty() || statement instanceof DataStatement.CreateTableAs) {
       scope
           .transaction()

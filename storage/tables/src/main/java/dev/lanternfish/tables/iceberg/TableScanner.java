@@ -143,8 +143,7 @@ public final class TableScanner implements Scanner {
   }
 
   private Expression pruning(Scan scan) {
-    TableMetadata table = table(scan);
-    return Pruning.of(scan, TableSchema.of(table), table.specs(), !TableSchema.isOurs(table));
+    return Pruning.of(scan, table(scan));
   }
 
   /** Whether the table is in our catalog, so that no other engine can have changed it. */

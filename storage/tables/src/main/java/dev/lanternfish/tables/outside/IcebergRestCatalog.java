@@ -323,7 +323,8 @@ final class IcebergRestCatalog implements OutsideCatalog {
   }
 
   private String masked(RuntimeException cause) {
-    String message = String.valueOf(Throwables.getRootCause(cause).getMessage());
+    String message =
+        Ascii.truncate(String.valueOf(Throwables.getRootCause(cause).getMessage()), 500, "...");
     if (secret != null) {
       String key = secret.replaceFirst("^[^:]*:(?=.)", "");
       message = EchoedSecrets.mask(message, key);
@@ -331,7 +332,7 @@ final class IcebergRestCatalog implements OutsideCatalog {
     for (String token : List.copyOf(issuedTokens)) {
       message = EchoedSecrets.mask(message, token);
     }
-    return Ascii.truncate(message, 500, "...");
+    return message;
   }
 
   /** Without the cause, since a server may repeat the secret in its message. */

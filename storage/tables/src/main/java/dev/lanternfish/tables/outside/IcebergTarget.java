@@ -78,6 +78,7 @@ public final class IcebergTarget {
     return new PageSink() {
       @Override
       public void append(Page page) {
+        WritableColumns.requireIcebergTimes(source.columns(), page);
         writing(() -> sink.append(page));
       }
 

@@ -31,10 +31,14 @@ final class VendedBuckets implements AutoCloseable {
   private static final Duration CLOCK_SKEW = Duration.ofSeconds(30);
 
   /**
+   * @param location where its keys are good, which a later table of its name may not share
    * @param staged null unless the table is yet to be created
    */
   record Table(
-      CatalogConfig.IcebergRest catalog, OutsideName name, @Nullable IcebergSnapshot staged) {}
+      CatalogConfig.IcebergRest catalog,
+      OutsideName name,
+      String location,
+      @Nullable IcebergSnapshot staged) {}
 
   private record Bucket(
       Table table, String name, @Nullable URI endpoint, @Nullable String region) {}
@@ -60,7 +64,12 @@ final class VendedBuckets implements AutoCloseable {
   }
 
   ObjectStore open(IcebergSnapshot snapshot, String bucket) {
-    var table = new Table(snapshot.catalog(), snapshot.name(), snapshot.staged() ? snapshot : null);
+    var table =
+        new Table(
+            snapshot.catalog(),
+            snapshot.name(),
+            snapshot.metadata().path("location").asText(),
+            snapshot.staged() ? snapshot : null);
     TableConfig.Vended first = current(table);
     return clients.get(
         new Bucket(table, bucket, first.endpoint(), first.region()),

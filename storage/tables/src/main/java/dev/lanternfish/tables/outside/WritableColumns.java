@@ -6,21 +6,34 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.value.Times;
 import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
+import io.trino.spi.Page;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SingleValueParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.transforms.UnknownTransform;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** What an INSERT must know of the columns of a catalog's table. */
 final class WritableColumns {
+  private static final Set<Kind> TIMES =
+      Set.of(Kind.DATE, Kind.TIME, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
+
   private WritableColumns() {}
 
   /** With their constraints and defaults. */
@@ -75,6 +88,63 @@ final class WritableColumns {
             "writing to a table that is partitioned by \"" + part.name() + "\"");
       }
     }
+  }
+
+  /**
+   * Whether files that were written for one version of a table mean the same in a later one. A
+   * replacement keeps the table's UUID, and the ids of columns with the same names in any type.
+   */
+  static boolean stillFit(TableMetadata then, TableMetadata now) {
+    Types.StructType ours = then.schema().asStruct();
+    Types.StructType theirs = now.schema().asStruct();
+    // A new column may stand for a dropped one, whose values would be lost.
+    boolean keepsAll =
+        ours.fields().stream().allMatch(field -> theirs.field(field.fieldId()) != null);
+    return now.spec(then.defaultSpecId()) instanceof PartitionSpec spec
+        && spec.fields().equals(then.spec().fields())
+        && spec.fields().stream().allMatch(part -> theirs.field(part.sourceId()) != null)
+        && theirs.fields().stream()
+            .allMatch(
+                field ->
+                    ours.field(field.fieldId()) instanceof Types.NestedField written
+                        ? fits(written, field)
+                        : keepsAll && (field.isOptional() || field.initialDefault() != null));
+  }
+
+  private static boolean fits(Types.NestedField written, Types.NestedField field) {
+    if (written.fieldId() != field.fieldId() || (field.isRequired() && written.isOptional())) {
+      return false;
+    }
+    return written.type() instanceof Types.ListType list
+        ? field.type() instanceof Types.ListType other
+            && fits(list.fields().getFirst(), other.fields().getFirst())
+        : field.type() instanceof Type.PrimitiveType wider
+            && TypeUtil.isPromotionAllowed(written.type(), wider);
+  }
+
+  /** Fails for an infinity or 24:00, which other engines find out of range. */
+  static void requireIcebergTimes(List<Column> columns, Page rows) {
+    for (int i = 0; i < columns.size(); i++) {
+      SqlType type = columns.get(i).type();
+      Kind kind = (type.kind() == Kind.ARRAY ? type.elementType() : type).kind();
+      for (int row = 0; TIMES.contains(kind) && row < rows.getPositionCount(); row++) {
+        if (isOutOfRange(Values.read(type, rows.getBlock(i), row), kind)) {
+          throw new SqlException(
+              SqlState.DATETIME_FIELD_OVERFLOW,
+              "Iceberg has no %s, which column \"%s\" holds: replace it, as with nullif"
+                  .formatted(kind == Kind.TIME ? "time 24:00" : "infinity", columns.get(i).name()));
+        }
+      }
+    }
+  }
+
+  private static boolean isOutOfRange(@Nullable Object value, Kind kind) {
+    return switch (value) {
+      case List<?> elements -> elements.stream().anyMatch(each -> isOutOfRange(each, kind));
+      case Long time ->
+          kind == Kind.TIME ? time == Times.MICROS_PER_DAY : Times.isInfinite(time, kind);
+      case null, default -> false;
+    };
   }
 
   private static boolean isWritable(Type type) {

@@ -35,6 +35,9 @@ public record Footer(
   static final String INTERVALS = "lanternfish.intervals";
 
   static Footer of(ParquetMetadata metadata, Optional<Checksums> checksums) throws IOException {
+    if (checksums.isEmpty()) {
+      FalseBounds.removeFrom(metadata);
+    }
     MessageType schema = metadata.getFileMetaData().getSchema();
     return new Footer(
         schema,

@@ -143,7 +143,11 @@ final class PagePruning extends ExpressionVisitors.ExpressionVisitor<RoaringBitm
     }
     PageOffsets offsets = indexes.get().offsets(chunk, rowGroup.rowCount()).orElse(null);
     ColumnIndex bounds = indexes.get().bounds(chunk).orElse(null);
-    if (offsets == null || bounds == null || bounds.getNull_pagesSize() != offsets.count()) {
+    if (offsets == null
+        || bounds == null
+        || bounds.getNull_pagesSize() != offsets.count()
+        || !IntStream.range(0, offsets.count())
+            .allMatch(page -> isSound(bounds, offsets, page, type))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -157,6 +161,17 @@ final class PagePruning extends ExpressionVisitors.ExpressionVisitor<RoaringBitm
                         value(bounds.getMin_values().get(page), type),
                         value(bounds.getMax_values().get(page), type)))
             .toList());
+  }
+
+  /** Some writers mark a page as all NULL if they merely have no bounds for it. */
+  private static boolean isSound(
+      ColumnIndex bounds, PageOffsets offsets, int page, PrimitiveTypeName type) {
+    return bounds.getNull_pages().get(page)
+        ? page < bounds.getNull_countsSize()
+            && bounds.getNull_counts().get(page)
+                == offsets.firstRow(page + 1) - offsets.firstRow(page)
+        : value(bounds.getMin_values().get(page), type)
+            <= value(bounds.getMax_values().get(page), type);
   }
 
   private static long value(ByteBuffer plain, PrimitiveTypeName type) {

@@ -11,6 +11,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.format.BinaryFormat;
 import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource.Remote.Snapshot;
 import dev.lanternfish.tables.spi.PageSource;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
@@ -40,14 +41,14 @@ final class CopyPages implements PageSource {
   private static final int TRAILER_BYTES = 2;
 
   private final PostgresSession session;
-  private final @Nullable String snapshot;
+  private final @Nullable Snapshot snapshot;
   private final String sql;
   private final Scan scan;
   private @Nullable CopyOut copy;
   private boolean ended;
   private CompletableFuture<List<ByteBuffer>> received;
 
-  CopyPages(PostgresSession session, @Nullable String snapshot, String sql, Scan scan) {
+  CopyPages(PostgresSession session, @Nullable Snapshot snapshot, String sql, Scan scan) {
     this.session = session;
     this.snapshot = snapshot;
     this.sql = sql;
@@ -64,7 +65,7 @@ final class CopyPages implements PageSource {
     try {
       int header = 0;
       if (copy == null) {
-        session.begin(snapshot);
+        begin();
         copy = session.copy(sql);
         header = HEADER_BYTES;
       }
@@ -73,6 +74,9 @@ final class CopyPages implements PageSource {
         byte[] message = session.read(copy);
         if (message == null) {
           ended = true;
+          if (snapshot != null && snapshot.timeZone() != null) {
+            new SnapshotCheck(session).requireTablesUnchanged();
+          }
         } else if (message.length - header > TRAILER_BYTES) {
           // A row begins with its number of values.
           rows.add(ByteBuffer.wrap(message).position(header + Short.BYTES));
@@ -82,6 +86,20 @@ final class CopyPages implements PageSource {
       return rows;
     } catch (SQLException e) {
       throw session.failure(e);
+    }
+  }
+
+  /** The exporter cannot lock the tables that a view's or a policy's functions read. */
+  private void begin() throws SQLException {
+    session.begin(snapshot == null ? null : snapshot.id());
+    if (snapshot != null && snapshot.timeZone() instanceof String zone) {
+      session.setTimeZone(zone);
+      var check = new SnapshotCheck(session);
+      if (check.isInDoubt()) {
+        // One row locks those tables, so that a change is found before any row is handed on.
+        var _ = session.hasRows("SELECT part IS NULL FROM (%s) part LIMIT 1".formatted(sql));
+        check.requireTablesUnchanged();
+      }
     }
   }
 

@@ -1,73 +1,83 @@
 package dev.lanternfish.tables.postgres;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ScanSource;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction that holds one snapshot of a server for all who read for a statement. It also holds
  * the tables' locks, since a snapshot does not outlast a TRUNCATE or a rewrite.
  */
 public final class ExportedSnapshot implements AutoCloseable {
-  /** A part is worth a connection from 8 MB. */
-  private static final int PAGES_PER_PART = 1024;
+  private record Division(PostgresRead read, Extent extent, List<String> parts, long rows) {}
 
-  /** Of a table with all its partitions. Before version 14, a range of pages costs a whole scan. */
-  private static final String EXTENT =
+  /** The driver's own zone hides the server's, unless that is set for the user or the database. */
+  private static final String USERS_ZONE =
       """
-      WITH RECURSIVE tree(oid) AS (
-        SELECT :table::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = tree.oid)
-      SELECT bool_and(relkind = 'p' OR amname IS NOT DISTINCT FROM 'heap')
-          AND has_table_privilege(:table::oid, 'SELECT')
-          AND current_setting('server_version_num')::int >= 140000 AS divisible,
-        max(pages) AS longest, sum(pages) AS pages, string_agg(c.oid::text, ',') AS members
-      FROM tree JOIN pg_class c USING (oid) LEFT JOIN pg_am a ON a.oid = relam,
-        LATERAL (SELECT pg_relation_size(c.oid) / current_setting('block_size')::int AS pages) size
-      """;
-
-  private record Extent(boolean divisible, long longest, long pages, String members) {}
-
-  private record Division(List<String> parts, long rows) {}
+      SELECT split_part(setting, '=', 2) FROM pg_db_role_setting, unnest(setconfig) setting
+      WHERE setting LIKE 'TimeZone=%'
+        AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+        AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+      ORDER BY setrole = 0, setdatabase = 0""";
 
   private final PostgresServer server;
   private final PostgresSession session;
+  private final @Nullable String earlier;
+  private volatile @Nullable String id;
 
-  ExportedSnapshot(PostgresServer server, UnaryOperator<String> secrets) {
+  ExportedSnapshot(
+      PostgresServer server, UnaryOperator<String> secrets, @Nullable ExportedSnapshot repeated) {
+    earlier = repeated == null ? null : repeated.id;
     this.server = server;
     session = new PostgresSession(server, secrets);
   }
 
-  /** Takes the snapshot, on a thread of its own. Gives each read's source at it. Call it once. */
-  public CompletableFuture<List<ScanSource.Remote>> take(List<PostgresRead> reads) {
-    return CompletableFuture.supplyAsync(() -> export(reads), Thread::startVirtualThread);
+  /**
+   * Takes the snapshot, on a thread of its own. Gives each read's source at it. Call it once.
+   *
+   * @param zone the statement's
+   */
+  public CompletableFuture<List<ScanSource.Remote>> take(List<PostgresRead> reads, ZoneId zone) {
+    return CompletableFuture.supplyAsync(() -> export(reads, zone), Thread::startVirtualThread);
   }
 
-  private List<ScanSource.Remote> export(List<PostgresRead> reads) {
+  private List<ScanSource.Remote> export(List<PostgresRead> reads, ZoneId zone) {
     try {
-      session.begin(null);
+      session.begin(earlier);
       List<Division> divisions = new ArrayList<>();
-      for (PostgresRead read : reads) {
-        divisions.add(lockAndDivide(read));
+      String exported;
+      do {
+        divisions.clear();
+        for (PostgresRead read : reads) {
+          divisions.add(lockAndDivide(read));
+        }
+        exported = session.query("SELECT pg_export_snapshot()", row -> row.getString(1)).getFirst();
+      } while (!haveSameMembers(divisions));
+      id = exported;
+      List<ScanSource.Remote> sources = new ArrayList<>();
+      for (Division each : divisions) {
+        String itsZone = each.extent.isOpenEnded() ? zoneOr(zone) : null;
+        sources.add(
+            each.read
+                .source()
+                .at(
+                    new ScanSource.Remote.Snapshot(
+                        exported, each.parts, each.rows, each.read.limit(), itsZone)));
       }
-      String id = session.query("SELECT pg_export_snapshot()", row -> row.getString(1)).getFirst();
-      return Streams.zip(
-              reads.stream(),
-              divisions.stream(),
-              (read, division) ->
-                  read.source()
-                      .at(
-                          new ScanSource.Remote.Snapshot(
-                              id, division.parts, division.rows, read.limit())))
-          .toList();
+      return sources;
     } catch (SQLException e) {
       throw session.failure(e);
     }
@@ -75,30 +85,59 @@ public final class ExportedSnapshot implements AutoCloseable {
 
   private Division lockAndDivide(PostgresRead read) throws SQLException {
     PostgresTable table = PostgresTable.of(read.source());
-    JsonNode plan = session.explain(read.sql("true"));
+    JsonNode plan = session.explain(read.sql());
     requireUnchanged(read, table);
     // Each part would repeat a search of an index.
     boolean scansAll =
         read.limit() == Limit.ALL && plan.findValuesAsText("Node Type").contains("Seq Scan");
-    List<String> ranges = scansAll ? parts(table) : List.of("true");
+    Extent extent = Extent.of(session, read.source(), scansAll);
+    if (earlier != null) {
+      var check = new SnapshotCheck(session);
+      check.requireMembers(table, extent);
+      check.requireTablesUnchanged();
+    }
     return new Division(
-        ranges.stream().map(range -> "(%s) AND %s".formatted(read.condition(), range)).toList(),
-        plan.path("Plan Rows").asLong());
+        read, extent, extent.parts(read, server.connections()), plan.path("Plan Rows").asLong());
+  }
+
+  /** False if a partition was attached meanwhile, which the snapshot may hold rows of. */
+  private boolean haveSameMembers(List<Division> divisions) throws SQLException {
+    for (Division each : divisions) {
+      if (!Extent.of(session, each.read.source(), false).members().equals(each.extent.members())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private String zoneOr(ZoneId statements) throws SQLException {
+    return session.query(USERS_ZONE, row -> row.getString(1)).stream()
+        .findFirst()
+        .orElseGet(() -> SqlText.zone(statements));
   }
 
   /** A column's new type would be cast to its old one, and a renamed one would escape its rules. */
   private void requireUnchanged(PostgresRead read, PostgresTable table) throws SQLException {
-    List<?> then = identities(read.source());
-    List<?> now =
-        PostgresSchema.find(session, server, table.schema(), table.name())
-            .map(ExportedSnapshot::identities)
-            .orElse(List.of());
-    if (!read.columns().stream().map(then::get).allMatch(now::contains)) {
+    List<List<Object>> then = identities(read.source());
+    ScanSource.Remote now =
+        PostgresSchema.find(session, server, table.schema(), table.name()).orElse(null);
+    if (now == null
+        || !identities(now).containsAll(Lists.transform(read.columns(), then::get))
+        || !hasSameLabels(read, now)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "table \"%s\" was altered or replaced after the statement was submitted"
               .formatted(read.source().name()));
     }
+  }
+
+  /** The plan orders an enum by the labels that it knows. */
+  private static boolean hasSameLabels(PostgresRead read, ScanSource.Remote now) {
+    Map<String, List<String>> known = read.source().enums();
+    return read.selected()
+        .map(Column::name)
+        .allMatch(
+            name -> !known.containsKey(name) || known.get(name).equals(now.enums().get(name)));
   }
 
   private static List<List<Object>> identities(ScanSource.Remote source) {
@@ -107,40 +146,6 @@ public final class ExportedSnapshot implements AutoCloseable {
             source.columns().stream(),
             table.attributes().stream(),
             (column, attribute) -> List.<Object>of(table.oid(), column, attribute))
-        .toList();
-  }
-
-  /** Ranges of pages. The last has no end, since the table may grow before the snapshot. */
-  private List<String> parts(PostgresTable table) throws SQLException {
-    Extent extent =
-        session
-            .query(
-                EXTENT.replace(":table", "'" + table.oid() + "'"),
-                row ->
-                    new Extent(
-                        row.getBoolean("divisible"),
-                        row.getLong("longest"),
-                        row.getLong("pages"),
-                        row.getString("members")))
-            .getFirst();
-    int count = Math.clamp(extent.pages / PAGES_PER_PART, 1, server.connections());
-    if (!extent.divisible || count == 1) {
-      return List.of("true");
-    }
-    // Our lock does not keep a partition from being attached, which only some parts would see.
-    String members =
-        extent.members.contains(",")
-            ? " AND tableoid = ANY ('{%s}')".formatted(extent.members)
-            : "";
-    long pages = Math.ceilDiv(extent.longest, count);
-    return IntStream.range(0, count)
-        .mapToObj(
-            part ->
-                "ctid >= '(%d,0)'".formatted(part * pages)
-                    + (part == count - 1
-                        ? ""
-                        : " AND ctid < '(%d,0)'".formatted((part + 1) * pages))
-                    + members)
         .toList();
   }
 

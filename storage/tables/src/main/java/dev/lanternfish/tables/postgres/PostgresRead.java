@@ -43,7 +43,8 @@ public record PostgresRead(
     for (Fragment fragment : plan.fragments()) {
       if (fragment.scan().orElse(null) instanceof Scan scan
           && scan.source() instanceof ScanSource.Remote source) {
-        reads.merge(source.table(), of(scan, limitIn(fragment)), PostgresRead::union);
+        reads.merge(
+            source.table() + source.only(), of(scan, limitIn(fragment)), PostgresRead::union);
       }
     }
     return List.copyOf(reads.values());
@@ -103,7 +104,7 @@ public record PostgresRead(
   public String describe() {
     return "Asked of %s: %s%s%s"
         .formatted(
-            source.name(),
+            (source.only() ? "ONLY " : "") + source.name(),
             columns.isEmpty() ? "no column" : selected().map(Column::name).collect(joining(", ")),
             condition.equals("true")
                 ? ""
@@ -111,14 +112,24 @@ public record PostgresRead(
             limitClause());
   }
 
-  /** The query for the rows that also meet a second condition. Its last column is always NULL. */
+  /** The query for all of its rows. */
+  String sql() {
+    return sql(part(source.only(), "true"));
+  }
+
+  /** The clauses that choose those of its rows which also meet a second condition. */
+  String part(boolean only, String range) {
+    PostgresTable table = PostgresTable.of(source);
+    return "FROM %s%s WHERE %s AND (%s) AND %s"
+        .formatted(only ? "ONLY " : "", table.sql(), table.identityCheck(), condition, range);
+  }
+
+  /** The query for a {@link #part}. Its last column is always NULL. */
   String sql(String part) {
-    return "SELECT %s FROM %s WHERE (%s) AND %s%s"
+    return "SELECT %s %s%s"
         .formatted(
             Stream.concat(selected().map(PostgresRead::value), Stream.of(lengthCheck()))
                 .collect(joining(", ")),
-            PostgresTable.of(source).sql(),
-            condition,
             part,
             limitClause());
   }
@@ -151,7 +162,7 @@ public record PostgresRead(
             .formatted(bytes, MOST_ROW_BYTES, TOO_LONG);
   }
 
-  private Stream<Column> selected() {
+  Stream<Column> selected() {
     return columns.stream().map(source.columns()::get);
   }
 

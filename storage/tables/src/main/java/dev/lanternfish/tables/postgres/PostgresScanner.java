@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Scans of PostgreSQL's tables. Each split is read through a connection of its own. */
 public final class PostgresScanner implements Scanner {
@@ -28,9 +29,13 @@ public final class PostgresScanner implements Scanner {
     this.secrets = secrets;
   }
 
-  /** Does not contact the server yet. */
-  public ExportedSnapshot snapshotOf(PostgresServer server) {
-    return new ExportedSnapshot(server, secrets);
+  /**
+   * Does not contact the server yet.
+   *
+   * @param repeated an open one that it is to equal, or null for a new one
+   */
+  public ExportedSnapshot snapshotOf(PostgresServer server, @Nullable ExportedSnapshot repeated) {
+    return new ExportedSnapshot(server, secrets, repeated);
   }
 
   /** A split's start is the number of its part. EXPLAIN reads in one part, at no snapshot. */
@@ -54,7 +59,7 @@ public final class PostgresScanner implements Scanner {
             instanceof ScanSource.Remote.Snapshot snapshot
         ? new CopyPages(
             session(scan),
-            snapshot.id(),
+            snapshot,
             PostgresRead.of(scan, snapshot.limit()).sql(snapshot.parts().get((int) split.start())),
             scan)
         : first(Limit.ALL, scan);
@@ -77,7 +82,7 @@ public final class PostgresScanner implements Scanner {
       session.begin(null);
       return Math.max(
           1,
-          session.explain(PostgresRead.of(scan, Limit.ALL).sql("true")).path("Plan Rows").asDouble()
+          session.explain(PostgresRead.of(scan, Limit.ALL).sql()).path("Plan Rows").asDouble()
               / taken);
     } catch (SQLException e) {
       throw session.failure(e);
@@ -85,7 +90,7 @@ public final class PostgresScanner implements Scanner {
   }
 
   private PageSource first(long rows, Scan scan) {
-    return new CopyPages(session(scan), null, PostgresRead.of(scan, rows).sql("true"), scan);
+    return new CopyPages(session(scan), null, PostgresRead.of(scan, rows).sql(), scan);
   }
 
   private PostgresSession session(Scan scan) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Finds tables and their columns in a server's own catalogs. */
 public final class PostgresSchema {
@@ -30,6 +31,7 @@ public final class PostgresSchema {
         coalesce(modifier, atttypmod) AS modifier,
         format_type(atttypid, atttypmod) AS type_name,
         t.typtype = 'e' AS is_enum,
+        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder) AS labels,
         (SELECT typtype = 'e' FROM pg_type WHERE oid = t.typelem) AS holds_enums,
         getdatabaseencoding() = 'UTF8' AND coalesce(
           (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true) AS bytewise
@@ -44,7 +46,12 @@ public final class PostgresSchema {
   private static final int MODIFIER_OFFSET = 4;
 
   private record Found(
-      long oid, String schema, String table, Column column, PostgresTable.Attribute attribute) {}
+      long oid,
+      String schema,
+      String table,
+      Column column,
+      List<String> labels,
+      PostgresTable.Attribute attribute) {}
 
   private final PostgresServer server;
   private final UnaryOperator<String> secrets;
@@ -66,7 +73,7 @@ public final class PostgresSchema {
       }
       PostgresTable table = PostgresTable.of(source);
       double rows = session.explain("SELECT FROM " + table.sql()).path("Plan Rows").asDouble();
-      return Optional.of(table.withRows(rows).source(source.columns()));
+      return Optional.of(table.withRows(rows).source(source.columns(), source.enums()));
     } catch (SQLException e) {
       throw session.failure(e);
     }
@@ -117,7 +124,11 @@ public final class PostgresSchema {
                   first.oid,
                   0,
                   columns.stream().map(Found::attribute).toList())
-              .source(columns.stream().map(Found::column).toList()));
+              .source(
+                  columns.stream().map(Found::column).toList(),
+                  columns.stream()
+                      .filter(found -> !found.labels.isEmpty())
+                      .collect(Collectors.toMap(found -> found.column.name(), Found::labels))));
     }
     return tables;
   }
@@ -129,6 +140,7 @@ public final class PostgresSchema {
         row.getString("nspname"),
         row.getString("relname"),
         new Column(row.getString("attname"), type.orElse(SqlType.TEXT)),
+        List.of((String[]) row.getArray("labels").getArray()),
         new PostgresTable.Attribute(
             row.getInt("attnum"),
             type.isEmpty() ? row.getString("type_name") : null,

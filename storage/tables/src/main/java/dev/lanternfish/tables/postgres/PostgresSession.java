@@ -15,7 +15,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -24,6 +26,7 @@ import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.QueryExecutor;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLState;
 import org.postgresql.util.ServerErrorMessage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +40,15 @@ final class PostgresSession implements AutoCloseable {
   private static final int LOGIN_SECONDS = 10;
   private static final String LOCK_NOT_AVAILABLE = "55P03";
 
-  /** The exporter is idle for as long as a statement runs, and its end would end the snapshot. */
+  /**
+   * The exporter is idle for as long as a statement runs, and its end would end the snapshot. A
+   * synchronized scan starts where the last one stopped, so a repeated LIMIT would get other rows.
+   */
   private static final String SETTINGS =
       """
       SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL timezone = 'UTC';
-      SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL jit = off""";
+      SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL jit = off;
+      SET LOCAL synchronize_seqscans = off""";
 
   interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
@@ -92,9 +99,39 @@ final class PostgresSession implements AutoCloseable {
   }
 
   private BaseConnection connect() throws SQLException {
+    Map<String, String> given = PostgresServer.parameters(server.uri());
+    if (password.isEmpty()
+        || !Set.of("prefer", "allow").contains(given.getOrDefault("sslmode", "prefer"))) {
+      return connect(given);
+    }
+    // These modes let the server decline TLS, so it gets the password itself only on a second try.
+    try {
+      return connect(Map.of(PGProperty.REQUIRE_AUTH.getName(), "!password"));
+    } catch (SQLException e) {
+      if (!isRejection(e)) {
+        throw e;
+      }
+    }
+    try {
+      return connect(Map.of("sslmode", "require"));
+    } catch (SQLException e) {
+      throw isRejection(e)
+          ? new SQLException(
+              "the server asks for the password in the clear, and has no TLS: turn that on, or allow this with sslmode=disable",
+              SqlState.INVALID_AUTHORIZATION_SPECIFICATION.code(),
+              e)
+          : e;
+    }
+  }
+
+  private static boolean isRejection(SQLException error) {
+    return PSQLState.CONNECTION_REJECTED.getState().equals(error.getSQLState());
+  }
+
+  private BaseConnection connect(Map<String, String> security) throws SQLException {
     URI uri = server.uri();
     var options = new Properties();
-    options.putAll(PostgresServer.parameters(uri));
+    options.putAll(security);
     PGProperty.USER.set(options, uri.getUserInfo());
     PGProperty.PASSWORD.set(options, password);
     PGProperty.APPLICATION_NAME.set(options, "lanternfish");
@@ -103,6 +140,7 @@ final class PostgresSession implements AutoCloseable {
     PGProperty.CONNECT_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.TCP_KEEP_ALIVE.set(options, true);
+    PGProperty.SOCKET_FACTORY.set(options, ProbedSockets.class.getName());
     PGProperty.PREPARE_THRESHOLD.set(options, 0);
     String url =
         "jdbc:postgresql://%s:%d/%s"
@@ -124,6 +162,14 @@ final class PostgresSession implements AutoCloseable {
       busy = false;
       return rows;
     }
+  }
+
+  boolean hasRows(String sql) throws SQLException {
+    return !query(sql, _ -> true).isEmpty();
+  }
+
+  void setTimeZone(String zone) throws SQLException {
+    var _ = hasRows("SELECT set_config('timezone', %s, true)".formatted(SqlText.literal(zone)));
   }
 
   /** The server's plan. Making it locks the query's tables against rewrites, until the close. */
@@ -169,6 +215,9 @@ final class PostgresSession implements AutoCloseable {
     } else if (message.contains(PostgresRead.TOO_LONG)) {
       state = SqlState.PROGRAM_LIMIT_EXCEEDED;
       message = PostgresRead.TOO_LONG;
+    } else if (message.contains(PostgresTable.REPLACED)) {
+      state = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+      message = PostgresTable.REPLACED;
     }
     return new SqlException(
         state,

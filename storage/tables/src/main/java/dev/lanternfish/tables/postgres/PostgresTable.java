@@ -6,6 +6,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public record PostgresTable(
     long oid,
     double rows,
     List<Attribute> attributes) {
+  static final String REPLACED = "a table was replaced while it was being read";
 
   /**
    * @param number stays the same when the column is renamed
@@ -33,13 +35,15 @@ public record PostgresTable(
     return Json.read(source.table().getBytes(UTF_8), PostgresTable.class);
   }
 
-  ScanSource.Remote source(List<Column> columns) {
+  ScanSource.Remote source(List<Column> columns, Map<String, List<String>> enums) {
     return new ScanSource.Remote(
         String.join(".", server.catalog(), schema, name),
         columns,
         new String(Json.write(this), UTF_8),
         null,
-        null);
+        null,
+        false,
+        enums);
   }
 
   PostgresTable withRows(double estimate) {
@@ -55,5 +59,14 @@ public record PostgresTable(
 
   String sql() {
     return SqlText.identifier(schema) + "." + SqlText.identifier(name);
+  }
+
+  /**
+   * A condition that fails the planning of its query unless the name still means this table. No
+   * lock keeps a schema from being renamed.
+   */
+  String identityCheck() {
+    return "(CASE WHEN %s::regclass = '%d'::oid THEN 'true' ELSE '%s' END)::bool"
+        .formatted(SqlText.literal(sql()), oid, REPLACED);
   }
 }

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.Expressions;
@@ -49,8 +51,15 @@ public final class Pruning {
   private final Comparisons comparisons;
 
   private final boolean foreign;
+  private final List<Schema> history;
 
-  private Pruning(Scan scan, TableSchema schema, List<PartitionSpec> specs, boolean foreign) {
+  private Pruning(
+      Scan scan,
+      TableSchema schema,
+      List<PartitionSpec> specs,
+      boolean foreign,
+      List<Schema> history) {
+    this.history = history;
     this.scan = scan;
     this.schema = schema;
     this.comparisons = new Comparisons(schema.iceberg(), specs);
@@ -63,8 +72,18 @@ public final class Pruning {
    */
   public static Expression of(
       Scan scan, TableSchema schema, List<PartitionSpec> specs, boolean foreign) {
-    Expr filter = scan.filter();
-    return filter == null ? ANY : new Pruning(scan, schema, specs, foreign).convert(filter);
+    return new Pruning(scan, schema, specs, foreign, List.of()).filter();
+  }
+
+  /** For the files of an Iceberg table. */
+  public static Expression of(Scan scan, TableMetadata table) {
+    return new Pruning(
+            scan, TableSchema.of(table), table.specs(), !TableSchema.isOurs(table), table.schemas())
+        .filter();
+  }
+
+  private Expression filter() {
+    return scan.filter() instanceof Expr filter ? convert(filter) : ANY;
   }
 
   /** Whether the filter names the files to read, as that of a rewrite does. */
@@ -240,8 +259,16 @@ public final class Pruning {
     return position >= 0
             && IcebergTypes.isOrdered(schema.type(position))
             && !(schema.field(position).type() instanceof Types.TimestampNanoType)
+            && !wasPromotedFromDate(schema.field(position))
         ? Optional.of(schema.field(position).name())
         : Optional.empty();
+  }
+
+  /** The bounds of its older files count days. */
+  private boolean wasPromotedFromDate(Types.NestedField field) {
+    return field.type() instanceof Types.TimestampType
+        && history.stream()
+            .anyMatch(old -> old.findType(field.fieldId()) instanceof Types.DateType);
   }
 
   private static boolean is(Expr expression, Form form) {

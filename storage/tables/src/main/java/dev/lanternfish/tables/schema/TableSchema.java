@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
@@ -34,6 +35,9 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
 
   /** Another holds the default with which a column was added, whatever its default is now. */
   private static final String FIRST_DEFAULT = "lanternfish.first-default.";
+
+  private static final Pattern OWN_FOLDER =
+      Pattern.compile("/tables/([0-9a-f]{8}\\.)?[0-9a-f-]{36}$");
 
   private static final Map<TableMetadata, TableSchema> KNOWN = new MapMaker().weakKeys().makeMap();
 
@@ -56,9 +60,10 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
   }
 
   private static TableSchema read(TableMetadata metadata) {
+    Map<String, String> types = ownProperties(metadata);
     return new TableSchema(
         metadata.schema(),
-        metadata.schema().columns().stream().map(field -> column(metadata, field)).toList());
+        metadata.schema().columns().stream().map(field -> column(types, field)).toList());
   }
 
   /** Whether a table property is needed to read the columns. */
@@ -66,13 +71,26 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
     return property.startsWith(PROPERTY) || property.equals(TableProperties.DEFAULT_NAME_MAPPING);
   }
 
-  /** Whether Lanternfish wrote the table. */
+  /**
+   * Whether Lanternfish wrote the table. Another engine's copy may have its properties too, but
+   * lies elsewhere, and numbers its fields afresh.
+   */
   public static boolean isOurs(TableMetadata metadata) {
-    return metadata.properties().keySet().stream().anyMatch(key -> key.startsWith(PROPERTY));
+    return OWN_FOLDER.matcher(metadata.location()).find()
+        && metadata.schema().columns().stream()
+            .allMatch(field -> metadata.properties().containsKey(PROPERTY + field.fieldId()));
+  }
+
+  private static Map<String, String> ownProperties(TableMetadata metadata) {
+    return isOurs(metadata) ? metadata.properties() : Map.of();
   }
 
   public static TableColumn column(TableMetadata metadata, NestedField field) {
-    String json = metadata.properties().get(PROPERTY + field.fieldId());
+    return column(ownProperties(metadata), field);
+  }
+
+  private static TableColumn column(Map<String, String> properties, NestedField field) {
+    String json = properties.get(PROPERTY + field.fieldId());
     Stored stored =
         json == null
             ? new Stored(IcebergTypes.toSql(field.type()), false, null)

@@ -26,7 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -524,6 +528,75 @@ class IcebergCatalogTest {
     createCatalog("own_keys", "token_env = 'LAKE_TOKEN', vended_credentials = 'off'");
     assertFails(admin, "SELECT sum(id) FROM own_keys.support.remote", "58030")
         .hasMessageContaining("403");
+  }
+
+  @Test
+  void aTableThatIsMadeAgainElsewhereGetsItsOwnKeys() throws Exception {
+    String submit = "SUBMIT JOB reborn AS INSERT INTO lake.support.reborn VALUES (1)";
+    var name = TableIdentifier.of("support", "reborn");
+    BiConsumer<String, String> place =
+        (folder, secret) -> {
+          lake.locations.put("reborn", "s3://%s/%s".formatted(Minio.BUCKET, folder));
+          lake.catalog.dropTable(name, false);
+          lake.catalog.createTable(
+              name, new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())));
+          lake.credentials.put(
+              "reborn",
+              Map.of(
+                  "s3.access-key-id",
+                  Minio.CREDENTIALS.get("AWS_ACCESS_KEY_ID"),
+                  "s3.secret-access-key",
+                  secret,
+                  "s3.endpoint",
+                  minio.endpoint().toString(),
+                  "client.region",
+                  "us-east-1"));
+        };
+    place.accept("first", "no-good-for-the-second");
+    assertFails(admin, submit, "58030").hasMessageContaining("403");
+
+    place.accept("second", Minio.CREDENTIALS.get("AWS_SECRET_ACCESS_KEY"));
+    admin.run(submit);
+    admin.run("WAIT FOR JOB reborn");
+
+    assertThat(rows(admin, "TABLE lake.support.reborn")).isEqualTo("1");
+  }
+
+  @Test
+  void aCopyOfOurTableWithItsPropertiesKeepsItsOwnTypes() throws Exception {
+    admin.run(
+        "CREATE TABLE original AS SELECT 0 AS gone, 1.5 AS total, '007' AS code; ALTER TABLE original DROP gone; GRANT SELECT ON original TO ana");
+    lake.python(
+        """
+        login = {'type': 'basic', 'basic': {'username': 'ana', 'password': 'her-long-password'}}
+        ours = RestCatalog('ours', uri='http://127.0.0.1:%d/iceberg', auth=login).load_table('public.original')
+        lake.create_table('support.imitation', ours.schema(), properties=ours.properties).append(ours.scan().to_arrow())"""
+            .formatted(cluster.nodes().nodes().getFirst().status().httpPort()));
+
+    admin.run("INSERT INTO lake.support.imitation VALUES ('2', '008')");
+
+    assertThat(rows(admin, "SELECT code FROM lake.support.imitation ORDER BY 1"))
+        .isEqualTo("007 008");
+  }
+
+  @Test
+  void aFilterSkipsNoFileOfDatesThatHaveBecomeTimestamps() throws Exception {
+    Path file = files.resolve("promoted.metadata.json");
+    Files.writeString(
+        file,
+        lake.python(
+            """
+        import copy, datetime, json
+        table = json.loads(make('support.promoted', {'day': [datetime.date(2026, 5, 1)]}).metadata.model_dump_json())
+        later = copy.deepcopy(table['schemas'][0]) | {'schema-id': 1}
+        later['fields'][0]['type'] = 'timestamp'
+        table['schemas'].append(later)
+        print(json.dumps(table | {'format-version': 3, 'next-row-id': 0, 'current-schema-id': 1}))"""));
+
+    assertFails(
+        admin,
+        "SELECT count(*) FROM read_iceberg('%s') WHERE day > '2026-01-01'".formatted(file),
+        "42804");
   }
 
   @Test

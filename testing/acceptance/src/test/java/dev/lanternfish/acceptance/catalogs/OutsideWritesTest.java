@@ -2,8 +2,10 @@ package dev.lanternfish.acceptance.catalogs;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +28,14 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes whose commit lies outside the store: to a catalog's table, and a job's COPY TO. */
@@ -152,6 +157,108 @@ class OutsideWritesTest {
                     "print(lake.load_table('support.theirs').scan().to_arrow().sort_by('id').to_pydict())")
                 .strip())
         .isEqualTo("{'id': [1, 2], 'body': ['a/b', None]}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id int; amount decimal(10,2); note string              | 2 12.34 ours
+          id long; amount decimal(12,2); note string; more date  | 2 12.34 ours null
+          note string; amount decimal(10,2)                      | ours 12.34
+          ticket int; total decimal(10,2); summary string        |
+          id int; amount decimal(10,2); summary string           |
+          id int; amount decimal(12,4); note string              |
+          id int; amount decimal(3,2); note string               |
+          id string; amount decimal(10,2); note string           |
+          id int; amount double; note string                     |
+          """)
+  void aWriteToAReplacedTableKeepsItsValuesOrFails(String columns, @Nullable String row)
+      throws Exception {
+    String name = "replaced" + Integer.toHexString(columns.hashCode());
+    String table = "lake.support." + name;
+    String values = "SELECT 2 AS id, 12.34::numeric(10, 2) AS amount, 'ours' AS note";
+    List<NestedField> fields = new ArrayList<>();
+    for (String column : Splitter.on("; ").split(columns)) {
+      String[] parts = column.split(" ", 2);
+      fields.add(
+          NestedField.optional(fields.size() + 1, parts[0], Types.fromPrimitiveString(parts[1])));
+    }
+    try (Sql writer = cluster.connect()) {
+      writer.run("CREATE TABLE %s AS %s WITH NO DATA".formatted(table, values));
+      writer.run("BEGIN; INSERT INTO %s %s".formatted(table, values));
+      lake.catalog
+          .buildTable(TableIdentifier.of("support", name), new Schema(fields))
+          .replaceTransaction()
+          .commitTransaction();
+
+      if (row == null) {
+        assertFails(writer, "COMMIT", "40001");
+        assertThat(rows("TABLE " + table)).isEmpty();
+      } else {
+        writer.run("COMMIT");
+        assertThat(rows("SELECT * FROM " + table + " WHERE amount > 10"))
+            .isEqualTo(row.replace(' ', '|'));
+      }
+    }
+  }
+
+  @Test
+  void twoInsertsOfWhatIsMissingConflictOnlyOverTheSameKey() throws Exception {
+    createEmpty("keys");
+    String upsert =
+        "INSERT INTO lake.support.keys SELECT n, 'new' FROM (VALUES (%d)) v (n) WHERE NOT EXISTS (SELECT FROM lake.support.keys WHERE id = n)";
+    try (Sql other = cluster.connect()) {
+      other.run("BEGIN; " + upsert.formatted(1));
+      admin.run(upsert.formatted(1));
+      assertFails(other, "COMMIT", "40001");
+
+      other.run("BEGIN; " + upsert.formatted(2));
+      admin.run(upsert.formatted(3));
+      other.run("COMMIT");
+
+      // Outside BEGIN, the loser runs again. A job fails.
+      for (int key : List.of(4, 5)) {
+        nextCommit(
+            request -> {
+              assertThatCode(() -> other.run(upsert.formatted(key))).doesNotThrowAnyException();
+              return request.getAsInt();
+            });
+        admin.run((key == 5 ? "SUBMIT JOB second AS " : "") + upsert.formatted(key));
+      }
+      assertFails(admin, "WAIT FOR JOB second", "40001");
+    }
+    assertThat(rows("SELECT id FROM lake.support.keys ORDER BY 1")).isEqualTo("1 2 3 4 5");
+  }
+
+  @Test
+  void repeatableReadKeepsATablesSnapshot() throws Exception {
+    createEmpty("steady");
+    try (Sql reader = cluster.connect()) {
+      reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE lake.support.steady");
+      admin.run("INSERT INTO lake.support.steady VALUES (1, 'one')");
+
+      assertThat(reader.rows("TABLE lake.support.steady")).isEmpty();
+      reader.run("COMMIT");
+      assertThat(reader.rows("TABLE lake.support.steady")).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'infinity'::timestamptz",
+        "'-infinity'::timestamp",
+        "ARRAY[NULL, 'infinity'::date]",
+        "'24:00'::time"
+      })
+  void aTimeThatIcebergLacksIsRefused(String value) {
+    assertFails(
+            admin,
+            "CREATE TABLE lake.support.endless AS SELECT %s AS until".formatted(value),
+            "22008")
+        .hasMessageContaining("until");
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.LocalPorts;
 import dev.lanternfish.knownbugs.KnownBug;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reading the tables of a real PostgreSQL server. */
 class PostgresCatalogTest {
@@ -181,6 +184,7 @@ class PostgresCatalogTest {
                 "t LIKE 'a%'",
                 "b LIKE '_'",
                 "e = 'none'",
+                "e = 'glad'",
                 "n BETWEEN 2 AND 3"));
     for (String sides :
         List.of(
@@ -196,7 +200,7 @@ class PostgresCatalogTest {
             "t ? b",
             "b ? 'a'",
             "c ? 'a'",
-            "e ? 'glad'",
+            "e::text ? 'glad'",
             "r ? 0.1",
             "r ? 0",
             "m ? 1.125",
@@ -394,6 +398,20 @@ class PostgresCatalogTest {
   }
 
   @Test
+  void theManualsMergeFollowsARowThatHadNoTime() throws Exception {
+    String page = Files.readString(Path.of("../../docs/guide/postgresql.md"));
+    int start = page.indexOf("MERGE INTO tickets");
+    server.run(
+        "CREATE TABLE tickets AS SELECT 1 AS id, 'open' AS status, '' AS body, NULL::timestamptz AS updated_at");
+    admin.run("CREATE TABLE tickets AS TABLE ops.public.tickets");
+    server.run("UPDATE tickets SET status = 'closed', updated_at = now()");
+
+    admin.run(page.substring(start, page.indexOf(';', start)));
+
+    assertThat(rows("SELECT status FROM tickets")).isEqualTo("closed");
+  }
+
+  @Test
   void aJobWhoseTargetChangesUnderItFailsAndChangesNothing() throws Exception {
     cluster.gateway().configure(Map.of("stalled", true));
     admin.run("CREATE TABLE raced AS SELECT 1 AS id, 'old' AS s");
@@ -448,6 +466,168 @@ class PostgresCatalogTest {
       admin.run("REVOKE SELECT ON ops.public.ruled FROM ana");
       assertFails(ana, "SELECT id FROM ops.public.ruled", "42501");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM @ WHERE m >= 'fine' ORDER BY m DESC, id",
+        "SELECT id, m BETWEEN 'sad' AND 'fine', m < n, (m, id) > (n, 5), m::text < 'glad' FROM @ ORDER BY id",
+        "SELECT m, count(*), max(n), min(n::text), mode() WITHIN GROUP (ORDER BY n) FROM @ GROUP BY ROLLUP (m) ORDER BY 1, 2",
+        "SELECT percentile_disc(0.2) WITHIN GROUP (ORDER BY m), string_agg(id::text, ',' ORDER BY n, id), array_agg(DISTINCT m ORDER BY m) FROM @",
+        "SELECT id, rank() OVER (ORDER BY m), min(n) OVER (ORDER BY id), lag(n) OVER (ORDER BY id) < n FROM @ ORDER BY id",
+        "SELECT id, greatest(m, n) > least(n, 'fine'), greatest(m, n), nullif(m, n) > 'sad' FROM @ ORDER BY coalesce(m, 'glad'), CASE WHEN id > 3 THEN n END, id",
+        "SELECT DISTINCT ON (m) m, n FROM @ ORDER BY m, n",
+        "SELECT m::text FROM @ GROUP BY m::text ORDER BY m::text",
+        "WITH both_ends AS (SELECT m FROM @ UNION SELECT n FROM @) SELECT * FROM both_ends WHERE m > (SELECT min(m) FROM both_ends) ORDER BY 1 LIMIT 1",
+        "SELECT id FROM @ a WHERE m > ALL (SELECT n FROM @ b WHERE b.id = a.id) ORDER BY 1"
+      })
+  void anEnumIsOrderedAsOnItsServer(String query) throws Exception {
+    server.run(
+        "CREATE TABLE IF NOT EXISTS moods AS SELECT id, labels[id / 4] AS m, labels[id % 4] AS n FROM generate_series(0, 15) id, enum_range(NULL::mood) labels");
+
+    assertThat(admin.rows(query.replace("@", "ops.public.moods")))
+        .isEqualTo(server.rows(query.replace("@", "moods")));
+  }
+
+  @Test
+  void aServersLossIsNoticedWithinAMinute() throws Exception {
+    try (Sql session = cluster.connect()) {
+      session.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE ops.public.small");
+      await().until(() -> server.number(SESSIONS) == 1);
+      String ends =
+          ":%04X \\w+:%04X"
+              .formatted(
+                  (int) server.number(SESSIONS.replace("count(*)", "client_port")),
+                  (int) server.number("SELECT inet_server_port()"));
+
+      // The kernel lists each socket's next keepalive, in hundredths of a second.
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          Files.readString(Path.of("/proc/net/tcp"))
+                              + Files.readString(Path.of("/proc/net/tcp6")))
+                      .containsPattern(ends + " 01 \\S+ 02:00000[0-3]"));
+    }
+  }
+
+  @Test
+  void onlyLeavesOutTheRowsOfChildren() throws Exception {
+    server.run(
+        "CREATE TABLE parent AS SELECT 1 AS id; CREATE TABLE child () INHERITS (parent); INSERT INTO child VALUES (2)");
+    admin.run(
+        "CREATE VIEW both_ways AS SELECT id FROM ONLY ops.public.parent UNION ALL SELECT 10 * id FROM ops.public.parent");
+    admin.run("SUBMIT JOB family AS CREATE TABLE family AS TABLE both_ways");
+    admin.run("WAIT FOR JOB family");
+
+    assertThat(rows("SELECT id FROM ONLY ops.public.parent")).isEqualTo("1");
+    assertThat(rows("SELECT * FROM both_ways ORDER BY 1"))
+        .isEqualTo("1 10 20")
+        .isEqualTo(rows("SELECT * FROM family ORDER BY 1"));
+  }
+
+  @Test
+  void aViewIsReadInItsUsersTimeZoneOrElseInTheStatements() throws Exception {
+    server.run("CREATE VIEW noon AS SELECT timestamptz '2026-03-01 12:00Z'::time");
+    try (Sql session = cluster.connect()) {
+      String noon = "TABLE ops.public.noon";
+      for (String zone : List.of("'UTC'", "'Asia/Tokyo'", "5", "'UTC+3:30'")) {
+        session.run("SET TIME ZONE " + zone);
+        assertThat(session.rows(noon))
+            .isEqualTo(session.rows("SELECT timestamptz '2026-03-01 12:00Z'::time"));
+      }
+      server.run("ALTER DATABASE postgres SET timezone = 'America/New_York'");
+      assertThat(CatalogChecks.rows(session, noon)).isEqualTo("07:00:00");
+      server.run("ALTER USER reader SET timezone = 'Europe/Berlin'");
+      assertThat(CatalogChecks.rows(session, noon)).isEqualTo("13:00:00");
+    } finally {
+      server.run("ALTER DATABASE postgres RESET ALL; ALTER USER reader RESET ALL");
+    }
+  }
+
+  @Test
+  void repeatableReadKeepsOneSnapshotOfAllTables() throws Exception {
+    server.run(
+        """
+        CREATE TABLE seen AS TABLE small; CREATE TABLE unseen AS TABLE small; CREATE TABLE emptied AS TABLE small;
+        CREATE TABLE whole (id int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF whole DEFAULT""");
+    try (Sql session = cluster.connect()) {
+      session.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE ops.public.seen; SAVEPOINT s");
+      server.run(
+          "DELETE FROM seen; DELETE FROM unseen; TRUNCATE emptied; ALTER TABLE whole DETACH PARTITION part");
+
+      assertThat(session.rows("TABLE ops.public.seen")).hasSize(3);
+      assertThat(session.rows("TABLE ops.public.unseen")).hasSize(3);
+      for (String changed : List.of("emptied", "whole")) {
+        assertFails(session, "TABLE ops.public." + changed, "58030")
+            .hasMessageContaining("after the snapshot");
+        session.run("ROLLBACK TO s");
+      }
+      session.run("COMMIT");
+      assertThat(session.rows("TABLE ops.public.seen")).isEmpty();
+      await().until(() -> server.number(SESSIONS) == 0);
+    }
+  }
+
+  @Test
+  void aWriteThatRunsAgainLetsGoOfItsFirstSnapshot() throws Exception {
+    server.run(
+        """
+        CREATE TABLE gate AS SELECT 1 AS id;
+        CREATE FUNCTION pass() RETURNS void LANGUAGE sql SET lock_timeout = 0
+          AS 'SELECT pg_advisory_xact_lock_shared(id) FROM gate';
+        CREATE VIEW gated AS SELECT id FROM small, pass()""");
+    admin.run("CREATE TABLE contested AS SELECT 1 AS id, 0 AS n");
+    String waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted AND objid = ";
+    try (Sql writer = cluster.connect();
+        var keeper = new Sql(postgres.connect())) {
+      keeper.run("SELECT pg_advisory_lock(1), pg_advisory_lock(2)");
+      var write =
+          new FutureTask<>(
+              () -> {
+                writer.run(
+                    "UPDATE contested c SET n = n + 1 FROM ops.public.gated g WHERE g.id = c.id");
+                return true;
+              });
+      Thread.startVirtualThread(write);
+      await().until(() -> server.number(waiters + 1) == 1);
+      admin.run("UPDATE contested SET n = 10");
+      keeper.run("UPDATE gate SET id = 2");
+      keeper.run("SELECT pg_advisory_unlock(1)");
+      await().until(() -> server.number(waiters + 2) == 1);
+
+      await().until(() -> server.number(SESSIONS) == 2);
+      keeper.run("SELECT pg_advisory_unlock(2)");
+      write.get();
+    }
+    assertThat(rows("TABLE contested")).isEqualTo("1|11");
+  }
+
+  @Test
+  void anInfiniteIntervalIsRefusedByName() throws Exception {
+    // Since version 17, these fields mean infinity.
+    server.run(
+        "CREATE TABLE endless AS SELECT interval '2147483647 months 2147483647 days 9223372036854775807 microseconds' AS keep");
+
+    assertFails(admin, "TABLE ops.public.endless", "0A000")
+        .hasMessageContainingAll("keep", "infinite");
+  }
+
+  @Test
+  void aPasswordIsSentInTheClearOnlyIfTheUriSaysSo() throws Exception {
+    server.run("CREATE USER plain PASSWORD '%s' IN ROLE pg_read_all_data".formatted(PASSWORD));
+    Path rules = Path.of(CatalogChecks.rows(server, "SHOW hba_file"));
+    Files.writeString(rules, "host all plain 127.0.0.1/32 password\n" + Files.readString(rules));
+    String loaded = CatalogChecks.rows(server, "SELECT pg_conf_load_time()");
+    server.run("SELECT pg_reload_conf()");
+    await().until(() -> !CatalogChecks.rows(server, "SELECT pg_conf_load_time()").equals(loaded));
+    admin.run(catalogSql("plain", uri("plain"), "OPS_PASSWORD"));
+
+    assertFails(admin, "TABLE plain.public.small", "28000").hasMessageContaining("sslmode=disable");
+    admin.run("ALTER CATALOG plain SET (uri = '%s?sslmode=disable')".formatted(uri("plain")));
+    assertThat(admin.rows("TABLE plain.public.small")).hasSize(3);
+    admin.run("DROP CATALOG plain");
   }
 
   @Test

@@ -83,12 +83,14 @@ class EndpointsTest {
     try (Sql sql = cluster.connect()) {
       sql.run(
           "CREATE TABLE shown (a int); CREATE TABLE hidden (a int); CREATE USER ana PASSWORD 'pw'; GRANT SELECT ON shown TO ana");
+      sql.run(
+          "CREATE MATERIALIZED VIEW unfilled AS TABLE shown WITH NO DATA; GRANT SELECT ON unfilled TO ana");
     }
     LocalNode coordinator = cluster.nodes().nodes().getFirst();
 
     assertThat(get(coordinator, "/iceberg/v1/namespaces/public/tables", "ana:pw").body())
         .contains("shown")
-        .doesNotContain("hidden");
+        .doesNotContain("hidden", "unfilled");
     assertThat(get(coordinator, "/iceberg/v1/namespaces/public/tables", "ana:wrong").statusCode())
         .isEqualTo(401);
   }

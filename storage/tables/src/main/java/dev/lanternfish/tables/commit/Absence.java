@@ -1,4 +1,4 @@
-package dev.lanternfish.tables;
+package dev.lanternfish.tables.commit;
 
 import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param keys an empty one rules out no file
  * @param outdated whether the table changed after the look-up and before any row was added
  */
-record Absence(Set<List<NestedField>> keys, List<DataFile> added, boolean outdated) {
-  static final Absence UNCHECKED = new Absence(Set.of(), List.of(), false);
+public record Absence(Set<List<NestedField>> keys, List<DataFile> added, boolean outdated) {
+  public static final Absence UNCHECKED = new Absence(Set.of(), List.of(), false);
 
-  boolean isChecked() {
+  public boolean isChecked() {
     return !keys.isEmpty();
   }
 
-  Absence lookedUpBy(TableSchema schema, List<Set<Integer>> positions) {
+  public Absence lookedUpBy(TableSchema schema, List<Set<Integer>> positions) {
     Set<List<NestedField>> all = new HashSet<>(keys);
     for (Set<Integer> key : positions) {
       all.add(
@@ -41,27 +41,27 @@ record Absence(Set<List<NestedField>> keys, List<DataFile> added, boolean outdat
     return new Absence(all, added, false);
   }
 
-  Absence adding(List<DataFile> files) {
+  public Absence adding(List<DataFile> files) {
     return new Absence(keys, Stream.concat(added.stream(), files.stream()).toList(), outdated);
   }
 
-  Absence overtaken() {
+  public Absence overtaken() {
     return new Absence(keys, added, isChecked() && added.isEmpty());
   }
 
   /** Those of another writer's files that may hold a row that we added too. */
-  List<DataFile> suspects(List<DataFile> theirs) {
+  public List<DataFile> suspects(List<DataFile> theirs) {
     return theirs.stream()
         .filter(file -> overlaps((field, ours) -> apart(field, ours, file)))
         .toList();
   }
 
-  List<NestedField> fields() {
+  public List<NestedField> fields() {
     return keys.stream().flatMap(List::stream).distinct().toList();
   }
 
   /** Whether we may have added a row with these values of the {@link #fields}. It lacks NULLs. */
-  boolean mayEqual(Map<NestedField, Object> row) {
+  public boolean mayEqual(Map<NestedField, Object> row) {
     return overlaps(
         (field, ours) -> {
           if (!(row.get(field) instanceof Object value)) {
