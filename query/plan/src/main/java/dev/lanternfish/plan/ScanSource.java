@@ -1,5 +1,6 @@
 package dev.lanternfish.plan;
 
+import java.util.TreeMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.collect.ImmutableSortedMap;
@@ -80,7 +81,13 @@ public sealed interface ScanSource {
       /** It is text for lack of values. */
       NO_VALUES("no values in "),
       /** The files' paths give it. */
-      IN_PATH("path gives ");
+      IN_PATH("path gives "),
+      /** Only the files of earlier loads have shown it. */
+      NOT_SEEN("not seen "),
+      /** A load has it as text, though it may hold dates or numbers. */
+      UNSURE_TEXT("unsure text "),
+      /** The statement casts such a column to a date or a number. */
+      CAST("cast ");
 
       private final String prefix;
 
@@ -106,6 +113,16 @@ public sealed interface ScanSource {
 
     public Files withColumns(List<Column> changed) {
       return new Files(name, changed, format, files, options);
+    }
+
+    public Files withFiles(List<File> changed) {
+      return new Files(name, columns, format, changed, options);
+    }
+
+    public Files withOption(String option, String value) {
+      Map<String, String> changed = new TreeMap<>(options);
+      changed.put(option, value);
+      return new Files(name, columns, format, files, changed);
     }
   }
 

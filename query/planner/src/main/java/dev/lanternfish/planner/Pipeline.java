@@ -1,5 +1,6 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.planner.load.MarkCastColumns;
 import static dev.lanternfish.planner.Pass.each;
 import static dev.lanternfish.planner.Pass.whole;
 import static dev.lanternfish.planner.Pass.withOutputs;
@@ -121,6 +122,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         whole("SortWindowTexts", SortWindowTexts::apply),
         whole("ExpandWith", ExpandWith::apply),
         whole("DeferFileReads", DeferFileReads::apply),
+        whole("MarkCastColumns", MarkCastColumns::apply),
         new Pass("InlineAliases.outputs", InlineAliases::apply),
         each("FoldConstants", new FoldConstants(context)::apply),
         each("StopRecursions", StopRecursions::apply),

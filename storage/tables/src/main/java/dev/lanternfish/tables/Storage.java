@@ -1,5 +1,8 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.tables.files.FileListing;
+import dev.lanternfish.tables.files.Feed;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -81,6 +84,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
   private final LoadedFiles loadedFiles;
+  private final Loads loads;
   private final ExternalColumns externalColumns;
   private final OutsideCatalogs catalogs;
   private final ConfinedFiles locationFiles;
@@ -113,6 +117,7 @@ public final class Storage implements Scanner, AutoCloseable {
     textScanner = new TextScanner(locations);
     indexFiles = new IndexFiles(this.store);
     loadedFiles = new LoadedFiles(this.store);
+    loads = new Loads(locations, loadedFiles, textScanner, this::describe);
     externalColumns = new ExternalColumns(path -> newestIceberg(path).columns(), EXTERNAL_PATIENCE);
   }
 
@@ -135,7 +140,7 @@ public final class Storage implements Scanner, AutoCloseable {
   @Override
   public PageSource open(Scan scan, Split split) {
     Scan read = ofCopy(scan);
-    return scanner(read).open(read, split);
+    return FileListing.open(read, split).orElseGet(() -> scanner(read).open(read, split));
   }
 
   /** As {@link #open}, for only the rows at these positions of one file of our own tables. */
@@ -218,12 +223,12 @@ public final class Storage implements Scanner, AutoCloseable {
   /** Finds the files and columns of read_parquet, read_csv, read_json or read_iceberg. */
   public ScanSource files(String format, String path, Map<String, String> options, ZoneId zone) {
     TextOptions given = new TextOptions(options, zone);
-    if (given.has(Load.ON_CHANGE)) {
-      throw TextOptions.invalid(Load.ON_CHANGE, "needs only_new => true");
+    if (given.has(Loads.ON_CHANGE)) {
+ throw TextOptions.invalid(Loads.ON_CHANGE, "needs only_new => true");
     }
     return switch (format) {
       case "csv", "json", "parquet" ->
-          reader(format, path, given).apply(locations.resolve(path).expand());
+          describe(new Loads.Call(format, path, given), locations.resolve(path).expand(), Feed.NONE);
       case "iceberg" -> {
         given.allowing(ExternalTables.VERSION, Loss.OPTION);
         yield ExternalTables.open(
@@ -247,26 +252,16 @@ public final class Storage implements Scanner, AutoCloseable {
     return externalColumns.find(path);
   }
 
-  /** As {@link #files}, for the files that a table's record lacks. */
-  public Load newFiles(
-      String format, String path, Map<String, String> options, ZoneId zone, LoadRecord record) {
-    TextOptions given = new TextOptions(options, zone);
-    return Load.choose(
-        format,
-        locations.resolve(path),
-        given,
-        record,
-        loadedFiles,
-        settled -> reader(format, path, settled));
+  public Loads loads() {
+    return loads;
   }
 
-  private Function<List<ScanSource.File>, ScanSource.Files> reader(
-      String format, String path, TextOptions given) {
-    return switch (format) {
-      case "csv" -> files -> textScanner.describe(ScanSource.Format.CSV, path, files, given);
-      case "json" -> files -> textScanner.describe(ScanSource.Format.JSON, path, files, given);
-      case "parquet" -> files -> parquetScanner.describe(path, files, given);
-      default -> throw SqlException.unsupported("only_new for read_" + format);
+  private ScanSource.Files describe(Loads.Call call, List<ScanSource.File> files, Feed earlier) {
+    return switch (call.format()) {
+      case "csv" -> textScanner.describe(ScanSource.Format.CSV, call.path(), files, call.options(), earlier);
+      case "json" -> textScanner.describe(ScanSource.Format.JSON, call.path(), files, call.options(), earlier);
+      case "parquet" -> parquetScanner.describe(call.path(), files, call.options(), earlier);
+      default -> throw SqlException.unsupported("only_new for read_" + call.format());
     };
   }
 

@@ -240,4 +240,18 @@ class CopyTest {
     assertFails(
         () -> load("", Map.of("header", "maybe")), SqlState.INVALID_PARAMETER_VALUE, "header");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "csv"})
+  void aFirstValueKeepsWhatLooksLikeAByteOrderMark(String format) {
+    Map<String, String> options = Map.of("format", format);
+    List<Column> columns = List.of(COLUMNS.getLast());
+    List<List<Object>> rows = List.of(row("\uFEFFa"), row("\uFEFFb"));
+    assertThat(load(unload(rows, options, columns).getBytes(UTF_8), options, columns)).isEqualTo(rows);
+  }
+
+  @Test
+  void aByteOrderMarkBeforeANumberIsOnlyAMark() {
+    assertThat(load("\uFEFF1\t\\N\t\\N\n", Map.of())).containsExactly(row(1L, null, null));
+  }
 }

@@ -1,5 +1,12 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.store.Sealed;
+import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.tables.text.TextOptions;
+import java.util.Arrays;
+import java.util.function.Function;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -68,17 +75,16 @@ class LoadRecordTest {
     return Files.writeString(drop.resolve(id + ".csv"), "id\n" + id);
   }
 
+  private Load choose(Warehouse on, String format, String onChange, LoadRecord record) {
+    var options = new TextOptions(Map.of("only_new", "true", "on_change", onChange), ZoneOffset.UTC);
+    return on.storage.loads().choose(new Loads.Call(format, drop.toString(), options), record);
+  }
+
   private void stage(Warehouse on, Transaction transaction, String onChange) {
-    Load load =
-        on.storage.newFiles(
-            "csv",
-            drop.toString(),
-            Map.of("only_new", "true", "on_change", onChange),
-            ZoneOffset.UTC,
-            transaction.loadRecord(T));
+    Load load = choose(on, "csv", onChange, transaction.loadRecord(T));
     if (!load.source().files().isEmpty()) {
       on.insert(transaction, on.read(load.source()));
-      transaction.recordLoads(T, List.of(load));
+ transaction.recordLoads(T, List.of(on.storage.loads().complete(load)));
     }
   }
 
@@ -165,15 +171,7 @@ class LoadRecordTest {
   @Test
   void aHundredThousandFilesNeitherFillTheCatalogNorAreRewrittenByEachCommit() {
 
-    ScanSource.Files none =
-        node.storage
-            .newFiles(
-                "csv",
-                drop.toString(),
-                Map.of("only_new", "true"),
-                ZoneOffset.UTC,
-                LoadRecord.EMPTY)
-            .source();
+    ScanSource.Files none = choose(node, "csv", "fail", LoadRecord.EMPTY).source();
     int mostSegments = 0;
     for (int first = 0; first < 100_000; first += 100) {
       List<ScanSource.File> files =
@@ -192,5 +190,68 @@ class LoadRecordTest {
     assertThat(live.stream().mapToInt(LoadRecord.Segment::files).sum()).isEqualTo(100_000);
     assertThat(mostSegments).isLessThan(20);
     assertThat(written).isLessThan(10 * kept);
+  }
+
+  @Test
+  void aLargeFileHasChangedOnlyIfItsContentHas() throws IOException {
+    Path file = drop.resolve("large.csv");
+    String padding = (" ".repeat(1 << 20) + "\n").repeat(65);
+    FileTime written = Files.getLastModifiedTime(Files.writeString(file, "id\r\n1\r\n" + padding));
+    load("fail");
+
+    moveTag(file, written);
+    assertThat(load("reload")).containsExactly(1L);
+    moveTag(Files.writeString(file, "id\r\n2\r\n" + padding), written);
+    assertFails(() -> load("fail"), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "large.csv");
+  }
+
+  /** The clock of a file system is coarse. */
+  private static void moveTag(Path file, FileTime written) throws IOException {
+    Object before = Files.getAttribute(file, "unix:ctime");
+    do {
+      Files.setLastModifiedTime(file, written);
+    } while (before.equals(Files.getAttribute(file, "unix:ctime")));
+  }
+
+  @Test
+  void aKnownKeyIsReadFromFilesBeyondTheSkim() throws IOException {
+    Function<Transaction, Load> choose =
+        work ->
+            choose(node, "json", "fail", work.loadRecord(T));
+    Files.writeString(drop.resolve("first"), "{\"id\": 1, \"note\": \"first\"}");
+    node.commit(work -> work.recordLoads(T, List.of(choose.apply(work))));
+    for (int name = 100_000; name < 133_000; name++) {
+      Files.writeString(
+          drop.resolve("f" + name), name == 132_990 ? "{\"note\": \"late\"}" : "{\"id\": 1}");
+    }
+    try (Transaction work = node.tables.begin()) {
+      ScanSource.Files all = choose.apply(work).source();
+      List<ScanSource.File> late =
+          all.files().stream().filter(file -> file.uri().endsWith("f132990")).toList();
+      assertThat(
+              node.read(
+                  all.withFiles(late)))
+          .containsExactly(Arrays.asList(null, "late"));
+    }
+  }
+
+  @Test
+  void aRecordOfAnEarlierReleaseKeepsItsFilesAndColumns() throws IOException {
+    drop = Files.createDirectory(drop.resolve("shop_11"));
+    arrive(1);
+    byte[] files = Sealed.write(choose(node, "csv", "fail", LoadRecord.EMPTY).source().files());
+    store.put("segment", files);
+    List<Column> columns = List.of(new Column("body", SqlType.TEXT), new Column("id", SqlType.BIGINT));
+    String name = "csv file://" + drop.toString().replaceAll("\\d{2,}", "#");
+    Map<String, ?> stored =
+        Map.of(
+            "segments", List.of(new LoadRecord.Segment("segment", 1, files.length)),
+            "feeds", List.of(Map.of("name", name, "columns", columns)));
+    arrive(2);
+
+    Load next = choose(node, "csv", "fail", Json.read(Json.write(stored), LoadRecord.class));
+
+    assertThat(next.source().files()).hasSize(1);
+    assertThat(next.columns()).isEqualTo(columns);
   }
 }

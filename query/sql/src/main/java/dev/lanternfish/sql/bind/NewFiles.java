@@ -96,8 +96,11 @@ final class NewFiles {
    */
   Optional<DataStatement> idleInstead(DataStatement statement, SqlException failure, Scope scope) {
     boolean mayBeOfColumns = failure.state().code().matches("(42|22).*");
-    if (change == null
-        || !mayBeOfColumns
+    if (failure.state() == SqlState.SYNTAX_ERROR || failure.state() == SqlState.DATATYPE_MISMATCH) {
+      // Files of another kind give a star too many columns, and are the better explanation.
+      scope.environment().catalog().requireRelatedFiles();
+    }
+    if (change == null || !mayBeOfColumns
         || !source.onlyFromCalls
         || !source.calls.stream().allMatch(new FunctionTableBinder(scope)::findsNoFile)) {
       return Optional.empty();

@@ -144,6 +144,12 @@ record JobCaller(
   }
 
   @Override
+  public byte[] oncePerSnapshot(String name, Supplier<byte[]> make) {
+    boolean moved = job.moves() != null && job.movesWhole();
+    return once(moved ? name + " at " + job.laterVersions().getLast() : name, make);
+  }
+
+  @Override
   public void requireCommitted(String action) {
     throw new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

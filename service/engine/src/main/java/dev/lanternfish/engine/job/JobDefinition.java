@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.engine.query.FileSources;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -127,14 +129,16 @@ public record JobDefinition(
     return statement() instanceof DataStatement.Materializing;
   }
 
-  /** The same run with a later snapshot of its target. */
-  JobDefinition movedTo(SqlTransaction trial, TableName raced) {
+  /** The same run with a later snapshot of its target. Its files move only if its time does. */
+  JobDefinition movedTo(SqlTransaction trial, TableName raced, Loads loads) {
     Instant time = read(InstantSource.system());
     List<Long> versions =
         Stream.concat(laterVersions().stream(), Stream.of(trial.catalogVersion())).toList();
-    // Which files are new depends on the target.
-    Map<String, ScanSource> kept = Maps.filterValues(files, source -> Load.of(source).isEmpty());
-    return copy(movesWhole() ? time : now, kept).with(new Moves(versions, raced, time, 0));
+    JobDefinition moved =
+        movesWhole()
+            ? copy(time, Map.of())
+            : copy(now, FileSources.remaining(files, loads, trial.loadRecord(raced), settings.timeZone()));
+    return moved.with(new Moves(versions, raced, time, 0));
   }
 
   JobDefinition leavingOut(long changes) {
@@ -142,9 +146,12 @@ public record JobDefinition(
     return with(new Moves(last.versions(), last.table(), last.time(), changes));
   }
 
-  /** As if it were submitted at another time, when its patterns may match other files. */
+  /**
+   * As if it were submitted at another time, when its patterns may match other files. Those that
+   * are new to a load are the next load's.
+   */
   JobDefinition submittedAt(Instant time) {
-    return copy(time, Map.of());
+    return copy(time, Maps.filterValues(files, source -> Load.of(source).isPresent()));
   }
 
   private JobDefinition copy(Instant time, Map<String, ScanSource> matched) {

@@ -84,6 +84,11 @@ public interface Caller extends Submitter {
     return make.get();
   }
 
+  /** As {@link #once}, but made anew when a job takes all its sources from a later snapshot. */
+  default byte[] oncePerSnapshot(String name, Supplier<byte[]> make) {
+    return once(name, make);
+  }
+
   /** The folder in the store where a job keeps copies of other databases' rows. */
   default Optional<String> stagingFolder() {
     return Optional.empty();

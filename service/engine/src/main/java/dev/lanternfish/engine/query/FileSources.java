@@ -1,10 +1,21 @@
 package dev.lanternfish.engine.query;
 
+import java.util.Set;
+import dev.lanternfish.tables.files.FileListing;
+import com.google.common.hash.Hashing;
+import dev.lanternfish.tables.text.TextOptions;
+import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.planner.load.AdmittedFiles;
+import java.util.function.Supplier;
+import dev.lanternfish.plan.logical.Query;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.Json;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
@@ -24,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * The files of a statement's {@code read_} functions. They are found once, for all its bindings.
  */
 public final class FileSources {
+  /** What a call's files are pinned under. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  private record Key(String format, String path, Map<String, String> options) {}
+
   private final StatementScope scope;
 
   public FileSources(StatementScope scope) {
@@ -47,11 +62,7 @@ public final class FileSources {
             path,
             options,
             zone ->
-                scope
-                    .services()
-                    .storage()
-                    .newFiles(format, path, options, zone, recordOf(target))
-                    .source());
+                choose(new Loads.Call(format, path, new TextOptions(options, zone)), recordOf(target)));
     List<ColumnDefinition> columns =
         Load.of(source).orElseThrow().columns().stream().map(ColumnDefinition::of).toList();
     if (columns.isEmpty()) {
@@ -63,6 +74,25 @@ public final class FileSources {
       columns = target.columns();
     }
     return new Relation.Table(new QualifiedName(null, path), columns, source);
+  }
+
+  private ScanSource choose(Loads.Call call, LoadRecord record) {
+    return scope.services().storage().loads().choose(call, record).source();
+  }
+
+  /** A job's pinned sources, less the files that other writers have loaded into its target. */
+  public static Map<String, ScanSource> remaining(
+      Map<String, ScanSource> pinned, Loads loads, LoadRecord record, ZoneId zone) {
+    Map<String, ScanSource> left = new TreeMap<>(pinned);
+    pinned.forEach(
+        (name, source) -> {
+          if (Load.of(source).orElse(null) instanceof Load load) {
+            Key key = Json.read(name.getBytes(UTF_8), Key.class);
+            var call = new Loads.Call(key.format, key.path, new TextOptions(key.options, zone));
+            left.put(name, loads.remainder(load, call, record).source());
+          }
+        });
+    return left;
   }
 
   private LoadRecord recordOf(Relation.@Nullable Table target) {
@@ -89,8 +119,52 @@ public final class FileSources {
     return SqlException.unsupported("only_new for a table outside the store");
   }
 
-  /** The calls with {@code only_new} that found files, which the write must record. */
-  public List<Load> loads() {
+  void requireRelatedFiles() {
+    loads().forEach(Load::requireRelatedFiles);
+  }
+
+  /** What a write must record as loaded. Call it first, since the write may change the answer. */
+  public List<Load> loadedBy(Query write) {
+    return loads().stream()
+        .map(load -> admitted(load, write))
+        .filter(load -> !load.source().files().isEmpty())
+        .map(this::complete)
+        .toList();
+  }
+
+  private Load admitted(Load load, Query write) {
+    ScanSource.Files source = load.source();
+    List<Query> queries = AdmittedFiles.find(write, source, FileListing.of(source), FileListing.pathColumns(source));
+    if (queries.isEmpty()) {
+      return load;
+    }
+    Set<String> uris =
+        queries.stream()
+            .flatMap(query -> new Queries(scope).collectAside(query).stream())
+            .map(row -> (String) requireNonNull(row.getFirst()))
+            .collect(toSet());
+    if (uris.size() < source.files().size() && !queries.stream().allMatch(AdmittedFiles::isRepeatable)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "only_new cannot leave out files by a condition that uses a volatile function, a system table or a table of PostgreSQL; store its values in a table first");
+    }
+    return load.only(uris);
+  }
+
+  /** That may take long, so a job does it only once. */
+  private Load complete(Load load) {
+    load.requireRelatedFiles();
+    Supplier<byte[]> complete =
+        () -> {
+          try (var _ = scope.tracked().cancellation()) {
+            return Json.write(scope.services().storage().loads().complete(load));
+          }
+        };
+    return Json.read(scope.caller().once("load " + Hashing.sha256().hashBytes(Json.write(load)), complete), Load.class);
+  }
+
+  /** The calls with {@code only_new} that found files. */
+  private List<Load> loads() {
     return scope.caller().pinnedFiles().values().stream()
         .flatMap(source -> Load.of(source).stream())
         .filter(load -> !load.source().files().isEmpty())
@@ -103,7 +177,7 @@ public final class FileSources {
         .caller()
         .pinnedFiles()
         .computeIfAbsent(
-            new String(Json.write(List.of(format, path, new TreeMap<>(options))), UTF_8),
+            new String(Json.write(new Key(format, path, new TreeMap<>(options))), UTF_8),
             _ -> find.apply(scope.caller().settings().timeZone()));
   }
 }

@@ -127,7 +127,7 @@ record RemoteReads(StatementScope scope) {
     byte[] copies =
         scope
             .caller()
-            .once(
+            .oncePerSnapshot(
                 location + Hashing.sha256().hashBytes(Json.write(reads)),
                 () -> Json.write(copyAll(reads, location)));
     Map<ScanSource, ScanSource.Remote> pinned = new HashMap<>();

@@ -491,6 +491,11 @@ public final class StatementCatalog implements BinderCatalog {
     return new FileSources(scope).newFiles(format, path, options, target);
   }
 
+  @Override
+  public void requireRelatedFiles() {
+    new FileSources(scope).requireRelatedFiles();
+  }
+
   private ScanSource pinnedFiles(String format, String path, Map<String, String> options) {
     return new FileSources(scope).all(format, path, options);
   }

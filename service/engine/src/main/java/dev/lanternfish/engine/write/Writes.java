@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.write;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.Keyspace;
@@ -85,8 +87,8 @@ public final class Writes {
       scope.tracked().countRows(rows);
       return new Result.Command(tag(statement).formatted(rows));
     }
-    Written written =
-        switch (recheck == null
+    List<Load> loads = new FileSources(scope).loadedBy(write.query());
+    Written written = switch (recheck == null
             ? write
             : recheck.apply(statement, write, table(target(statement, write)))) {
           case BoundStatement.Rows bound ->
@@ -104,7 +106,7 @@ public final class Writes {
           case BoundStatement.Rewrite bound -> rewrite(bound);
         };
     QualifiedName target = target(statement, write);
-    recordLoads(target, recheck);
+    recordLoads(target, loads, recheck);
     new ColumnRules(scope, write).passOnTo(target);
     Provenances.record(scope, target, write.query(), written.count());
     scope.tracked().countRows(written.count());
@@ -116,8 +118,9 @@ public final class Writes {
     return new Result.Command(tag);
   }
 
-  private void recordLoads(QualifiedName target, @Nullable Recheck recheck) {
-    List<Load> loads = new FileSources(scope).loads();
+  
+
+  private void recordLoads(QualifiedName target, List<Load> loads, @Nullable Recheck recheck) {
     if (loads.isEmpty()) {
       return;
     }

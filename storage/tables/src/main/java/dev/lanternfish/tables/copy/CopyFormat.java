@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.copy;
 
+import dev.lanternfish.expr.type.Category;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -177,7 +178,7 @@ public final class CopyFormat {
     Lines lines =
         csv
             ? new CopyCsv(input, options, this, columns)
-            : new EscapedLines(options.decode(input), delimiter(), nullText());
+            : new EscapedLines(options.decode(input, startsWithText(columns)), delimiter(), nullText());
     TextOptions settled = lines instanceof CopyCsv found ? found.settle(options) : options;
     if (hasHeader()) {
       lines = CopyHeader.skip(new Lookahead(lines), columns, mustMatchHeader(), options);
@@ -196,6 +197,11 @@ public final class CopyFormat {
         settled,
         FieldParser.Types.DECLARED,
         rejected);
+  }
+
+  /** Then U+FEFF at the start may be data, as it is to PostgreSQL. Elsewhere it is only a mark. */
+  private boolean startsWithText(List<Column> columns) {
+    return !hasHeader() && !columns.isEmpty() && Category.of(columns.getFirst().type()) == Category.STRING;
   }
 
   /** Delimiters alone are a row of NULLs to PostgreSQL, and an empty row to a spreadsheet. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The text and csv lines of COPY TO, as PostgreSQL writes them. */
 public final class CopyWriter implements LineFormat {
+  private static final Slice MARK = Slices.utf8Slice("\uFEFF");
   private static final Slice END_OF_DATA = Slices.utf8Slice(CopyCsv.END_OF_DATA);
 
   private final CopyFormat format;
@@ -89,6 +90,8 @@ public final class CopyWriter implements LineFormat {
   private boolean needsQuotes(Slice text) {
     return nextSpecial(text, 0) < text.length()
         || text.equals(nullText)
+        // At the start of a file it would be taken for a byte-order mark.
+        || (text.length() >= MARK.length() && text.equals(0, MARK.length(), MARK, 0, MARK.length()))
         || (columns.size() == 1 && text.equals(END_OF_DATA));
   }
 

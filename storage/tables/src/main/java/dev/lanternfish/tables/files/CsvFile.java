@@ -194,6 +194,10 @@ final class CsvFile implements TextFile {
     return settled;
   }
 
+  List<String> names() {
+    return names;
+  }
+
   /** A name that comes again, as Jira writes a list, is numbered. */
   private void name(List<String> header) {
     Set<String> taken = new HashSet<>(header);
@@ -246,17 +250,17 @@ final class CsvFile implements TextFile {
   }
 
   @Override
-  public Lines lines(List<Column> columns, int ofFirstFile, boolean wantsAll) {
+  public Lines lines(List<Column> columns, Others others, boolean wantsAll) {
     List<String> all = Lists.transform(columns, Column::name);
-    List<String> first = all.subList(0, ofFirstFile);
+    List<String> first = others.names();
     int[] positions = all.stream().mapToInt(names::indexOf).toArray();
     // An export may gain or lose columns. One that does both is more likely another kind of file.
     if (!names.containsAll(withoutRepeats(first))
         && !first.containsAll(withoutRepeats(names))
-        && !settled.flag("union_by_name", false)) {
+        && !settled.flag(FileColumns.UNION_BY_NAME, false)) {
       throw Line.malformed(
           headerLine,
-          "the header does not have the columns of the other files; if the file belongs with them, give union_by_name => true");
+          "the header does not have the columns of the %s; if the file belongs with them, give union_by_name => true".formatted(others.areEarlierLoads() ? "files that were loaded before" : "other files"));
     }
     if (!all.containsAll(names)) {
       throw Line.malformed(

@@ -1,5 +1,12 @@
 package dev.lanternfish.tables.files;
 
+import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.function.Predicate;
+import dev.lanternfish.expr.type.Casts;
+import java.util.Optional;
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.lanternfish.core.type.Column;
@@ -21,15 +28,27 @@ import java.util.stream.Stream;
 final class FileColumns {
   private static final String ZONE = "time zone";
 
+  static final String UNION_BY_NAME = "union_by_name";
+
   private static final List<String> SHARED_OPTIONS =
-      List.of("only_new", "on_change", "filename", "lossy", "null", "date_order", "text_columns");
+      List.of("only_new", "on_change", "filename", "lossy", "null", "date_order", "text_columns", UNION_BY_NAME);
 
   private final TextOptions options;
+  private final Feed earlier;
+  private final boolean isLoad;
+
+  // These are by the names that the files have.
   private final Map<String, SqlType> types = new LinkedHashMap<>();
+  private final Set<String> guessed = new LinkedHashSet<>();
   private final SetMultimap<String, Note> notes = HashMultimap.create();
 
-  FileColumns(TextOptions options) {
+  /** For a declared column, the earlier types that it takes in place of its own. */
+  private final Map<String, Predicate<SqlType>> yieldsTo = new HashMap<>();
+
+  FileColumns(TextOptions options, Feed earlier) {
     this.options = options;
+    this.earlier = earlier;
+    isLoad = options.flag("only_new", false);
   }
 
   /** Refuses any option but a format's own and those of every reader. */
@@ -43,12 +62,14 @@ final class FileColumns {
     return new TextOptions(source.options(), ZoneId.of(source.options().getOrDefault(ZONE, "Z")));
   }
 
-  void addDeclared(Column column) {
+  void addDeclared(Column column, Predicate<SqlType> betterEarlier) {
     types.put(column.name(), column.type());
+    yieldsTo.put(column.name(), betterEarlier);
   }
 
   void addGuessed(String name, TypeGuess guess) {
     types.put(name, guess.type());
+    guessed.add(name);
     if (!guess.hasValues()) {
       notes.put(name, Note.NO_VALUES);
     }
@@ -60,33 +81,72 @@ final class FileColumns {
       // Only a load comes here. Files that show no column have no row, and wait for the next.
       return new ScanSource.Files(path, List.of(), format, List.of(), options.values());
     }
-    int declared = format == ScanSource.Format.PARQUET ? types.size() : 0;
     PathColumns.ofFolders(path, files, options).forEach(this::addFolder);
-    List<String> guessed = types.keySet().stream().skip(declared).toList();
-    // Today's files of a load may lack a key that others have.
-    List<String> asWritten =
-        options.flag("only_new", false)
-            ? guessed.stream().filter(name -> options.lists("text_columns", name)).toList()
-            : options.listed("text_columns", guessed).stream().map(guessed::get).toList();
-    for (String name : asWritten) {
-      types.put(name, SqlType.TEXT);
-      notes.remove(name, Note.NO_VALUES);
-    }
     if (PathColumns.filename(options, types.keySet()).orElse(null) instanceof Column filename) {
-      addDeclared(filename);
+      addDeclared(filename, _ -> false);
       notes.put(filename.name(), Note.IN_PATH);
     }
-    List<Column> written =
-        types.entrySet().stream().map(each -> new Column(each.getKey(), each.getValue())).toList();
+    Map<String, String> names = FileNaming.reachable(types.keySet(), earlier.longNames());
+    // Every Parquet file has shown all its columns.
+    if (format != ScanSource.Format.PARQUET) {
+      addNotSeen(names);
+    }
+    // Today's files of a load may lack a key that others have.
+    if (!isLoad) {
+      var _ = options.listed("text_columns", List.copyOf(guessed));
+    }
     Map<String, String> values = new HashMap<>(options.values());
     values.put(ZONE, options.zone().getId());
-    List<Column> named = FileNaming.reachable(written, values);
-    for (int i = 0; i < named.size(); i++) {
-      for (Note note : notes.get(written.get(i).name())) {
-        values.put(note.key(named.get(i)), "");
+    List<Column> columns = new ArrayList<>();
+    Comparator<String> ownFirst = Comparator.comparing(each -> notes.containsEntry(each, Note.IN_PATH));
+    for (String written : types.keySet().stream().sorted(ownFirst).toList()) {
+      String name = requireNonNull(names.get(written));
+      var column = new Column(name, settle(written, earlier.typeOf(name)));
+      FileNaming.add(column, written, columns, values);
+      notes.get(written).forEach(note -> values.put(note.key(column), ""));
+    }
+    var source = new ScanSource.Files(path, columns, format, files, values);
+    return isLoad ? earlier.continuedBy(source) : source;
+  }
+
+  /** Files beyond the sample may have any of the earlier columns. */
+  private void addNotSeen(Map<String, String> names) {
+    Set<String> seen = Set.copyOf(names.values());
+    for (Column column : earlier.columns()) {
+      if (!seen.contains(column.name())) {
+        String written = earlier.writtenName(column);
+        names.put(written, column.name());
+        addGuessed(written, new TypeGuess());
+        notes.put(written, Note.NOT_SEEN);
       }
     }
-    return new ScanSource.Files(path, named, format, files, values);
+  }
+
+  /** A column's type, given the options and what earlier loads made it. Updates its notes. */
+  private SqlType settle(String written, Optional<SqlType> before) {
+    SqlType found = requireNonNull(types.get(written));
+    if (!guessed.contains(written)) {
+      return before.filter(requireNonNull(yieldsTo.get(written))).orElse(found);
+    }
+    if (options.lists("text_columns", written)) {
+      notes.remove(written, Note.NO_VALUES);
+      return SqlType.TEXT;
+    }
+    SqlType type = found;
+    if (before.isPresent()) {
+      type = notes.remove(written, Note.NO_VALUES) ? before.get() : wider(before.get(), found);
+    }
+    if (isLoad && type.equals(SqlType.TEXT)) {
+      notes.put(written, Note.UNSURE_TEXT);
+    }
+    return type;
+  }
+
+  /** A subject stays text on a day when the only one looks like a date. */
+  private static SqlType wider(SqlType before, SqlType found) {
+    return before.equals(SqlType.TEXT) || before.equals(SqlType.JSONB)
+        ? before
+        : Casts.findCommonType(List.of(before, found)).orElse(found);
   }
 
   private void addFolder(String name, Set<String> values) {
@@ -94,6 +154,7 @@ final class FileColumns {
     if (types.putIfAbsent(name, type) != null) {
       return;
     }
+    guessed.add(name);
     notes.put(name, Note.IN_PATH);
     if (values.isEmpty()) {
       notes.put(name, Note.NO_VALUES);

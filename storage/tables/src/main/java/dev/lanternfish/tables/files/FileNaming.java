@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.files;
 
+import com.google.common.collect.Sets;
+import java.util.HashMap;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.plan.ScanSource;
@@ -18,21 +20,43 @@ final class FileNaming {
   private FileNaming() {}
 
   /**
-   * SQL cuts a long name, so these are cut alike. The long ones are added to the scan's options.
+   * By written name, the names for SQL, which cuts a long one.
+   *
+   * @param earlier what earlier loads have cut, by the name that they gave it
    */
-  static List<Column> reachable(List<Column> columns, Map<String, String> options) {
-    Set<String> taken =
-        columns.stream().map(Column::name).collect(Collectors.toCollection(HashSet::new));
-    List<Column> named = new ArrayList<>();
-    for (Column column : columns) {
-      String cut = Texts.cutName(column.name());
-      if (!cut.equals(column.name())) {
-        options.put(WRITTEN + named.size(), column.name());
-        cut = unused(cut, taken);
-      }
-      named.add(new Column(cut, column.type()));
+  static Map<String, String> reachable(Set<String> written, Map<String, String> earlier) {
+    Set<String> taken = new HashSet<>(Sets.union(written, earlier.keySet()));
+    Map<String, String> names = new HashMap<>();
+    earlier.forEach(
+        (cut, whole) -> {
+          if (written.contains(whole) && !written.contains(cut)) {
+            names.put(whole, cut);
+          }
+        });
+    for (String whole : written) {
+      String cut = Texts.cutName(whole);
+      names.computeIfAbsent(whole, _ -> cut.equals(whole) ? cut : unused(cut, taken));
     }
-    return named;
+    return names;
+  }
+
+  /** Adds a column to those of a source, and its written name to the options if that differs. */
+  static void add(Column column, String written, List<Column> columns, Map<String, String> options) {
+    if (!written.equals(column.name())) {
+      options.put(WRITTEN + columns.size(), written);
+    }
+    columns.add(column);
+  }
+
+  /** By column, the written names that were cut. */
+  static Map<String, String> longNames(ScanSource.Files source) {
+    Map<String, String> names = new HashMap<>();
+    for (int i = 0; i < source.columns().size(); i++) {
+      if (source.options().get(WRITTEN + i) instanceof String written) {
+        names.put(source.columns().get(i).name(), written);
+      }
+    }
+    return names;
   }
 
   /** The scan's columns under the files' own names. */

@@ -69,6 +69,7 @@ final class JsonFile implements TextFile {
   private final @Nullable String nullText;
   private final @Nullable JsonEnvelope envelope;
   private boolean mayBeEnvelope;
+  private boolean atTop = true;
   private long line;
   private long rowCharacters;
 
@@ -146,11 +147,28 @@ final class JsonFile implements TextFile {
 
   @Override
   public TextFile continued(InputStream records) {
-    return new JsonFile(records, options);
+    var rest = new JsonFile(records, options);
+    rest.atTop = false;
+    return rest;
   }
 
   @Override
-  public Lines lines(List<Column> columns, int ofFirstFile, boolean wantsAll) {
+  public Lines lines(List<Column> columns, Others others, boolean wantsAll) {
+    Lines rows = lines(columns, wantsAll);
+    if (!others.areEarlierLoads() || envelope != null || options.flag(FileColumns.UNION_BY_NAME, false)) {
+      return rows;
+    }
+    return () -> {
+      Line row = rows.next();
+      if (atTop && row != null) {
+        JsonEnvelope.refuseAround(others.names(), columns, row);
+      }
+      atTop = false;
+      return row;
+    };
+  }
+
+  private Lines lines(List<Column> columns, boolean wantsAll) {
     Map<String, Integer> positions = new HashMap<>();
     columns.forEach(column -> positions.put(column.name(), positions.size()));
     Map<String, Integer> asWritten = new HashMap<>();

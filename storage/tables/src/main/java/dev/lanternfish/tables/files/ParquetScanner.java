@@ -54,7 +54,7 @@ public final class ParquetScanner implements Scanner {
   }
 
   /** Takes every column of any of the files, in a type that holds the values of all. */
-  public ScanSource.Files describe(String path, List<ScanSource.File> files, TextOptions options) {
+  public ScanSource.Files describe(String path, List<ScanSource.File> files, TextOptions options, Feed earlier) {
     FileColumns.allowOnly(options);
     List<List<Seen>> perFile = eachFile(files, this::columns);
     Map<String, Seen> seen = new LinkedHashMap<>();
@@ -65,8 +65,8 @@ public final class ParquetScanner implements Scanner {
           .forEach(
               next -> seen.merge(next.column.name(), next, (known, _) -> united(known, next, uri)));
     }
-    FileColumns columns = new FileColumns(options);
-    seen.values().forEach(each -> columns.addDeclared(each.column));
+    FileColumns columns = new FileColumns(options, earlier);
+    seen.values().forEach(each -> columns.addDeclared(each.column, each.shown::fits));
     return columns.source(ScanSource.Format.PARQUET, path, files);
   }
 
@@ -74,7 +74,13 @@ public final class ParquetScanner implements Scanner {
   private enum Shown {
     NOTHING,
     ONLY_A_LIST,
-    TYPE
+    TYPE;
+
+    /** Whether such values may as well be of another file's type. */
+    boolean fits(SqlType type) {
+      return this == NOTHING
+          || (this == ONLY_A_LIST && (type.kind() == Kind.ARRAY || type.kind() == Kind.JSONB));
+    }
   }
 
   private record Seen(Column column, Shown shown) {}

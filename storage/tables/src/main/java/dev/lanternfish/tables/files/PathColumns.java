@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * filename}. They follow the files' own.
  */
 final class PathColumns {
-  private static final String FILENAME = "filename";
+  static final String FILENAME = "filename";
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
   private static final Predicate<String> DIGITS = Pattern.compile("-?\\d{1,18}").asMatchPredicate();
   private static final Predicate<String> UP_TO_THREE_DIGITS =
@@ -118,7 +118,9 @@ final class PathColumns {
         continue;
       }
       Column column = columns.get(position);
-      if (column.name().equals(FILENAME) && options.flag(FILENAME, false)) {
+      if (column.equals(FileListing.URI)) {
+        values.put(position, new Channel.Constant(SqlType.TEXT, file.uri()));
+      } else if (column.name().equals(FILENAME) && options.flag(FILENAME, false)) {
         values.put(
             position, new Channel.Constant(SqlType.TEXT, file.uri().replaceFirst("^file://", "")));
       } else if (folders.get(column.name()) instanceof String written
@@ -130,7 +132,7 @@ final class PathColumns {
               TextReading.naming(
                   file,
                   "",
-                  () -> new Channel.Constant(column.type(), parse(column, written, options))));
+                  () -> new Channel.Constant(column.type(), parse(column, written, options, source.has(Note.CAST, source.columns().get(position))))));
         }
       }
     }
@@ -140,14 +142,14 @@ final class PathColumns {
   /** A folder such as day=05 may only share its name with the files' own column of dates. */
   private static boolean fits(Column column, String written, TextOptions options) {
     try {
-      var _ = parse(column, written, options);
+      var _ = parse(column, written, options, false);
       return true;
     } catch (SqlException _) {
       return false;
     }
   }
 
-  private static @Nullable Object parse(Column column, String written, TextOptions options) {
+  private static @Nullable Object parse(Column column, String written, TextOptions options, boolean isCast) {
     SqlType type = column.type();
     if (isNull(written, options) || (written.isEmpty() && !type.equals(SqlType.TEXT))) {
       return null;
@@ -155,12 +157,15 @@ final class PathColumns {
     // A view that was made over month=12 goes on to read month=01 as a number.
     boolean number = Category.of(type) == Category.NUMBER && DIGITS.test(written);
     try {
-      return new FieldParser(
+      var parser = new FieldParser(
               type,
               options,
               number ? FieldParser.Types.DECLARED : FieldParser.Types.GUESSED,
-              List.of())
-          .parse(written);
+              List.of());
+ if (isCast) {
+ parser.guardCasts();
+ }
+ return parser.parse(written);
     } catch (SqlException e) {
       throw new SqlException(e.state(), "column \"" + column.name() + "\": " + e.getMessage(), e);
     }

@@ -21,11 +21,18 @@ sealed interface TextFile permits CsvFile, JsonFile {
   void skim(Map<String, TypeGuess> guesses, Set<String> settled, BooleanSupplier mayGoOn);
 
   /**
-   * The rows, each with a field for each of the columns, of which the first file has the first few.
+   * What a file is compared with.
+   *
+   * @param names those of the statement's first file, or of what earlier loads have read
+   */
+  record Others(List<String> names, boolean areEarlierLoads) {}
+
+  /**
+   * The rows, each with a field for each of the columns.
    *
    * @param wantsAll whether the scan reads all of them, and so may be meant to read any other too
    */
-  Lines lines(List<Column> columns, int ofFirstFile, boolean wantsAll);
+  Lines lines(List<Column> columns, Others others, boolean wantsAll);
 
   /** Whether a NULL in this column may mean that the file does not have the column. */
   boolean mayLack(String column);

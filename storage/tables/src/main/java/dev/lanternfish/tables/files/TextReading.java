@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.files;
 
+import com.google.common.collect.Lists;
+import dev.lanternfish.plan.ScanSource.Files.Note;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -100,16 +102,20 @@ record TextReading(Scan scan, TextOptions options) {
             file.options(),
             FieldParser.Types.GUESSED,
             RejectedRows.of(options))
-        .withDefaults(defaults);
+        .withDefaults(defaults).guardingCasts(position -> source().has(Note.CAST, source().columns().get(position)));
   }
 
   private Lines lines(TextFile file) {
     List<Column> columns = FileNaming.written(source());
     int own = PathColumns.ownColumns(source());
+    List<String> earlier = Feed.before(source()).orElse(Feed.NONE).expectedOf(source());
+    List<Column> ofFirstFile = columns.subList(0, (int) Math.min(own, options.count(FIRST_WIDTH, own)));
     Lines lines =
         file.lines(
             columns.subList(0, own),
-            (int) options.count(FIRST_WIDTH, own),
+            earlier.isEmpty()
+                ? new TextFile.Others(Lists.transform(ofFirstFile, Column::name), false)
+                : new TextFile.Others(earlier, true),
             IntStream.range(0, own).allMatch(scan.columns()::contains));
     return own == columns.size()
         ? lines

@@ -61,7 +61,7 @@ final class TextSampling {
     bytesLeft = isLoad ? SKIMMED_BYTES_OF_A_LOAD : SKIMMED_BYTES;
   }
 
-  ScanSource.Files describe(String path, List<ScanSource.File> files) {
+  ScanSource.Files describe(String path, List<ScanSource.File> files, Feed earlier) {
     int step = Math.ceilDiv(files.size(), LATER_FILES);
     for (int i = 0; i < files.size(); i++) {
       boolean sampled = rowsLeft > 0 || (files.size() - 1 - i) % step == 0;
@@ -73,7 +73,7 @@ final class TextSampling {
       throw new SqlException(SqlState.BAD_COPY_FILE_FORMAT, "\"" + path + "\" has no columns");
     }
     var columns =
-        new FileColumns(options.with(TextReading.FIRST_WIDTH, String.valueOf(firstWidth)));
+        new FileColumns(options.with(TextReading.FIRST_WIDTH, String.valueOf(firstWidth)), earlier);
     guesses.forEach(columns::addGuessed);
     return columns.source(format, path, files);
   }

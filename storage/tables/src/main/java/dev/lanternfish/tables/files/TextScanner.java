@@ -1,5 +1,9 @@
 package dev.lanternfish.tables.files;
 
+import java.util.Iterator;
+import dev.lanternfish.tables.unpack.Unpacking;
+import java.util.Optional;
+import java.io.IOException;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
@@ -41,7 +45,7 @@ public final class TextScanner implements Scanner {
 
   /** Finds the files, and their columns from the first rows. */
   public ScanSource.Files describe(
-      ScanSource.Format format, String path, List<ScanSource.File> files, TextOptions options) {
+      ScanSource.Format format, String path, List<ScanSource.File> files, TextOptions options, Feed earlier) {
     if (format == ScanSource.Format.CSV) {
       FileColumns.allowOnly(
           options,
@@ -56,7 +60,6 @@ public final class TextScanner implements Scanner {
           "spaces",
           "empty_rows",
           "repeated_header",
-          "union_by_name",
           "encoding",
           "sample_rows");
     } else {
@@ -64,9 +67,32 @@ public final class TextScanner implements Scanner {
     }
 
     try {
-      return new TextSampling(locations, format, options).describe(path, files);
+      return new TextSampling(locations, format, options).describe(path, files, earlier);
     } catch (JsonEnvelope.Found envelope) {
-      return new TextSampling(locations, format, envelope.addTo(options)).describe(path, files);
+      return new TextSampling(locations, format, envelope.addTo(options)).describe(path, files, earlier);
+    }
+  }
+
+  /** The names of the columns of a source's last CSV file that has any. */
+  public Optional<List<String>> lastHeader(ScanSource.Files source) {
+    return source.files().reversed().stream()
+        .filter(_ -> source.format() == ScanSource.Format.CSV)
+        .map(file -> TextReading.naming(file, "", () -> header(file, FileColumns.options(source))))
+        .filter(names -> !names.isEmpty())
+        .findFirst();
+  }
+
+  private List<String> header(ScanSource.File file, TextOptions options) {
+    try (InputStream input = stream(file)) {
+      Iterator<Unpacking.Part> parts = Unpacking.parts(input, options);
+      if (!parts.hasNext()) {
+        return List.of();
+      }
+      try (InputStream text = parts.next().text()) {
+        return new CsvFile(text, options).names();
+      }
+    } catch (IOException e) {
+      throw TextOptions.unreadable(e);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.io;
 
+import dev.lanternfish.core.CancellationCheck;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.hash.Hashing;
@@ -15,7 +16,7 @@ import java.util.List;
 /**
  * Holds one reader to the version of a file that was found. On a disk, a new link, mode or owner
  * moves a file's tag as a write does. A digest of the content tells them apart, so the tag ends in
- * one if a path's files are small enough to read for it.
+ * one if a path's files are small enough to read for it, or once a load records the file.
  */
 final class FileVersion {
   private static final long MAX_DIGESTED_BYTES = 64 << 20;
@@ -39,6 +40,9 @@ final class FileVersion {
   }
 
   static ScanSource.File withDigest(Location location, ScanSource.File file) {
+    if (location.isRemote() || file.tag() == null || file.tag().contains(DIGEST)) {
+      return file;
+    }
     try {
       return tagged(file, file.tag() + DIGEST + digest(location, file));
     } catch (StoreException e) {
@@ -48,7 +52,7 @@ final class FileVersion {
   }
 
   void require(ScanSource.File now) {
-    if (isSame(accepted, now)) {
+    if (isUntouched(now)) {
       return;
     }
     if (!hasSameContent(now)) {
@@ -66,7 +70,7 @@ final class FileVersion {
    * without one its size and time of writing.
    */
   boolean isContinuedBy(ScanSource.File now) {
-    if (isSame(accepted, now)) {
+    if (isUntouched(now)) {
       return true;
     }
     if (location.isRemote() || found.bytes() != now.bytes()) {
@@ -77,7 +81,8 @@ final class FileVersion {
         : found.version() == now.version();
   }
 
-  private static boolean isSame(ScanSource.File then, ScanSource.File now) {
+  boolean isUntouched(ScanSource.File now) {
+    ScanSource.File then = accepted;
     // S3 gives fractions of a second in a listing, and not for one object.
     boolean same =
         then.tag() == null || now.tag() == null
@@ -98,7 +103,10 @@ final class FileVersion {
     Location version = new Location(location.store(), location.key(), file);
     try (var content =
         new HashingInputStream(Hashing.murmur3_128(), version.stream(file.bytes()))) {
-      content.transferTo(OutputStream.nullOutputStream());
+      byte[] buffer = new byte[1 << 16];
+      while (content.read(buffer) >= 0) {
+        CancellationCheck.spend(1);
+      }
       return content.hash().toString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

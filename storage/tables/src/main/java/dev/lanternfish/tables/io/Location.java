@@ -149,7 +149,7 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
   }
 
   public InputStream stream(long from, long to) {
-    return new BufferedInputStream(new RangeStream(openVersion(), from, to), STREAM_BUFFER_BYTES);
+    return new BufferedInputStream(new RangeStream(openVersion(), from, to), Math.clamp(to - from, 1 << 13, STREAM_BUFFER_BYTES));
   }
 
   /** The file of this name, as it is now. */
@@ -175,11 +175,21 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
             .toList());
   }
 
+  /** Whether nothing has touched this file since an earlier statement found it. Reads nothing. */
+  public boolean hasSameTag(ScanSource.File then, ScanSource.File now) {
+    return new FileVersion(this, then).isUntouched(now);
+  }
+
   /**
    * Whether this file is still what an earlier statement found, whatever its owner, mode or inode.
    */
   public boolean hasSameContent(ScanSource.File then, ScanSource.File now) {
     return new FileVersion(this, then).isContinuedBy(now);
+  }
+
+  /** This file with what {@link #hasSameContent} needs, for which it may read all of it. */
+  public ScanSource.File withDigest(ScanSource.File file) {
+    return FileVersion.withDigest(this, file);
   }
 
   private List<ObjectStore.Listed> matches() {

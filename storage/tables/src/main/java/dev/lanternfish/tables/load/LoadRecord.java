@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.load;
 
+import dev.lanternfish.tables.files.Feed;
 import com.google.common.collect.Iterables;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The catalog's entry for what a table has loaded with {@code only_new}. The files are listed in
  * segments, which lie among the table's files and never change. See journal/loading-once.md.
  *
- * @param segments oldest first. A later one overrides what an earlier one says of a file.
- * @param feeds the latest few, oldest first
+ * @param segments oldest first. A later one overrides what an earlier one says of a file or a feed.
+ * @param feeds those that 0.4.0 kept here, which any segment overrides
  */
 public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
   /** The table's folder follows, which a rename or a TRUNCATE keeps. */
@@ -26,19 +27,12 @@ public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
   public static final LoadRecord EMPTY = new LoadRecord(List.of(), List.of());
 
   private static final int MERGED_AT_ONCE = 8;
-  private static final int MAX_FEEDS = 16;
+  
 
   /** A list of so many files, under a key of the store. */
   public record Segment(String key, int files, long bytes) {}
 
-  /**
-   * What the files of one pattern have had so far.
-   *
-   * @param filenameAt how many columns came before {@code filename} when a load first asked for it
-   * @param records where their JSON has its rows, which only a large file shows by itself
-   */
-  public record Feed(
-      String name, List<Column> columns, @Nullable Integer filenameAt, @Nullable String records) {}
+  
 
   public static LoadRecord of(CatalogSnapshot catalog, String folder) {
     return catalog.get(PREFIX + folder, LoadRecord.class).orElse(EMPTY);
@@ -55,12 +49,7 @@ public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
     return catalog.contains(PREFIX + folder) ? Change.NONE.delete(PREFIX + folder) : Change.NONE;
   }
 
-  Feed feed(String name) {
-    return feeds.stream()
-        .filter(each -> each.name.equals(name))
-        .findFirst()
-        .orElse(new Feed(name, List.of(), null, null));
-  }
+  
 
   /**
    * The last segments, if there are enough to merge. One is rewritten only once as many files have
@@ -90,11 +79,7 @@ public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
     return new LoadRecord(fewer, feeds);
   }
 
-  LoadRecord adding(Segment segment, List<Feed> read) {
-    SequencedMap<String, Feed> byName = new LinkedHashMap<>();
-    Iterables.concat(feeds, read).forEach(feed -> byName.putLast(feed.name, feed));
-    return new LoadRecord(
-        Stream.concat(segments.stream(), Stream.of(segment)).toList(),
-        byName.values().stream().skip(Math.max(0, byName.size() - MAX_FEEDS)).toList());
+  LoadRecord adding(Segment segment) {
+    return new LoadRecord(Stream.concat(segments.stream(), Stream.of(segment)).toList(), feeds);
   }
 }

@@ -1,8 +1,12 @@
 package dev.lanternfish.tables.load;
 
+import dev.lanternfish.tables.files.Feed;
+import static java.util.stream.Collectors.toMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.plan.ScanSource;
+import com.google.errorprone.annotations.Keep;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.tables.load.LoadRecord.Segment;
@@ -21,77 +25,132 @@ public final class LoadedFiles {
   /** A file takes about 300 bytes of heap. */
   private static final int CACHED_FILES = 300_000;
 
+  /** A segment's file. */
+  private record Stored(List<ScanSource.File> files, List<Feed> feeds) {
+    /** 0.4.0 wrote only the list. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    @Keep
+    static Stored of(List<ScanSource.File> files) {
+      return new Stored(files, List.of());
+    }
+  }
+
+  /** A segment's files by URI, and its feeds by name. */
+  private record Content(Map<String, ScanSource.File> files, Map<String, Feed> feeds) {
+    /** Of those with one name, the last counts. */
+    static Content of(Stream<ScanSource.File> files, Stream<Feed> feeds) {
+      return new Content(
+          files.collect(toMap(ScanSource.File::uri, file -> file, (_, later) -> later)),
+          feeds.collect(toMap(Feed::name, feed -> feed, (_, later) -> later)));
+    }
+  }
+
+  /** What one version of a record says. */
+  static final class Lookup {
+    private final List<Content> newestFirst;
+
+    private Lookup(List<Content> newestFirst) {
+      this.newestFirst = newestFirst;
+    }
+
+    /** The version that was loaded last. */
+    Optional<ScanSource.File> file(String uri) {
+      return newestFirst.stream().map(each -> each.files.get(uri)).filter(Objects::nonNull).findFirst();
+    }
+
+    Optional<Feed> feed(String name) {
+      return newestFirst.stream().map(each -> each.feeds.get(name)).filter(Objects::nonNull).findFirst();
+    }
+
+    /** Whether another write has loaded a file since this load chose it. */
+    boolean hasOvertaken(Load load, ScanSource.File chosen) {
+      return !file(chosen.uri()).equals(load.replaced(chosen.uri()));
+    }
+
+    Optional<String> findOvertaken(Load load) {
+      return load.source().files().stream()
+          .filter(file -> hasOvertaken(load, file))
+          .map(ScanSource.File::uri)
+          .findFirst()
+          .or(
+              () ->
+                  feed(load.feed().name())
+                      .filter(recorded -> load.changesFeed() && !load.mayReplace(recorded))
+                      .map(_ -> load.source().name()));
+    }
+  }
+
   private final ObjectStore store;
-  private final Cache<Segment, Map<String, ScanSource.File>> segments =
+  private final Cache<Segment, Content> segments =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_FILES)
-          .<Segment, Map<String, ScanSource.File>>weigher((segment, _) -> segment.files())
+          .<Segment, Content>weigher(
+              (segment, content) ->
+                  segment.files() + content.feeds.values().stream().mapToInt(feed -> 1 + feed.columns().size() / 2).sum())
           .build();
 
   public LoadedFiles(ObjectStore store) {
     this.store = store;
   }
 
-  /** Gives, for a URI, the version of the file that was loaded last. */
-  public Function<String, Optional<ScanSource.File>> in(LoadRecord record) {
-    List<Map<String, ScanSource.File>> newestFirst =
-        record.segments().reversed().stream().map(this::read).toList();
-    return uri ->
-        newestFirst.stream().map(files -> files.get(uri)).filter(Objects::nonNull).findFirst();
-  }
-
-  /** A file that another write has loaded since one of these loads chose it. */
-  public Optional<String> findOvertaken(List<Load> loads, LoadRecord record) {
-    Function<String, Optional<ScanSource.File>> loaded = in(record);
-    return loads.stream()
-        .flatMap(
-            load ->
-                load.source().files().stream()
-                    .map(ScanSource.File::uri)
-                    .filter(uri -> !loaded.apply(uri).equals(load.replaced(uri))))
-        .findFirst();
+  Lookup in(LoadRecord record) {
+    Content oldest = Content.of(Stream.empty(), record.feeds().stream());
+    return new Lookup(Stream.concat(record.segments().reversed().stream().map(this::read), Stream.of(oldest)).toList());
   }
 
   /**
-   * Stores the list of the loads' files, and merges older segments if that is due.
+   * A file that another write has loaded since one of these loads chose it, or a pattern whose
+   * columns both have changed.
+   */
+  public Optional<String> findOvertaken(List<Load> loads, LoadRecord record) {
+    Lookup loaded = in(record);
+    return loads.stream().flatMap(load -> loaded.findOvertaken(load).stream()).findFirst();
+  }
+
+  /**
+   * Stores the loads' files and feeds, and merges older segments if that is due.
    *
    * @param keys gives an unused key among the table's files
    * @return how to add both to any version of the record, which needs no request to the store
    */
   public UnaryOperator<LoadRecord> prepare(
       List<Load> loads, LoadRecord newest, Supplier<String> keys) {
-    Segment own = write(loads.stream().flatMap(load -> load.source().files().stream()), keys.get());
-    List<LoadRecord.Feed> feeds = loads.stream().map(Load::feed).toList();
+    Segment own =
+        write(
+            Content.of(
+                loads.stream().flatMap(load -> load.source().files().stream()),
+                loads.stream().filter(Load::changesFeed).map(Load::feed)),
+            keys.get());
     List<Segment> parts = newest.dueForMerge();
     if (parts.isEmpty()) {
-      return record -> record.adding(own, feeds);
+      return record -> record.adding(own);
     }
+    List<Content> older = parts.stream().map(this::read).toList();
     Segment merged =
-        write(parts.stream().flatMap(part -> read(part).values().stream()), keys.get());
-    return record -> record.merging(parts, merged).adding(own, feeds);
+        write(
+            Content.of(
+                older.stream().flatMap(part -> part.files.values().stream()),
+                older.stream().flatMap(part -> part.feeds.values().stream())),
+            keys.get());
+    return record -> record.merging(parts, merged).adding(own);
   }
 
-  private Segment write(Stream<ScanSource.File> files, String key) {
-    Map<String, ScanSource.File> latest = byUri(files);
-    byte[] content = Sealed.write(latest.values());
-    store.put(key, content);
-    Segment segment = new Segment(key, latest.size(), content.length);
-    segments.put(segment, latest);
+  private Segment write(Content content, String key) {
+    byte[] bytes = Sealed.write(new Stored(List.copyOf(content.files.values()), List.copyOf(content.feeds.values())));
+    store.put(key, bytes);
+    Segment segment = new Segment(key, content.files.size(), bytes.length);
+    segments.put(segment, content);
     return segment;
   }
 
-  private Map<String, ScanSource.File> read(Segment segment) {
-    Map<String, ScanSource.File> files = segments.getIfPresent(segment);
-    if (files == null) {
+  private Content read(Segment segment) {
+    Content content = segments.getIfPresent(segment);
+    if (content == null) {
       String key = segment.key();
-      byte[] content = store.require(key, () -> store.get(key));
-      files = byUri(Stream.of(Sealed.read(content, ScanSource.File[].class, store.uri(key))));
-      segments.put(segment, files);
+      Stored stored = Sealed.read(store.require(key, () -> store.get(key)), Stored.class, store.uri(key));
+      content = Content.of(stored.files.stream(), stored.feeds.stream());
+      segments.put(segment, content);
     }
-    return files;
-  }
-
-  private static Map<String, ScanSource.File> byUri(Stream<ScanSource.File> files) {
-    return files.collect(Collectors.toMap(ScanSource.File::uri, file -> file, (_, later) -> later));
+    return content;
   }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.text;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import com.google.common.base.CharMatcher;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -75,11 +77,14 @@ public final class FieldParser {
   private final boolean decimalComma;
   private final boolean doubtfulPoint;
   private final boolean mayBeList;
+  private final Supplier<CastGuard> makeGuard;
+  private @Nullable CastGuard guard;
   private Order order;
 
   public FieldParser(SqlType type, TextOptions options, Types types, List<String> sample) {
     this.types = types;
     this.type = type;
+    makeGuard = () -> new CastGuard(options, sample);
     zone = options.zone();
     abbreviations = new SharedAbbreviations(zone);
     loss = Loss.of(options);
@@ -123,7 +128,15 @@ public final class FieldParser {
                 .allMatch(THOUSANDS_OR_DECIMAL.asMatchPredicate());
   }
 
+  /** Has a text column refuse each date or number that a cast in SQL would read differently. */
+  public void guardCasts() {
+    guard = makeGuard.get();
+  }
+
   public Object parse(String field) {
+    if (guard != null) {
+      guard.check(field);
+    }
     try {
       return value(field);
     } catch (SqlException e) {

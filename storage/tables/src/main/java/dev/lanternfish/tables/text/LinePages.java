@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.text;
 
+import java.util.function.IntPredicate;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -59,6 +60,16 @@ public final class LinePages {
   /** Gives columns, by position, a value to have in place of NULL. */
   public LinePages withDefaults(Map<Integer, Object> values) {
     defaults = values;
+    return this;
+  }
+
+  /** See {@link FieldParser#guardCasts}. The columns are given by position. */
+  public LinePages guardingCasts(IntPredicate cast) {
+    for (int channel = 0; channel < wanted.size(); channel++) {
+      if (cast.test(wanted.get(channel))) {
+        parsers.get(channel).guardCasts();
+      }
+    }
     return this;
   }
 

@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.text;
 
+import com.google.common.collect.ObjectArrays;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -135,12 +138,21 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
 
   /** Decodes by the byte-order mark if there is one, and else by the {@code encoding} option. */
   public Reader decode(InputStream input) {
+    return decode(input, false);
+  }
+
+  /**
+   * @param keepsMark whether a mark of UTF-8 is a character, if that is the encoding anyway
+   */
+  public Reader decode(InputStream input, boolean keepsMark) {
+    ByteOrderMark[] wide = {ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE};
+    ByteOrderMark[] marks =
+        keepsMark && charset().equals(UTF_8) ? wide : ObjectArrays.concat(ByteOrderMark.UTF_8, wide);
     try {
       BOMInputStream marked =
           BOMInputStream.builder()
               .setInputStream(input)
-              .setByteOrderMarks(
-                  ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+              .setByteOrderMarks(marks)
               .get();
       Charset charset = marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : charset();
       return new InputStreamReader(

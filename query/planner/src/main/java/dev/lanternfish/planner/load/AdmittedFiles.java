@@ -1,0 +1,170 @@
+package dev.lanternfish.planner.load;
+
+import java.util.Set;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.core.type.SqlType;
+import java.util.Map;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.JoinKind;
+import java.util.IdentityHashMap;
+import java.util.stream.Stream;
+import com.google.common.collect.Sets;
+import java.util.function.Consumer;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import java.util.ArrayList;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import java.util.List;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.SharedQuery;
+import java.util.HashSet;
+import static com.google.common.base.Verify.verify;
+
+/**
+ * Finds which files of a source a bound statement lets in, as far as their paths decide that. The
+ * others give it no row, and so must not count as loaded. See journal/later-loads.md.
+ */
+public final class AdmittedFiles {
+  private static final int MAX_ROUTES = 1_000;
+
+  private final ScanSource.Files source;
+  private final ScanSource.Files listing;
+  private final Set<Integer> pathColumns;
+
+  /** The routes that end in a subquery. */
+  private final Map<Term.Subquery, List<Route>> inSubqueries = new IdentityHashMap<>();
+
+  /** Subqueries that only help to choose the files, as in {@code day < (SELECT max(day) ...)}. */
+  private final Set<Term.Subquery> choosing = Sets.newIdentityHashSet();
+
+  private final Set<SharedQuery> withoutRoutes = new HashSet<>();
+  private int count;
+
+  private AdmittedFiles(ScanSource.Files source, ScanSource.Files listing, Set<Integer> pathColumns) {
+    this.source = source;
+    this.listing = listing;
+    this.pathColumns = pathColumns;
+  }
+
+  /**
+   * Queries that together give those files' URIs. None if the statement lets in all.
+   *
+   * @param listing has the source's columns, and then each file's URI
+   * @param pathColumns the positions of the columns that the paths give
+   */
+  public static List<Query> find(Query statement, ScanSource.Files source, ScanSource.Files listing, Set<Integer> pathColumns) {
+    var search = new AdmittedFiles(source, listing, pathColumns);
+    List<Assignment> outputs = statement.outputs().stream().map(output -> Assignment.of("output", output)).toList();
+    List<Route> routes = new ArrayList<>(search.routes(new Rel.Compute(statement.rel(), outputs)));
+    search.inSubqueries.forEach((subquery, its) -> routes.addAll(search.choosing.contains(subquery) ? List.of() : its));
+    if (!routes.stream().allMatch(Route::givesOnlyExtremes)) {
+      routes.removeIf(Route::givesOnlyExtremes);
+    }
+    List<Query> queries = routes.stream().flatMap(route -> route.passing().stream()).toList();
+    return queries.size() < routes.size() ? List.of() : queries;
+  }
+
+  /** Whether such a query is sure to decide as the statement itself does. */
+  public static boolean isRepeatable(Query query) {
+    return SharedQueries.relations(query.rel()).stream()
+        .noneMatch(rel -> Rels.draws(rel) || Rels.allNodes(rel).stream().anyMatch(AdmittedFiles::isReadAnew));
+  }
+
+  private static boolean isReadAnew(Rel node) {
+    return node instanceof Rel.Scan scan
+        && (scan.source() instanceof ScanSource.Remote || scan.source() instanceof ScanSource.Coordinator);
+  }
+
+  private List<Route> routes(Rel rel) {
+    Rels.subqueries(rel).forEach(subquery -> inSubqueries.put(subquery, routes(subquery.query())));
+    return switch (rel) {
+      case Rel.Scan scan -> scan.source().equals(source) ? List.of(start(scan)) : List.of();
+      case Rel.Filter filter -> through(filter.input(), route -> require(route, filter.condition()));
+      case Rel.Compute compute -> through(compute.input(), route -> route.define(compute.assignments()));
+      case Rel.Aggregate aggregate -> through(aggregate.input(), route -> group(route, aggregate));
+      case Rel.Join join -> join(join);
+      case Rel.Shared reader -> read(reader);
+      case Rel.SetOperation set ->
+          set.branches().stream()
+              .flatMap(branch -> through(branch.rel(), route -> route.define(Assignment.zip(set.variables(), branch.outputs()))).stream())
+              .toList();
+      default -> Rels.inputs(rel).stream().flatMap(input -> routes(input).stream()).toList();
+    };
+  }
+
+  private List<Route> through(Rel input, Consumer<Route> step) {
+    List<Route> routes = routes(input);
+    routes.forEach(step);
+    return routes;
+  }
+
+  private Route start(Rel.Scan scan) {
+    if (++count > MAX_ROUTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a call with only_new is read more than " + MAX_ROUTES + " times");
+    }
+    List<Variable> variables = new ArrayList<>();
+    List<Integer> positions = new ArrayList<>();
+    for (int i = 0; i < scan.positions().size(); i++) {
+      if (pathColumns.contains(scan.positions().get(i))) {
+        variables.add(scan.variables().get(i));
+        positions.add(scan.positions().get(i));
+      }
+    }
+    variables.add(new Variable("uri", SqlType.TEXT));
+    positions.add(source.columns().size());
+    return new Route(new Rel.Scan(listing, variables, positions));
+  }
+
+  private void require(Route route, Term condition) {
+    route.require(condition);
+    Logic.conjuncts(condition).stream()
+        .filter(route::isOfPaths)
+        .forEach(conjunct -> choosing.addAll(Rels.subqueries(new Rel.Filter(Rel.ONE_ROW, conjunct))));
+  }
+
+  private static void group(Route route, Rel.Aggregate aggregate) {
+    route.define(aggregate.keys());
+    if (aggregate.keys().isEmpty()
+        && aggregate.calls().stream()
+            .allMatch(call -> call.function().matches("min|max") && route.isOfPaths(call.arguments().getFirst()))) {
+      route.reduceToExtremes();
+    }
+  }
+
+  private List<Route> join(Rel.Join join) {
+    JoinKind kind = join.kind();
+    boolean keepsRight = kind == JoinKind.RIGHT || kind == JoinKind.FULL;
+    return Stream.of(
+            through(join.left(), route -> meet(route, join, join.right(), kind.keepsEveryLeftRow())),
+            through(join.right(), route -> meet(route, join, join.left(), keepsRight)))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static void meet(Route route, Rel.Join join, Rel other, boolean keepsOwnRows) {
+    verify(join.kind().putsOutPairs(), "only the planner makes a %s join", join.kind());
+    if (keepsOwnRows) {
+      route.extend(other, join.condition());
+    } else {
+      route.match(other, join.condition());
+    }
+  }
+
+  private List<Route> read(Rel.Shared reader) {
+    if (withoutRoutes.contains(reader.query())) {
+      return List.of();
+    }
+    List<Route> routes =
+        through(reader.query().rel(), route -> route.define(Assignment.zip(reader.variables(), reader.columns())));
+    if (routes.isEmpty()) {
+      withoutRoutes.add(reader.query());
+    }
+    return routes;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.lanternfish.tables.files;
+
+import dev.lanternfish.tables.parquet.Channel;
+import java.util.Set;
+import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import java.net.URI;
+import dev.lanternfish.plan.ScanSource.Files.Note;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.trino.spi.Page;
+import dev.lanternfish.core.type.Values;
+import io.trino.spi.connector.SourcePage;
+import java.util.Iterator;
+import java.util.stream.Stream;
+import dev.lanternfish.tables.spi.PageSource;
+import java.util.ArrayList;
+import java.util.List;
+import dev.lanternfish.plan.ScanSource;
+
+import java.util.stream.IntStream;
+import java.util.Optional;
+import static java.util.stream.Collectors.toSet;
+/**
+ * A source's files as a table, for a query that asks which of them pass conditions on their paths.
+ * It has the source's columns, and then each file's URI. A scan of only what the paths give opens no
+ * file, and has one row for each.
+ */
+public final class FileListing {
+  /** No file's column has capitals. */
+  static final Column URI = new Column("URI of the file", SqlType.TEXT);
+
+  private FileListing() {}
+
+  public static ScanSource.Files of(ScanSource.Files source) {
+    return source
+        .withColumns(Stream.concat(source.columns().stream(), Stream.of(URI)).toList())
+        .withOption(Note.IN_PATH.key(URI), "");
+  }
+
+  /** The positions of the columns that the paths give, even if the files repeat them. */
+  public static Set<Integer> pathColumns(ScanSource.Files source) {
+    Set<String> folders =
+        PathColumns.ofFolders(source.name(), source.files(), FileColumns.options(source)).keySet();
+    List<Column> written = FileNaming.written(source);
+    return IntStream.range(0, written.size())
+        .filter(i -> source.has(Note.IN_PATH, source.columns().get(i)) || folders.contains(written.get(i).name()))
+        .boxed()
+        .collect(toSet());
+  }
+
+  /** Empty unless the scan is of a listing, and needs nothing from within the files. */
+  public static Optional<PageSource> open(Scan scan, Split split) {
+    if (!(scan.source() instanceof ScanSource.Files source
+        && source.has(Note.IN_PATH, URI)
+        && scan.columns().stream().allMatch(i -> source.has(Note.IN_PATH, source.columns().get(i))))) {
+      return Optional.empty();
+    }
+    Map<Integer, Channel.Constant> values = PathColumns.values(scan, split.file(), _ -> true);
+    List<@Nullable Object> row = new ArrayList<>();
+    scan.columns().forEach(i -> row.add(values.get(i) instanceof Channel.Constant given ? given.value() : null));
+    Iterator<Page> pages = List.of(Values.page(scan.types(), List.of(row))).iterator();
+    return Optional.of(
+        new PageSource() {
+          @Override
+          public @Nullable SourcePage next() {
+            return pages.hasNext() ? SourcePage.create(pages.next()) : null;
+          }
+
+          @Override
+          public void close() {}
+        });
+  }
+}

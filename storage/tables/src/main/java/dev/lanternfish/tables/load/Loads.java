@@ -1,0 +1,121 @@
+package dev.lanternfish.tables.load;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.files.Feed;
+import dev.lanternfish.tables.io.Location;
+import java.util.List;
+import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.files.TextScanner;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lanternfish.tables.text.TextOptions;
+import dev.lanternfish.core.SqlState;
+import com.github.benmanes.caffeine.cache.Cache;
+/** Chooses the files of calls with {@code only_new}. Thread-safe; methods block. */
+public final class Loads {
+  public static final String ON_CHANGE = "on_change";
+
+  private static final int REMEMBERED_FILES = 100_000;
+
+  /** A call of a {@code read_} function. */
+  public record Call(String format, String path, TextOptions options) {}
+
+  /** Finds the columns of a call's files, and leaves out all files if they have none. */
+  public interface Describer {
+    ScanSource.Files describe(Call call, List<ScanSource.File> files, Feed earlier);
+  }
+
+  private enum OnChange {
+    FAIL,
+    RELOAD,
+    SKIP
+  }
+
+  private final Locations locations;
+  private final LoadedFiles segments;
+  private final TextScanner texts;
+  private final Describer describer;
+
+  /** For a file whose tag has moved, the loaded one that it equals. Finding that out reads it. */
+  private final Cache<ScanSource.File, ScanSource.File> unchanged =
+      Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
+
+  public Loads(Locations locations, LoadedFiles segments, TextScanner texts, Describer describer) {
+    this.locations = locations;
+    this.segments = segments;
+    this.texts = texts;
+    this.describer = describer;
+  }
+
+  /** Chooses the files of a call that a table's record lacks. */
+  public Load choose(Call call, LoadRecord record) {
+    OnChange onChange = onChange(call.options);
+    LoadedFiles.Lookup loaded = segments.in(record);
+    List<ScanSource.File> files =
+        locations
+            .resolve(call.path)
+            .expandOnly(
+                (at, now) ->
+                    loaded.file(now.uri()).map(then -> isReloaded(at, then, now, onChange)).orElse(true));
+    return describe(call, files, loaded);
+  }
+
+  /**
+   * What is left of a load once other writers have added to the record. It gains no file, since that
+   * would be newer than the tables and the time of its statement.
+   */
+  public Load remainder(Load load, Call call, LoadRecord record) {
+    LoadedFiles.Lookup loaded = segments.in(record);
+    List<ScanSource.File> files = load.source().files();
+    if (files.isEmpty() || loaded.findOvertaken(load).isEmpty()) {
+      return load;
+    }
+    return describe(call, files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(), loaded);
+  }
+
+  /** Adds what later loads compare their files with. It reads local files to their ends. */
+  public Load complete(Load load) {
+    ScanSource.Files source = load.source();
+    var digested =
+        new Load(source.withFiles(source.files().stream().map(file -> locations.resolve(file).withDigest(file)).toList()));
+    return texts.lastHeader(source).map(load.feed()::withHeader).map(digested::with).orElse(digested);
+  }
+
+  private Load describe(Call call, List<ScanSource.File> files, LoadedFiles.Lookup loaded) {
+    String uri = locations.resolve(call.path).uri();
+    String name = FeedNames.of(call.format, uri);
+    Feed earlier = loaded.feed(name).or(() -> loaded.feed(FeedNames.former(call.format, uri))).orElse(Feed.NONE);
+    ScanSource.Files found =
+        describer.describe(new Call(call.format, call.path, earlier.settle(call.options)), files, earlier);
+    return Load.of(
+        found,
+        earlier.after(found, name),
+        found.files().stream().flatMap(file -> loaded.file(file.uri()).stream()).toList());
+  }
+
+  private boolean isReloaded(Location at, ScanSource.File then, ScanSource.File now, OnChange onChange) {
+    if (onChange == OnChange.SKIP || at.hasSameTag(then, now) || then.equals(unchanged.getIfPresent(now))) {
+      return false;
+    }
+    if (at.hasSameContent(then, now)) {
+      unchanged.put(now, then);
+      return false;
+    }
+    if (onChange == OnChange.FAIL) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "file \"%s\" has changed since it was loaded; give on_change => 'reload' to load all its rows again, or 'skip'"
+              .formatted(now.uri()));
+    }
+    return true;
+  }
+
+  private static OnChange onChange(TextOptions options) {
+    return switch (options.text(ON_CHANGE, "fail")) {
+      case "fail" -> OnChange.FAIL;
+      case "reload" -> OnChange.RELOAD;
+      case "skip" -> OnChange.SKIP;
+      default -> throw TextOptions.invalid(ON_CHANGE, "must be 'fail', 'reload' or 'skip'");
+    };
+  }
+}

@@ -1,0 +1,390 @@
+package dev.lanternfish.acceptance.coordinator;
+
+import java.nio.file.Files;
+import java.util.function.UnaryOperator;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import java.util.List;
+import dev.lanternfish.acceptance.TestCluster;
+import java.nio.file.Path;
+import dev.lanternfish.cli.demo.Sql;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Collections;
+import java.util.Random;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.IOException;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.stream.Collectors.joining;
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/**
+ * However files are divided among loads with {@code only_new}, the table gets what one read of them
+ * all gives, or a load fails and records nothing. In the statements, @ stands for the call.
+ */
+@Timeout(300)
+class LaterLoadsTest {
+  /** Each loads the days before ?, which is also the only value in the table bound. */
+  private static final List<String> FILTERED =
+      List.of(
+          "INSERT INTO t SELECT # FROM @ WHERE day < ?",
+          "INSERT INTO t SELECT # FROM @ WHERE id > 0 AND day * 2 < ? * 2",
+          "INSERT INTO t SELECT # FROM @ WHERE substring(filename FROM 'day=(\\d+)')::int < ?",
+          "INSERT INTO t SELECT # FROM @ WHERE NOT (day >= ? OR id < 0)",
+          "INSERT INTO t SELECT # FROM @ WHERE (day < ? AND id > 1) OR (day < ? AND id = 1)",
+          "INSERT INTO t SELECT # FROM @ WHERE day < (SELECT max(upto) FROM bound)",
+          "INSERT INTO t SELECT # FROM @ WHERE EXISTS (SELECT FROM bound WHERE day < upto)",
+          "INSERT INTO t SELECT # FROM bound, @ WHERE day < upto",
+          "INSERT INTO t SELECT # FROM @ JOIN generate_series(0, ? - 1) done (day) USING (day)",
+          "INSERT INTO t SELECT # FROM @ LEFT JOIN bound ON day >= upto WHERE upto IS NULL",
+          "INSERT INTO t SELECT # FROM @, LATERAL (SELECT day + 1 AS next) n WHERE next <= ?",
+          "INSERT INTO t SELECT # FROM @ GROUP BY #, day HAVING day < ? AND count(*) > 0",
+          "INSERT INTO t SELECT # FROM (SELECT *, row_number() OVER (PARTITION BY id) r FROM @) n WHERE r = 1 AND day < ?",
+          "WITH n AS (SELECT * FROM @) INSERT INTO t SELECT # FROM n WHERE day < ? - 1 UNION ALL SELECT # FROM n WHERE day = ? - 1",
+          "INSERT INTO t SELECT # FROM (SELECT #, day FROM @ UNION SELECT #, day FROM @) n WHERE day < ? RETURNING id",
+          "MERGE INTO t USING (SELECT * FROM @ WHERE day < ?) n ON false WHEN NOT MATCHED THEN INSERT VALUES (#)",
+          "MERGE INTO t USING @ n ON n.id = -t.id WHEN MATCHED AND day < ? THEN DELETE WHEN NOT MATCHED AND day < ? THEN INSERT VALUES (#)");
+
+  private static final String COLUMNS = "id, body, due, amount";
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1).withModels(1_000);
+  @AutoClose private final Sql sql = cluster.connect();
+  private final Path drop = Files.createTempDirectory(cluster.dir(), "drop");
+
+  LaterLoadsTest() throws Exception {
+    sql.run(
+        "DROP TABLE IF EXISTS t, bound; CREATE TABLE t (id int, body text, due date, amount numeric)");
+  }
+
+  private String call(String format, String below, String options) {
+    return "read_%s(%s, only_new => true%s)"
+        .formatted(format, Sql.literal(drop.resolve(below)), options);
+  }
+
+  private String load(String values, String format, String options) {
+    return "INSERT INTO t SELECT " + values + " FROM " + call(format, "", options);
+  }
+
+  private void arrive(String name, String content) throws IOException {
+    Files.createDirectories(drop.resolve(name).getParent());
+    Files.writeString(drop.resolve(name), content.replace('~', '\n').replace('\'', '"'));
+  }
+
+  private String stored(String value) throws SQLException {
+    return sql.rows("SELECT coalesce(string_agg((%s)::text, ' ' ORDER BY id), '') FROM t".formatted(value))
+        .getFirst()
+        .getFirst();
+  }
+
+  private String before(int day, String statement) throws SQLException {
+    sql.run("DROP TABLE IF EXISTS bound; CREATE TABLE bound AS SELECT " + day + " AS upto");
+    return statement.replace("?", String.valueOf(day));
+  }
+
+  @ParameterizedTest
+  @FieldSource("FILTERED")
+  void aFileThatItsPathKeepsOutLoadsOnceItIsLetIn(String shape) throws Exception {
+    String statement = shape.replace("#", "id").replace("@", call("csv", "", ", filename => true"));
+    for (int day = 1; day <= 3; day++) {
+      arrive("day=" + day + "/a.csv", "id~" + day);
+    }
+    sql.run(before(3, statement));
+    assertThat(stored("id")).isEqualTo("1 2");
+    sql.run(before(4, statement));
+    sql.run(load("id", "csv", ""));
+    assertThat(stored("id")).isEqualTo("1 2 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE day < (SELECT max(day) FROM n)",
+        "WHERE day + 1 IN (SELECT day FROM n)",
+        "JOIN (SELECT max(day) AS open FROM n) m ON day < open"
+      })
+  void theLatestFolderCanWaitForTheNext(String rest) throws Exception {
+    for (int day = 1; day <= 3; day++) {
+      arrive("day=" + day + "/a.csv", "id~" + day);
+      sql.run(
+          "WITH n AS (SELECT * FROM %s) INSERT INTO t SELECT id FROM n %s"
+              .formatted(call("csv", "", ""), rest));
+    }
+    assertThat(stored("id")).isEqualTo("1 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"json, id", "parquet, id", "json, 'id, id AS day'", "parquet, 'id, id AS day'"})
+  void aJobLeavesAFolderForLaterEvenIfItsFilesRepeatTheColumn(String format, String columns)
+      throws Exception {
+    for (int day = 1; day <= 2; day++) {
+      Path file = Files.createDirectory(drop.resolve("day=" + day)).resolve("a");
+      sql.run(
+          "COPY (SELECT %s FROM (SELECT %d AS id) n) TO %s (FORMAT %s)"
+              .formatted(columns, day, Sql.literal(file), format));
+    }
+    sql.run("SUBMIT JOB early AS " + load("id", format, "") + " WHERE day < 2");
+    sql.run("WAIT FOR JOB early");
+    sql.run("DROP JOB early");
+    sql.run(load("id", format, ""));
+    assertThat(stored("id")).isEqualTo("1 2");
+  }
+
+  @Test
+  void aFileWhoseRowsAreRejectedForTheirValuesCountsAsLoaded() throws Exception {
+    arrive("day=1/a.csv", "id~1");
+    arrive("day=2/a.csv", "id~2~3");
+    arrive("day=3/a.csv", "id~4");
+    sql.run(load("id", "csv", "") + " WHERE day < 2 OR id = 2");
+    sql.run(load("id", "csv", ""));
+    assertThat(stored("id")).isEqualTo("1 2");
+  }
+
+  @Test
+  void aConditionThatMayChangeWithinTheStatementMayLeaveOutNoFile() throws Exception {
+    String statement = load("id", "csv", "") + " WHERE day < clock_timestamp()::date";
+    arrive("day=2020-01-01/a.csv", "id~1");
+    sql.run(statement);
+    arrive("day=2999-01-01/a.csv", "id~2");
+    assertFails(sql, statement, "0A000").hasMessageContaining("only_new");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          csv  | id, body | id,body~1,a                         | id,text~2,b                                                          | 22P04 | union_by_name
+          csv  | 1, *     | body~a                              | b~c                                                                  | 42703 | union_by_name
+          csv  | *        | id,body~1,a                         | Text,Nummer~3,2                                                      | 42703 | union_by_name
+          json | *        | {'id': 1}                           | {'error': 429}                                                       | 42703 | union_by_name
+          json | id, body | [{'id': 1, 'body': 'a', 'ok': 'y'}] | {'ok': 'y', 'tickets': [{'id': 2, 'body': 'b', 'ok': 'y'}]}          | 22P04 | records
+          json | id, body | [{'id': 1, 'body': 'a', 'ok': 'y'}] | {'ok': 'y', 'data': {'tags': [1], 'rows': [{'id': 2, 'body': 'b'}]}} | 22P04 | records
+          """)
+  void aLaterFileOfAnotherShapeIsRefusedAndCanBeMended(
+      String format, String values, String first, String later, String state, String option)
+      throws Exception {
+    arrive("1", first);
+    sql.run(load(values, format, ""));
+    arrive("2", later);
+    assertFails(sql, load(values, format, ""), state).hasMessageContaining(option);
+    arrive("2", first);
+    sql.run(load(values, format, ""));
+    assertThat(stored("id")).isEqualTo("1 1");
+  }
+
+  @Test
+  void aHeaderIsComparedWithTheLastOneAndNotWithAllThatThereWere() throws Exception {
+    List<String> files = List.of("id,body~1,a", "id~2", "id,due~3,2026-01-02");
+    for (String content : files) {
+      arrive("f" + files.indexOf(content), content);
+      sql.run(load("*", "csv", ""));
+    }
+    arrive("g", "id,amount~4,1.5");
+    sql.run(load("*", "csv", ", union_by_name => true"));
+    arrive("h", "amount,id~2.5,5");
+    sql.run(load("*", "csv", ""));
+    assertThat(stored("concat(body, due, amount)")).isEqualTo("a  2026-01-02 1.5 2.5");
+  }
+
+  @Test
+  void longNamesThatBeginAlikeKeepTheirColumns() throws Exception {
+    String question = "q".repeat(70);
+    arrive("1", "{'%sa': 1, '%<sb': 'one'}".formatted(question));
+    sql.run(load("*", "json", ""));
+    arrive("2", "{'%sb': 'two', '%<sa': 2}".formatted(question));
+    sql.run(load("*", "json", ""));
+    assertThat(stored("id || body")).isEqualTo("1one 2two");
+  }
+
+  @Test
+  void aTableKeepsTheColumnsOfAllItsPatterns() throws Exception {
+    for (String content : List.of("{'id': 1, 'body': 'a'}", "{'body': '2'}")) {
+      for (char brand = 'a'; brand < 'a' + 18; brand++) {
+        arrive(brand + "/" + content.length(), content);
+        sql.run("INSERT INTO t SELECT * FROM " + call("json", String.valueOf(brand), ""));
+      }
+    }
+    assertThat(sql.rows("SELECT count(id), count(body) FROM t")).containsExactly(List.of("18", "36"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "shop_11, shop_22, 2a 3b",
+    "shop2011, shop2022, 2a 3b",
+    "11/2026-12-31, 22/2026-12-31, 2a 3b",
+    "2026-12-31, 2027-01-01, 2a",
+    "x_20261231T2300, x_20270101T0000, 2a",
+    "2026/12/31/23, 2027/1/1/0, 2a",
+    "31.12.2026, 01.01.2027, 2a",
+    "2026-12, 2027-01, 2a",
+    "year=2026/month=12, year=2027/month=1, 2a"
+  })
+  void patternsShareTheirColumnsOnlyIfTheyDifferInADate(String first, String second, String rows)
+      throws Exception {
+    arrive(first + "/a", "{'id': 2, 'body': 'a'}");
+    arrive(second + "/a", "{'id': 3, 'text': 'b'}");
+    for (String folder : List.of(first, second)) {
+      sql.run("INSERT INTO t SELECT a, b FROM " + call("json", folder, "") + " n (a, b)");
+    }
+    assertThat(stored("id || body")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          31.01.2026 | unknown | 01.02.2026 | NULL, nullif(v::text, 'unknown')::date
+          unknown    | unknown | 01.02.2026 | NULL, (SELECT nullif(trim(v), 'unknown'))::date
+          1,5        | unknown | 1.250      | NULL, NULL, nullif(v::text, 'unknown')::numeric
+          """)
+  void aColumnThatWordsMadeTextIsNotCastToOtherValues(
+      String first, String second, String third, String values) throws Exception {
+    String statement = load("id, " + values, "csv", "");
+    arrive("1", "id;v~1;" + first);
+    sql.run(statement);
+    arrive("2", "id;v~2;" + second);
+    sql.run(statement);
+    arrive("3", "id;v~3;" + third);
+    assertFails(sql, statement, "22P02").hasMessageContaining("text_columns");
+    sql.run(load("id, v", "csv", ""));
+    assertThat(stored("body")).isEqualTo(third);
+  }
+
+  @Test
+  void aFileThatHadoopIsCopyingWaits() throws Exception {
+    arrive("a.csv._COPYING_", "id~1");
+    sql.run(load("id", "csv", ""));
+    Files.move(drop.resolve("a.csv._COPYING_"), drop.resolve("a.csv"));
+    sql.run(load("id", "csv", ""));
+    assertThat(stored("id")).isEqualTo("1");
+  }
+
+  @Test
+  void aParquetColumnOfOnlyNullsHasTheEarlierType() throws Exception {
+    List<String> dues = List.of("date '2026-01-02'", "NULL::int", "NULL::float8");
+    for (int id = 0; id < dues.size(); id++) {
+      sql.run(
+          "COPY (SELECT %d AS id, %s AS due) TO %s"
+              .formatted(id, dues.get(id), Sql.literal(drop.resolve(id + ".parquet"))));
+      sql.run(load("id, NULL, due", "parquet", ""));
+    }
+    assertThat(stored("concat(id, due)")).isEqualTo("02026-01-02 1 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT id, ai_summarize(filename) FROM @ JOIN bound ON id = upto",
+        "MERGE INTO t USING (SELECT * FROM @ JOIN bound ON id = upto) n ON n.id = t.id WHEN NOT MATCHED THEN INSERT VALUES (n.id, ai_summarize(filename))"
+      })
+  void aJobThatLosesARaceTakesNoFileThatIsNewerThanItsTables(String shape) throws Exception {
+    String statement = shape.replace("@", call("json", "*", ", filename => true"));
+    sql.run("CREATE TABLE bound AS SELECT generate_series(1, 2) AS upto");
+    arrive("1", "{'id': 1}");
+    arrive("2", "{'id': 2}");
+    cluster.gateway().configure(Map.of("stalled", true));
+    sql.run("SUBMIT JOB raced AS " + statement);
+    sql.run("INSERT INTO t SELECT id FROM " + call("json", "1", ""));
+    sql.run("INSERT INTO bound VALUES (3)");
+    arrive("3", "{'id': 3}");
+    cluster.gateway().configure(Map.of("stalled", false));
+    sql.run("WAIT FOR JOB raced");
+    sql.run("DROP JOB raced");
+    sql.run(statement);
+    assertThat(stored("id")).isEqualTo("1 2 3");
+  }
+
+  @Test
+  void racingLoadsDoNotGiveOnePlaceToTwoNewKeys() throws Exception {
+    sql.run("DROP TABLE t; CREATE TABLE t (summary text, id int, a int, b int)");
+    UnaryOperator<String> from = day -> ", * FROM " + call("json", day, "");
+    arrive("2026-01-01/f", "{'id': 1, 'b': 2}");
+    arrive("2026-01-02/f", "{'id': 2, 'a': 1}");
+    cluster.gateway().configure(Map.of("stalled", true));
+    sql.run(
+        "SUBMIT JOB slow AS INSERT INTO t SELECT ai_summarize('key ' || id)" + from.apply("2026-01-01"));
+    sql.run("INSERT INTO t SELECT ''" + from.apply("2026-01-02"));
+    cluster.gateway().configure(Map.of("stalled", false));
+    sql.run("WAIT FOR JOB slow");
+    assertThat(List.of(stored("a"), stored("b"))).containsExactly("1", "2");
+  }
+
+  @Test
+  void aRefreshThatLosesARaceMatchesItsPatternAgain() throws Exception {
+    arrive("1", "{'id': 1}");
+    sql.run(
+        "CREATE MATERIALIZED VIEW v AS SELECT id, CASE WHEN id = 2 AND now() < (SELECT coalesce(max(due), 'infinity') FROM t) THEN ai_summarize('raced ' || id) END AS s FROM read_json(%s)"
+            .formatted(Sql.literal(drop)));
+    arrive("2", "{'id': 2}");
+    cluster.gateway().configure(Map.of("stalled", true));
+    sql.run("SUBMIT JOB refresh AS REFRESH MATERIALIZED VIEW v");
+    // This row spares the later refresh its call.
+    sql.run("INSERT INTO t (due) VALUES ('2000-01-01')");
+    arrive("3", "{'id': 3}");
+    sql.run("REFRESH MATERIALIZED VIEW v");
+    cluster.gateway().configure(Map.of("stalled", false));
+    sql.run("WAIT FOR JOB refresh");
+    List<List<String>> rows = sql.rows("SELECT count(*) FROM v");
+    sql.run("DROP MATERIALIZED VIEW v");
+    assertThat(rows).containsExactly(List.of("3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void anyDivisionIntoLoadsEqualsOneRead(int seed) throws Exception {
+    Random random = new Random(seed);
+    String format = seed % 2 == 0 ? "csv" : "json";
+    String options = ", filename => true, date_order => 'dmy', sample_rows => " + seed;
+    String united = options + ", union_by_name => true";
+    arrive("day=0/first", file(format, 1, random, true));
+    for (int id = 2; id <= 24; id++) {
+      arrive("day=" + random.nextInt(5) + "/" + id, file(format, id, random, false));
+      if (random.nextBoolean()) {
+        String statement =
+            before(1 + random.nextInt(5), FILTERED.get(random.nextInt(FILTERED.size())))
+                .replace("#", COLUMNS);
+        try {
+          sql.run(statement.replace("@", call(format, "", options)));
+        } catch (SQLException e) {
+          assertThat(format).as(e.getMessage()).isEqualTo("csv");
+          assertThat(e.getMessage()).contains("union_by_name");
+          sql.run(statement.replace("@", call(format, "", united)));
+        }
+      }
+    }
+    sql.run(load(COLUMNS, format, united));
+    String all = call(format, "", united).replace(", only_new => true", "");
+    assertThat(sql.rows("TABLE t ORDER BY id"))
+        .hasSize(24)
+        .isEqualTo(sql.rows("SELECT " + COLUMNS + " FROM " + all + " ORDER BY id"));
+  }
+
+  /** One row, with its columns in any order. Unless it is whole, some are absent or empty. */
+  private static String file(String format, int id, Random random, boolean whole) {
+    List<Map.Entry<String, String>> fields = new ArrayList<>();
+    for (Map.Entry<String, String> field :
+        List.of(
+            Map.entry("body", "'text " + id + "'"),
+            Map.entry("due", "'0%d.0%d.2026'".formatted(random.nextInt(1, 9), random.nextInt(1, 9))),
+            Map.entry("amount", id + ".5"))) {
+      if (whole || random.nextInt(4) > 0) {
+        fields.add(whole || random.nextBoolean() ? field : Map.entry(field.getKey(), "''"));
+      }
+    }
+    fields.add(Map.entry("id", String.valueOf(id)));
+    Collections.shuffle(fields, random);
+    return format.equals("csv")
+        ? fields.stream().map(Map.Entry::getKey).collect(joining(",", "", "~"))
+            + fields.stream().map(Map.Entry::getValue).collect(joining(","))
+        : fields.stream()
+            .map(field -> "'" + field.getKey() + "': " + field.getValue())
+            .collect(joining(", ", "{", "}"));
+  }
+}
