@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import static java.util.Objects.requireNonNullElse;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogView;
@@ -21,15 +24,16 @@ import org.jspecify.annotations.Nullable;
  * @param template each run has this definition, on a snapshot and at a time of its own
  * @param next when the next run is due, which is in the past while the last is still running; null
  *     while it is paused
- * @param movedFrom when the next run was due before it was moved back, if it was
+ * @param resumed when it was last resumed after a pause, if it was
  */
+@JsonIgnoreProperties("movedFrom") // Stored up to 0.4.0.
 public record Schedule(
     String name,
     String user,
     String cron,
     JobDefinition template,
     @Nullable Instant next,
-    @Nullable Instant movedFrom) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant resumed) {
   static final Keyspace<Schedule> KEYSPACE = Keyspace.of("schedule", Schedule.class);
 
   /** Its earlier runs, by the path of its name and their query ids. */
@@ -56,60 +60,70 @@ public record Schedule(
   }
 
   Schedule with(ResolvedNames meanings) {
-    return new Schedule(name, user, cron, template.with(meanings), next, movedFrom);
+    return new Schedule(name, user, cron, template.with(meanings), next, resumed);
   }
 
   Schedule dueAfter(Instant time) {
-    return new Schedule(name, user, cron, template, Ticks.after(time, cron, timeZone()), null);
+    return new Schedule(name, user, cron, template, tickAfter(time), resumed);
+  }
+
+  Schedule resumedAt(Instant time) {
+    return new Schedule(name, user, cron, template, tickAfter(time), time);
   }
 
   /** Of a schedule that is due. If it has missed several ticks, its one run counts from now. */
   Instant latestTick(Instant now) {
     Instant first = requireNonNull(next);
-    return Ticks.after(first, cron, timeZone()).isAfter(now) ? first : now;
+    return tickAfter(first).isAfter(now) ? first : now;
   }
 
-  boolean isDueAt(Instant now) {
-    return next != null && !next.isAfter(now) && !wasMovedInVain(now);
+  boolean isDueAt(CatalogView catalog, Instant now) {
+    return next != null && !next.isAfter(now) && !hasHadRun(catalog, now) && !hasLeaptToItsStart(next, now);
   }
 
   /** Empty unless the clock has jumped, so that the next run is due at another time. */
   Optional<Schedule> corrected(CatalogView catalog, Instant now) {
-    if (wasMovedInVain(now)) {
-      return Optional.of(new Schedule(name, user, cron, template, movedFrom, null));
+    if (next == null) {
+      return Optional.empty();
     }
-    if (skipsATick(catalog, now)) {
-      Instant first = movedFrom == null ? next : movedFrom;
-      return Optional.of(new Schedule(name, user, cron, template, dueAfter(now).next, first));
-    }
-    return Optional.empty();
+    boolean wrong = next.isAfter(now) ? skipsATick(catalog, next, now) : !isDueAt(catalog, now);
+    return wrong ? Optional.of(dueAfter(now)) : Optional.empty();
+  }
+
+  /** Whether a run began between the same two ticks as this time. */
+  private boolean hasHadRun(CatalogView catalog, Instant time) {
+    Instant end = tickAfter(time);
+    return Stream.concat(catalog.list(RUNS, name).stream(), catalog.get(JobEntry.KEYSPACE, name).stream())
+        .map(JobEntry::submitted)
+        .filter(end::isAfter)
+        .max(Comparator.naturalOrder())
+        .filter(last -> tickAfter(last).equals(end))
+        .isPresent();
   }
 
   /**
-   * Whether the clock has leapt over the tick that the run was moved back to, and over all others
-   * up to the former one. So it was behind, and those ticks were never due or have had their runs.
+   * Whether a clock that was behind is back between the SUBMIT or RESUME and the first tick. The
+   * ticks that it has leapt over were never due.
    */
-  private boolean wasMovedInVain(Instant now) {
-    return movedFrom != null
-        && next != null
-        && now.isAfter(next.plus(MINUTE))
-        && !Ticks.after(now, cron, timeZone()).isBefore(movedFrom);
+  private boolean hasLeaptToItsStart(Instant due, Instant now) {
+    return now.isAfter(due.plus(MINUTE))
+        && tickAfter(requireNonNullElse(resumed, template.now())).equals(tickAfter(now));
   }
 
   /**
    * Whether a tick that has had no run comes before the next run, as it does once a clock that was
    * ahead is right again. A clock that is behind may look the same until it is right.
    */
-  private boolean skipsATick(CatalogView catalog, Instant now) {
-    if (next == null || !next.isAfter(now.plus(MINUTE))) {
+  private boolean skipsATick(CatalogView catalog, Instant due, Instant now) {
+    if (!due.isAfter(now.plus(MINUTE))) {
       return false;
     }
-    Instant tick = Ticks.after(now, cron, timeZone());
-    return tick.isBefore(next)
-        && Stream.concat(
-                earlierRuns(catalog).stream(), catalog.get(JobEntry.KEYSPACE, name).stream())
-            .map(JobEntry::submitted)
-            .noneMatch(time -> !time.isBefore(tick) && time.isBefore(tick.plus(MINUTE)));
+    Instant tick = tickAfter(now);
+    return tick.isBefore(due) && !hasHadRun(catalog, tick);
+  }
+
+  private Instant tickAfter(Instant time) {
+    return Ticks.after(time, cron,  timeZone());
   }
 
   Schedule paused() {
@@ -117,7 +131,7 @@ public record Schedule(
   }
 
   Schedule ownedBy(String heir) {
-    return new Schedule(name, heir, cron, template, next, movedFrom);
+    return new Schedule(name, heir, cron, template, next, resumed);
   }
 
   void put(CatalogView catalog) {

@@ -94,7 +94,7 @@ final class ScheduleCommands {
   static boolean resume(CatalogView catalog, String name, Principal principal) {
     Optional<Schedule> paused =
         owned(catalog, name, principal).filter(found -> found.next() == null);
-    paused.ifPresent(found -> found.dueAfter(Instant.now()).put(catalog));
+    paused.ifPresent(found -> found.resumedAt(Instant.now()).put(catalog));
     return paused.isPresent();
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import java.util.Comparator;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -114,18 +115,20 @@ public final class Schedules {
   }
 
   private static boolean isDue(CatalogView catalog, Schedule schedule, Instant now) {
-    return schedule.isDueAt(now)
+    return schedule.isDueAt(catalog, now)
         && catalog.get(JobEntry.KEYSPACE, schedule.name()).filter(JobEntry::isRunning).isEmpty();
   }
 
   private void start(Schedule due, InstantSource clock) {
     try (var trial = services.begin()) {
+      // Read once, since the clock may be stepped meanwhile.
+      Instant now = clock.instant();
       // A run must see all that the last one committed.
-      if (!isDue(trial.catalog(), due, clock.instant())
+      if (!isDue(trial.catalog(), due, now)
           || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
         return;
       }
-      Start checked = check(due, trial, clock);
+      Start checked = check(due, trial, InstantSource.fixed(now));
       JobDefinition definition = checked.definition();
 
       Optional<JobEntry> last = trial.catalog().get(JobEntry.KEYSPACE, due.name());
@@ -142,7 +145,7 @@ public final class Schedules {
             Optional<JobEntry> previous = catalog.get(JobEntry.KEYSPACE, due.name());
             if (schedule.isPresent()
                 && previous.map(JobEntry::epoch).equals(last.map(JobEntry::epoch))) {
-              previous.ifPresent(ended -> archive(catalog, due, ended));
+              previous.ifPresent(ended -> archive(catalog, due, ended, now));
               Schedule named =
                   definition.meanings() instanceof ResolvedNames found
                       ? schedule.get().with(found)
@@ -180,11 +183,13 @@ public final class Schedules {
     }
   }
 
-  private static void archive(CatalogView catalog, Schedule schedule, JobEntry ended) {
+  /** Keeps the runs that are nearest to now, since a wrong clock may have dated some far ahead. */
+  private static void archive(CatalogView catalog, Schedule schedule, JobEntry ended, Instant now) {
     JobFiles.release(catalog, ended.name());
     BatchOrder.forget(catalog, ended.queryId());
     catalog.put(Schedule.RUNS, Schedule.key(ended), ended);
-    schedule.earlierRuns(catalog).reversed().stream()
+    schedule.earlierRuns(catalog).stream()
+.sorted(Comparator.comparing(run -> Duration.between(run.submitted(), now).abs()))
         .skip(KEPT_RUNS)
         .forEach(old -> catalog.remove(Schedule.RUNS, Schedule.key(old)));
   }

@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.job;
 
+import java.util.Random;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -210,13 +213,36 @@ class SchedulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "3, 7200"})
+  @CsvSource({"1, 1", "3, 7200"})
   void aTickThatWasMovedBackToHasItsRun(int daysAhead, int secondsLate) throws Exception {
     first.tick(night(daysAhead).plusSeconds(600));
     finish(first.nextPlan());
     first.tick(night(0).minusSeconds(600));
     first.tick(night(0).plusSeconds(secondsLate));
     assertThat(runs()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void howeverTheClockIsSteppedEachPeriodHasOneRun(int seed) throws Exception {
+    Random random = new Random(seed);
+    List<Long> periods = new ArrayList<>();
+    Duration day = Duration.ofDays(1);
+    for (Instant right = night(-1).plusSeconds(30); right.isBefore(night(6)); right = right.plus(day.dividedBy(4))) {
+      Duration error = Duration.ofHours(random.nextBoolean() ? random.nextInt(-100, 100) : 0);
+      Instant wrong = right.plus(error);
+      // The wrong clock may last until it reaches a tick.
+      Instant reached = error.isZero() || random.nextBoolean() ? wrong : Ticks.after(wrong, schedule().cron(), schedule().timeZone());
+      for (Instant shown : List.of(right, wrong, reached, right)) {
+        int before = runs().size();
+        first.tick(shown);
+        if (runs().size() > before) {
+          finish(first.nextPlan());
+          periods.add(Math.floorDiv(Duration.between(firstTick, shown).toSeconds(), day.toSeconds()));
+        }
+      }
+    }
+    assertThat(periods).doesNotHaveDuplicates().contains(0L, 1L, 2L, 3L, 4L, 5L);
   }
 
   @Test
