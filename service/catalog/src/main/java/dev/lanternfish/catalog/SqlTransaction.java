@@ -1,5 +1,6 @@
 package dev.lanternfish.catalog;
 
+import java.time.Duration;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
@@ -121,6 +122,7 @@ public final class SqlTransaction implements AutoCloseable {
 
   public void startStatement() {
     statementNeeds.clear();
+    staged.endLookUps();
   }
 
   public void need(String user, RequiredPrivilege need) {
@@ -142,6 +144,11 @@ public final class SqlTransaction implements AutoCloseable {
   /** See {@link Transaction#relyOnAbsence}. */
   public void relyOnAbsence(TableName table, List<Set<Integer>> keys) {
     staged.relyOnAbsence(table, keys);
+  }
+
+  /** See {@link Transaction#pauseWith}. */
+  public void pauseWith(Consumer<Duration> cancellable) {
+    staged.pauseWith(cancellable);
   }
 
   public long catalogVersion() {

@@ -1,11 +1,25 @@
 package dev.lanternfish.tables;
 
+import com.google.common.base.Stopwatch;
+import java.time.Instant;
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+import dev.lanternfish.core.SqlException;
+import java.time.Duration;
+import dev.lanternfish.core.SqlState;
+import java.util.Objects;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.List;
+import com.google.common.collect.Comparators;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,29 +29,40 @@ final class Committer {
   /** The manifest entries that a merge may read while other commits wait for it. */
   private static final long MERGE_COST_IN_COMMIT = 500;
 
-  /** After so many catch-ups that came too late, the commit merges at any cost. */
+  /** After so many catch-ups that came too late, the commit takes a {@link CommitTurn}. */
   private static final int CATCH_UPS = 5;
+
+  /** After so many turns that were too short, or that other clocks did not honour, it has lost. */
+  private static final int TURNS = 5;
+
+  private static final Duration SHORTEST_TURN = Duration.ofSeconds(5);
+  private static final Duration PAUSE = Duration.ofMillis(100);
 
   private final Tables tables;
   private final StagedChanges staged;
   private final FileNames names;
   private final TableEditor editor;
   private final @Nullable String claimant;
+  private final @Nullable Consumer<Duration> pause;
+  private final String id = Long.toHexString(ThreadLocalRandom.current().nextLong());
+  private boolean hasTurn;
 
   /**
    * @param claimant the job whose {@link WriteClaim} the commit may pass
+   * @param pause if it is null, the commit does not wait for a claim
    */
   Committer(
       Tables tables,
       StagedChanges staged,
       FileNames names,
       TableEditor editor,
-      @Nullable String claimant) {
+      @Nullable String claimant, @Nullable Consumer<Duration> pause) {
     this.tables = tables;
     this.staged = staged;
     this.names = names;
     this.editor = editor;
     this.claimant = claimant;
+    this.pause = pause;
   }
 
   /** Commits changes that edit no table, with an append of these files. */
@@ -50,41 +75,120 @@ final class Committer {
           var _ = staged.merged(newest, Long.MAX_VALUE);
           String folder = TableEntry.find(newest, table).orElseThrow().folder();
           Retention.requireKept(names.catalogVersion(), Retention.horizon(newest, folder));
-          WriteClaim.check(newest, table, false, claimant);
+          giveWay(newest, table, false);
           Change all = staged.replay(newest, true);
           return all.and(last.apply(newest.with(all)));
         };
-    return tables.appends().commit(table, new AppendGroups.Append(files, editor, rest));
+    return waiting(() -> tables.appends().commit(table, new AppendGroups.Append(files, editor, rest)));
   }
 
   /** Takes a last step, which is given the catalog without and with the transaction's changes. */
   CatalogSnapshot commit(BiFunction<CatalogSnapshot, CatalogSnapshot, Change> last) {
     // A job's pin does not hold the versions that it merges onto.
     try (var _ = tables.hold(tables.catalog().cached().version())) {
-      for (int attempt = 1; ; attempt++) {
-        long maxCost = attempt > CATCH_UPS ? Long.MAX_VALUE : MERGE_COST_IN_COMMIT;
+      Duration longest = Duration.ZERO;
+      for (int late = 0; ; late++) {
         try {
-          return tables
-              .catalog()
-              .commit(
-                  newest -> {
-                    requireKept(newest);
-                    // Others' changes in the same entry may never commit, so nothing of them is
-                    // kept.
-                    staged.mergeOnto(newest.committed(), maxCost);
-                    List<TableChange> proposed = staged.merged(newest, maxCost);
-                    proposed.forEach(change -> WriteClaim.check(newest, change, claimant));
-                    Change all =
-                        StagedChanges.writes(proposed, newest)
-                            .and(noteNewFiles(proposed, newest))
-                            .and(staged.replay(newest, true));
-                    return all.and(last.apply(newest, newest.with(all)));
-                  });
-        } catch (TableMerge.TooCostly _) {
-          CatalogSnapshot newest = tables.catalog().snapshot();
-          requireKept(newest);
-          staged.mergeOnto(newest, Long.MAX_VALUE);
+          CatalogSnapshot committed = waiting(() -> tables.catalog().commit(newest -> propose(newest, last)));
+          hasTurn = false;
+          return committed;
+        } catch (TableMerge.TooCostly costly) {
+          if (late == CATCH_UPS + TURNS) {
+            throw ConflictException.on(costly.table());
+          }
+          if (late >= CATCH_UPS) {
+            takeTurn(SHORTEST_TURN.plus(longest.multipliedBy(3)).multipliedBy(1L << (late - CATCH_UPS)));
+          }
+          longest = Comparators.max(longest, catchUp());
         }
+      }
+    } finally {
+      if (hasTurn) {
+        Thread.startVirtualThread(this::endTurn);
+      }
+    }
+  }
+
+  /** Every commit of this coordinator waits for it, so it reads no data file. */
+  private Change propose(CatalogSnapshot newest, BiFunction<CatalogSnapshot, CatalogSnapshot, Change> last) {
+    requireKept(newest);
+    giveWay(newest);
+    // Others' changes in the same entry may never commit, so nothing of them is kept.
+    staged.mergeOnto(newest.committed(), MERGE_COST_IN_COMMIT);
+    List<TableChange> proposed = staged.merged(newest, MERGE_COST_IN_COMMIT);
+    Change all =
+        StagedChanges.writes(proposed, newest)
+            .and(noteNewFiles(proposed, newest))
+            .and(staged.replay(newest, true))
+            .and(hasTurn ? CommitTurn.release(newest, id) : Change.NONE);
+    return all.and(last.apply(newest, newest.with(all)));
+  }
+
+  /** Returns how long it took. */
+  private Duration catchUp() {
+    Stopwatch watch = Stopwatch.createStarted();
+    CatalogSnapshot newest = tables.catalog().snapshot();
+    requireKept(newest);
+    staged.mergeOnto(newest, Long.MAX_VALUE);
+    return watch.elapsed();
+  }
+
+  /** It takes all its tables at once, so no two commits wait for each other. */
+  private void takeTurn(Duration length) {
+    hasTurn = true;
+    Function<CatalogSnapshot, Change> take =
+        newest -> {
+          giveWay(newest);
+          Instant now = Instant.now();
+          return new CommitTurn(id, now, now.plus(length)).on(edited().map(Committer::nameOf).toList());
+        };
+    try {
+      var _ = waiting(() -> tables.catalog().commit(take));
+    } catch (SqlException e) {
+      // That doubt is about the turn, and not about the transaction.
+      if (e.state() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        throw e;
+      }
+    }
+  }
+
+  private void endTurn() {
+    try {
+      tables.catalog().commit(newest -> CommitTurn.release(newest, id));
+    } catch (SqlException _) {
+      // It lapses by itself.
+    }
+  }
+
+  /** The changes of tables that others can write too. */
+  private Stream<TableChange> edited() {
+    return staged.tables().stream().filter(change -> change.before() != null && !change.before().equals(change.after()));
+  }
+
+  private static TableName nameOf(TableChange change) {
+    return requireNonNull(change.before()).name();
+  }
+
+  private void giveWay(CatalogSnapshot newest) {
+    edited().forEach(change -> giveWay(newest, nameOf(change), !change.removed().isEmpty()));
+  }
+
+  /** A change that removes rows would most likely conflict with the job, so it does not wait. */
+  private void giveWay(CatalogSnapshot newest, TableName table, boolean removesRows) {
+    try {
+      WriteClaim.check(newest, table, removesRows, claimant);
+    } catch (ConflictException claimed) {
+      throw removesRows || pause == null ? claimed : new CommitTurn.NotYet();
+    }
+    CommitTurn.requireFree(newest, table, id);
+  }
+
+  private CatalogSnapshot waiting(Supplier<CatalogSnapshot> commit) {
+    while (true) {
+      try {
+        return commit.get();
+      } catch (CommitTurn.NotYet _) {
+        Objects.<Consumer<Duration>>requireNonNullElse(pause, Uninterruptibles::sleepUninterruptibly).accept(PAUSE);
       }
     }
   }

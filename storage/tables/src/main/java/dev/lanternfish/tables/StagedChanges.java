@@ -98,6 +98,10 @@ final class StagedChanges {
     }
   }
 
+  void endLookUps() {
+    changes = changes.stream().map(change -> change.with(change.absence().afterLookUp())).toList();
+  }
+
   Mark mark() {
     return new Mark(steps.size(), changes);
   }

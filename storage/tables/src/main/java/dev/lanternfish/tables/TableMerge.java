@@ -27,7 +27,17 @@ import org.apache.iceberg.TableMetadata;
  */
 final class TableMerge {
   /** The merge would read more manifest entries than it was allowed to, or data files. */
-  static final class TooCostly extends RuntimeException {}
+  static final class TooCostly extends RuntimeException {
+    private final transient TableName table;
+
+    TooCostly(TableName table) {
+      this.table = table;
+    }
+
+    TableName table() {
+      return table;
+    }
+  }
 
   private final Storage storage;
   private final MetadataFiles files;
@@ -83,22 +93,31 @@ final class TableMerge {
       throw ConflictException.on(before.name());
     }
     if (ourEntry.equals(before)) {
-      return change.movedTo(theirEntry, theirEntry);
+ return change.movedTo(theirEntry, theirEntry);
+}
+
+var their = new FileChanges(files, base, theirs);
+ if (change.forgets()) {
+      requireAffordable(before, their, maxCost);
+      // A version that replaces a merged one brings back the deleted rows that the merge left out.
+      if (their.addsMarkedData()) {
+        throw ConflictException.on(before.name());
+      }
     }
+    
 
     var our = new FileChanges(files, base, ours);
-    var their = new FileChanges(files, base, theirs);
     var versions = new RowRebase.Versions(base, ours, theirs);
     // Which rows share a file is then no longer the users' doing, so only rows can conflict.
     boolean byRows = theirEntry.everMerged() && !filledNewColumn(base, theirs);
     Set<String> contested = Set.of();
     if (!change.absence().added().isEmpty() || !change.removed().isEmpty()) {
-      requireAffordable(their, maxCost);
+      requireAffordable(before, their, maxCost);
       Absence absence = change.absence();
       List<DataFile> suspects = absence.suspects(their.addedData());
       contested = Sets.intersection(their.changedData(), change.removed()).immutableCopy();
       if (byRows && maxCost < Long.MAX_VALUE && !(suspects.isEmpty() && contested.isEmpty())) {
-        throw new TooCostly();
+        throw new TooCostly(before.name());
       }
       if (!suspects.isEmpty()
           && (!byRows
@@ -116,9 +135,9 @@ final class TableMerge {
     TableChange moved = change;
     if (contested.isEmpty()) {
       FileChanges repeated = repeatOurs ? our : their;
-      requireAffordable(repeated, maxCost);
+      requireAffordable(before, repeated, maxCost);
       if (rewrites) {
-        requireAffordable(their, maxCost);
+        requireAffordable(before, their, maxCost);
       }
       merged = editor.apply(repeatOurs ? theirs : ours, repeated);
     } else if (byRows) {
@@ -159,9 +178,9 @@ final class TableMerge {
         .anyMatch(column -> TableSchema.firstDefault(now, column) != null);
   }
 
-  private static void requireAffordable(FileChanges changes, long maxCost) {
-    if (changes.cost() > maxCost) {
-      throw new TooCostly();
+  private static void requireAffordable(TableEntry table, FileChanges changes, long maxCost) {
+ if (changes.cost() > maxCost) {
+ throw new TooCostly(table.name());
     }
   }
 

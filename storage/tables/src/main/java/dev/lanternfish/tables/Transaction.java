@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import java.time.Duration;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -64,6 +65,7 @@ public final class Transaction implements AutoCloseable {
   private final StagedChanges staged;
   private final ReadSet reads;
   private @Nullable String claimant;
+  private @Nullable Consumer<Duration> pause;
   private Predicate<SqlException> triesAgain = _ -> false;
   private @Nullable Deferred deferred;
 
@@ -250,7 +252,7 @@ public final class Transaction implements AutoCloseable {
       if (names.forJob()
           || files.size() > MOST_FILES_TO_GROUP
           || change.reliance() == Reliance.ROWS
-          || change.absence().isChecked()
+          || change.absence().isLookingUp()
           || staged.hasEditedTables()) {
         stageDeferred();
       }
@@ -305,12 +307,12 @@ public final class Transaction implements AutoCloseable {
                 .orElseThrow(() -> ConflictException.on(name)));
   }
 
-  /** Changes no row. A manifest keeps the least and greatest values of a file that was removed. */
+  /** Changes no row. A manifest keeps the least and greatest values of a file that was removed. Conflicts with a transaction that first adds a file with deleted rows. */
   public void forgetRemovedFiles(TableName name) {
     if (editor.listsRemovedFiles(existing(name).metadata())) {
       edit(name, Reliance.SHAPE, Set.of(), editor::rewriteManifests);
-      staged.record(name, changeOf(name).forgetting());
-    }
+staged.record(name, changeOf(name).forgetting());
+}
   }
 
   public void truncate(TableName name) {
@@ -369,6 +371,11 @@ public final class Transaction implements AutoCloseable {
     staged.record(name, change.with(change.absence().lookedUpBy(existing(name).schema(), keys)));
   }
 
+  /** Says that the rows of later statements do not depend on the look-ups so far. */
+  public void endLookUps() {
+    staged.endLookUps();
+  }
+
   /**
    * Says that the table's rows are read, perhaps to be copied. Removing or reshaping them later in
    * this transaction conflicts with any change that commits from now on.
@@ -419,6 +426,11 @@ public final class Transaction implements AutoCloseable {
    */
   public void retryCommitIf(Predicate<SqlException> test) {
     triesAgain = test;
+  }
+
+  /** Lets the commit of an append wait for a job's {@link WriteClaim}. A pause may throw. */
+  public void pauseWith(Consumer<Duration> cancellable) {
+    pause = cancellable;
   }
 
   public Savepoint savepoint() {
@@ -509,7 +521,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private Committer committer() {
-    return new Committer(tables, staged, names, editor, claimant);
+    return new Committer(tables, staged, names, editor, claimant, pause);
   }
 
   /** Discards what was not committed, and lets the collector at the snapshot's files. */
@@ -543,7 +555,7 @@ public final class Transaction implements AutoCloseable {
     TableMetadata table = existing(name).metadata();
     var edited = new TableEntry(name, edit.apply(table));
     TableChange change = changeOf(name).then(edited, reliance, removed);
-    if (change.absence().isChecked()) {
+    if (change.absence().isLookingUp()) {
       MetadataFiles files = storage.metadata();
       var written = new FileChanges(files, table, files.table(edited.metadataLocation()));
       change = change.with(change.absence().adding(written.addedData()));

@@ -38,12 +38,6 @@ public record WriteClaim(String job, Instant until, boolean againstInserts) {
    *
    * @param job the one that makes it, if any
    */
-  static void check(CatalogSnapshot catalog, TableChange change, @Nullable String job) {
-    if (change.before() instanceof TableEntry table && !table.equals(change.after())) {
-      check(catalog, table.name(), !change.removed().isEmpty(), job);
-    }
-  }
-
   static void check(
       CatalogSnapshot catalog, TableName table, boolean removesRows, @Nullable String job) {
     if (ofAnother(catalog, table, job).orElse(null) instanceof WriteClaim claim

@@ -1,5 +1,9 @@
 package dev.lanternfish.tables;
 
+import java.util.concurrent.CompletableFuture;
+import dev.lanternfish.store.catalog.Change;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -13,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import static org.awaitility.Awaitility.await;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -25,7 +30,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A merge changes no row, and fails no transaction that began before it. */
 class AutomaticMergeTest {
-  private final InMemoryStore store = new InMemoryStore();
+  private volatile Consumer<String> beforePut = _ -> {};
+  private final InMemoryStore store =
+      new InMemoryStore() {
+        @Override
+        public void put(String key, byte[] content) {
+          beforePut.accept(key);
+          super.put(key, content);
+        }
+      };
   private final Warehouse user = new Warehouse(store);
   private final Warehouse leader = new Warehouse(store);
   private long nextId;
@@ -240,6 +253,56 @@ class AutomaticMergeTest {
       user.commit(other -> delete(other, 2, true));
 
       assertThatThrownBy(erasure::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
+  void aCommitThatOthersKeepOvertakingGetsATurnAndHoldsUpNoOtherTable() {
+    user.insert(LongStream.range(100, 200).mapToObj(Warehouse::row).toList());
+    assertThat(merge()).isTrue();
+    List<CompletableFuture<Void>> small = new ArrayList<>();
+    Thread large = Thread.currentThread();
+    Runnable overtake =
+        () -> {
+          long id = 101 + small.size();
+          small.add(CompletableFuture.runAsync(() -> leader.commit(other -> delete(other, id, true)), Thread::startVirtualThread));
+          await().atMost(Duration.ofMinutes(1)).until(() -> small.getLast().isDone() || leader.catalog.snapshot().containsAny("commit-turn/"));
+          assertThat(CompletableFuture.runAsync(() -> user.catalog.commit(_ -> Change.NONE.put("elsewhere", id)), Thread::startVirtualThread))
+              .succeedsWithin(Duration.ofSeconds(30));
+        };
+
+    user.commit(
+        transaction -> {
+          delete(transaction, 100, true);
+ overtake.run();
+          beforePut =
+              key -> {
+                if (Thread.currentThread() == large && key.endsWith(".metadata.json")) {
+                  overtake.run();
+                }
+              };
+        });
+
+    small.forEach(CompletableFuture::join);
+    assertThat(small).hasSizeGreaterThan(5);
+    assertThat(user.read()).hasSize(111 - small.size());
+    assertThat(user.catalog.snapshot().containsAny("commit-turn/")).isFalse();
+  }
+
+  @Test
+  void anErasureConflictsWithAWriteThatBringsBackAMarkedFile() {
+    user.commit(earlier -> delete(earlier, 0, true));
+    try (Transaction undoing = user.tables.begin()) {
+      undoing.relyOnRows(T);
+      user.insert(undoing, newRows());
+      assertThat(merge()).isTrue();
+      
+      try (Transaction erasure = user.tables.begin()) {
+        erasure.forgetRemovedFiles(T);
+        undoing.commit();
+
+        assertThatThrownBy(erasure::commit).isInstanceOf(ConflictException.class);
+      }
     }
   }
 

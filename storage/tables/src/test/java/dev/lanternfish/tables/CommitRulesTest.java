@@ -154,4 +154,40 @@ class CommitRulesTest {
     one.catalog.commit(newest -> WriteClaim.release("nightly", newest));
     other.insert(List.of(row(2L)));
   }
+
+  @Test
+  void aLookUpBindsOnlyTheRowsOfItsOwnStatement() {
+    try (Transaction transaction = upsert()) {
+      other.insert(List.of(row(10L)));
+      transaction.endLookUps();
+      transaction.refresh();
+      one.insert(transaction, List.of(row(20L)));
+      other.insert(List.of(row(20L)));
+      transaction.commit();
+    }
+    assertThat(other.read()).hasSize(4);
+  }
+
+  @Test
+  void anUpsertThatAddsNothingLeavesAnEarlierOneChecked() {
+    try (Transaction transaction = upsert(10)) {
+      transaction.endLookUps();
+      transaction.relyOnAbsence(T, List.of(Set.of(0)));
+      transaction.endLookUps();
+      other.insert(List.of(row(10L)));
+      assertFails(transaction::commit, SqlState.SERIALIZATION_FAILURE, "concurrent");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aSessionsAppendWaitsForAJobsClaim(int statements) {
+    claim(Duration.ofDays(1), true);
+    other.commit(
+        copy -> {
+          copy.pauseWith(_ -> one.catalog.commit(newest -> WriteClaim.release("nightly", newest)));
+          LongStream.range(0, statements).forEach(id -> other.insert(copy, List.of(row(id))));
+        });
+    assertThat(one.read()).hasSize(1 + statements);
+  }
 }

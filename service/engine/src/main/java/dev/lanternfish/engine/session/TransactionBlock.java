@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.session;
 
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogView;
@@ -340,6 +342,7 @@ final class TransactionBlock {
 
   private void commitWork(SqlTransaction work) {
     work.writeHeldRows(host::unlessCancelled);
+    work.pauseWith(this::pause);
     Edit keepRecords = services.audit().keep(work.hasChanges() ? writes.records() : List.of());
     List<Notice> warnings = commit(work, keepRecords);
     // At once, since telling the client can fail.
@@ -370,6 +373,11 @@ final class TransactionBlock {
       }
       throw e;
     }
+  }
+
+  private void pause(Duration time) {
+    Uninterruptibles.sleepUninterruptibly(time);
+    checkMayCommit();
   }
 
   private void checkMayCommit() {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.commit;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.nio.ByteBuffer;
@@ -20,17 +21,22 @@ import org.jspecify.annotations.Nullable;
  * unless its bounds are apart from theirs in some column of each key that they were looked up by.
  *
  * @param keys an empty one rules out no file
+ * @param lookUp the keys of the running statement, which count once it adds a row
  * @param outdated whether the table changed after the look-up and before any row was added
  */
-public record Absence(Set<List<NestedField>> keys, List<DataFile> added, boolean outdated) {
-  public static final Absence UNCHECKED = new Absence(Set.of(), List.of(), false);
+public record Absence(Set<List<NestedField>> keys, List<DataFile> added, Set<List<NestedField>> lookUp, boolean outdated) {
+  public static final Absence UNCHECKED = new Absence(Set.of(), List.of(), Set.of(), false);
 
-  public boolean isChecked() {
-    return !keys.isEmpty();
+  public boolean isLookingUp() {
+    return !lookUp.isEmpty();
+  }
+
+  public Absence afterLookUp() {
+    return new Absence(keys, added, Set.of(), false);
   }
 
   public Absence lookedUpBy(TableSchema schema, List<Set<Integer>> positions) {
-    Set<List<NestedField>> all = new HashSet<>(keys);
+    Set<List<NestedField>> all = new HashSet<>(lookUp);
     for (Set<Integer> key : positions) {
       all.add(
           key.stream()
@@ -38,15 +44,17 @@ public record Absence(Set<List<NestedField>> keys, List<DataFile> added, boolean
               .map(schema::field)
               .toList());
     }
-    return new Absence(all, added, false);
+    return new Absence(keys, added, all, false);
   }
 
   public Absence adding(List<DataFile> files) {
-    return new Absence(keys, Stream.concat(added.stream(), files.stream()).toList(), outdated);
+    return files.isEmpty()
+        ? this
+        : new Absence(Sets.union(keys, lookUp).immutableCopy(), Stream.concat(added.stream(), files.stream()).toList(), lookUp, outdated);
   }
 
   public Absence overtaken() {
-    return new Absence(keys, added, isChecked() && added.isEmpty());
+    return new Absence(keys, added, lookUp, isLookingUp() && added.isEmpty());
   }
 
   /** Those of another writer's files that may hold a row that we added too. */

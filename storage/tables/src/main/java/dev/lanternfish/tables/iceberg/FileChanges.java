@@ -71,6 +71,11 @@ public final class FileChanges {
     return added().stream().filter(DataFile.class::isInstance).map(DataFile.class::cast).toList();
   }
 
+  /** Whether a data file that was added has deleted rows. */
+  public boolean addsMarkedData() {
+    return addedData().stream().map(DataFile::location).anyMatch(changedData()::contains);
+  }
+
   /** The data files that were removed, or from which rows were deleted. */
   public Set<String> changedData() {
     return Stream.concat(
