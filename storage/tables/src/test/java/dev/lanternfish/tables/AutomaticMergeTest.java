@@ -261,7 +261,7 @@ class AutomaticMergeTest {
     user.insert(LongStream.range(100, 200).mapToObj(Warehouse::row).toList());
     assertThat(merge()).isTrue();
     List<CompletableFuture<Void>> small = new ArrayList<>();
-    Thread large = Thread.currentThread();
+    
     Runnable overtake =
         () -> {
           long id = 101 + small.size();
@@ -277,7 +277,7 @@ class AutomaticMergeTest {
  overtake.run();
           beforePut =
               key -> {
-                if (Thread.currentThread() == large && key.endsWith(".metadata.json")) {
+                if (small.getLast().isDone() && key.endsWith(".metadata.json")) {
                   overtake.run();
                 }
               };

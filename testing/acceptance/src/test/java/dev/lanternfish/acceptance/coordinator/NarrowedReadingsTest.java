@@ -64,13 +64,22 @@ class NarrowedReadingsTest extends RaceFixture {
     assertThat(contents("digest")).isEqualTo("2new 3new 4new");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+  static List<String> answersInASubquery() {
+    return List.of(
         "SELECT n AS id, true IN (SELECT $slow(id || body) FROM tickets) AS ok FROM notes",
         "SELECT n AS id, true IN (SELECT $slow(id || body) FROM tickets) AS ok FROM notes UNION ALL SELECT 99, false",
-        "SELECT n AS id, (ARRAY(SELECT $slow(id || body) FROM tickets ORDER BY id))[1] AS ok FROM notes"
-      })
+        "SELECT n AS id, (ARRAY(SELECT $slow(id || body) FROM tickets ORDER BY id))[1] AS ok FROM notes");
+  }
+
+  @KnownBug("Z3121")
+  @ParameterizedTest
+  @MethodSource("answersInASubquery")
+  void aJobWithAnswersInASubqueryCommitsAfterARace(String source) throws Exception {
+    neitherPaysForANextLoadWithTheSameKeys(source);
+  }
+
+  @ParameterizedTest
+  @MethodSource("answersInASubquery")
   void aJobWithAnswersInASubqueryFailsRatherThanPayForTheNextLoad(String source) throws Exception {
     assertThat(race(asJob(merge(source)), SAME_KEYS))
         .hasFieldOrPropertyWithValue("SQLState", "40001");
