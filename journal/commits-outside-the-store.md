@@ -27,13 +27,16 @@ A cancel cannot recall a request. Every way of stopping a job goes through `JobE
 An export is the same problem with another kind of evidence: the version of the file that it replaces, and the hash of what it sent.
 A takeover removes the unfinished uploads of earlier runs, which stops a late rename in a folder. That was the only fence at first, but a small S3 object is one PUT, and has nothing to remove.
 So every export now checks that version just before it finishes, and on S3 the PUT or the completion also carries `If-Match` or `If-None-Match`. The check alone leaves a gap, and the condition alone cannot see a rewrite with the same bytes.
+
+That still took a missing file for one that was never sent ([Z1466](bugs/Z1466-write-that-leaves-no-trace-is-repeated.md)). So an attempt now records its stored upload, and whoever tries next finishes that same one. Landing uses it up.
+We first meant to abort the upload and make a new one. But an abort's reply does not say whether the upload had landed, and a crash after it would leave a new file in doubt for good.
+A small export to S3 now takes three requests in place of one.
 Sending small files in parts was the other option, but removing them needs a permission that is often withheld.
 A first attempt reads the version after its rows are written. Reading it before would turn any change during a long upload into 08007.
 
 **What cannot be closed.**
 - A catalog forgets a table that is dropped or renamed, and then looks as if our creation never arrived. We look for the metadata file that a commit leaves, and for a purge of our
   manifest list. A catalog that leaves neither would get the table again. So would any, from a frozen coordinator that wakes after the table was created and dropped.
-- A reader that takes a new exported file away between a lost reply and the same run's next try gets it a second time.
 - A late PUT still lands if the key looks to S3 as it did before: without a file again, or rewritten with the old bytes.
 
 These are [Z1466](bugs/Z1466-write-that-leaves-no-trace-is-repeated.md). The list had two more, which an independent tester (a model) showed could be 08007: a job that is resumed

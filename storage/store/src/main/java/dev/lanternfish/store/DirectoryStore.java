@@ -302,10 +302,31 @@ public final class DirectoryStore implements ObjectStore {
     return upload(path(key));
   }
 
+  @Override
+  public Exports exports() {
+    return new Exports() {
+      @Override
+      public FileUpload start(String key) {
+        return export(key);
+      }
+
+      @Override
+      public boolean finish(String key, Token token, @Nullable Listed replaced) {
+        reopen(parent(Path.of(token.id())));
+        return FileUpload.finishParked(token.id());
+      }
+
+      @Override
+      public void discard(String key, String id) {
+        FileUpload.discard(id);
+      }
+    };
+  }
+
   /**
    * Starts a user's file. It follows links, and keeps the mode and group of a file that is there.
    */
-  public Upload export(String key) {
+  private FileUpload export(String key) {
     Path target = path(key);
     try {
       for (int links = 0; Files.isSymbolicLink(target) && links < MAX_LINKS; links++) {

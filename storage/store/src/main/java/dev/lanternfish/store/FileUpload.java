@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import java.nio.file.NoSuchFileException;
+import java.util.List;
 import static dev.lanternfish.store.DirectoryStore.failure;
 import static dev.lanternfish.store.DirectoryStore.sync;
 
@@ -16,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A file that is written under a temporary name, and gets its own only once it is synced. */
-final class FileUpload extends ObjectStore.Upload {
+final class FileUpload extends Exports.Upload {
   static final String UNFINISHED = ".unfinished-";
   private static final Logger LOG = LoggerFactory.getLogger(FileUpload.class);
 
@@ -27,6 +29,7 @@ final class FileUpload extends ObjectStore.Upload {
   private final Path target;
   private final Path temporary;
   private final FileOutputStream out;
+  private boolean parked;
 
   FileUpload(Path target) throws IOException {
     this.target = target;
@@ -64,6 +67,45 @@ final class FileUpload extends ObjectStore.Upload {
     publish((from, to) -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
   }
 
+  @Override
+  public String id() {
+    return temporary.toString();
+  }
+
+  @Override
+  public Exports.Token park() {
+    try {
+      sync(temporary);
+    } catch (IOException e) {
+      throw failure("write", target, e);
+    }
+    DirectoryStore.syncName(temporary);
+    parked = true;
+    return new Exports.Token(id(), List.of());
+  }
+
+  /** See {@link Exports#finish}. */
+  static boolean finishParked(String id) {
+    Path target = Path.of(id.substring(0, id.lastIndexOf(UNFINISHED)));
+    try {
+      Files.move(Path.of(id), target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (IOException e) {
+      throw failure("write", target, e);
+    }
+    DirectoryStore.syncName(target);
+    return true;
+  }
+
+  static void discard(String id) {
+    try {
+      Files.deleteIfExists(Path.of(id));
+    } catch (IOException e) {
+      throw failure("delete", Path.of(id), e);
+    }
+  }
+
   boolean publish(Naming naming) {
     boolean named = true;
     try {
@@ -82,7 +124,9 @@ final class FileUpload extends ObjectStore.Upload {
   @Override
   public void close() {
     try (out) {
-      Files.deleteIfExists(temporary);
+ if (!parked) {
+ Files.deleteIfExists(temporary);
+}
     } catch (IOException e) {
       LOG.warn("Could not remove {}", temporary, e);
     }

@@ -1,5 +1,10 @@
 package dev.lanternfish.store;
 
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayOutputStream;
@@ -22,6 +27,7 @@ public class InMemoryStore implements ObjectStore {
   }
 
   private final ConcurrentNavigableMap<String, Stored> objects = new ConcurrentSkipListMap<>();
+  private final Map<String, byte[]> parked = new ConcurrentHashMap<>();
   private final InstantSource clock;
 
   public InMemoryStore() {
@@ -127,9 +133,43 @@ public class InMemoryStore implements ObjectStore {
     return upload(content -> replace(key, content));
   }
 
-  private static Upload upload(Consumer<byte[]> onFinish) {
+  @Override
+  public Exports exports() {
+    return new Exports() {
+      @Override
+      public Exports.Upload start(String key) {
+        return upload(content -> replace(key, content));
+      }
+
+      @Override
+      public boolean finish(String key, Token token, @Nullable Listed replaced) {
+        Optional<byte[]> content = Optional.ofNullable(parked.remove(token.id()));
+        content.ifPresent(bytes -> replace(key, bytes));
+        return content.isPresent();
+      }
+
+      @Override
+      public void discard(String key, String id) {
+        parked.remove(id);
+      }
+    };
+  }
+
+  private Exports.Upload upload(Consumer<byte[]> onFinish) {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
-    return new Upload() {
+    String id = UUID.randomUUID().toString();
+    return new Exports.Upload() {
+      @Override
+      public String id() {
+        return id;
+      }
+
+      @Override
+      public Exports.Token park() {
+        parked.put(id, content.toByteArray());
+        return new Exports.Token(id, List.of());
+      }
+
       @Override
       public void write(byte[] bytes, int offset, int length) {
         content.write(bytes, offset, length);

@@ -94,6 +94,10 @@ public interface ObjectStore extends AutoCloseable {
   /** The same for a key that may exist, with the risk of {@link #replace}. */
   Upload createOrReplace(String key);
 
+  default Exports exports() {
+    throw new UnsupportedOperationException("no file can be exported to " + uri(""));
+  }
+
   /**
    * Frees the space of uploads to the chosen keys that a crash left neither finished nor closed.
    */
@@ -128,15 +132,7 @@ public interface ObjectStore extends AutoCloseable {
     /** Makes the object durable and visible. */
     public abstract void finish();
 
-    /**
-     * Finishes, but fails if the store can tell, in the same step, that another writer has put
-     * other content under the key. S3 can, and a directory cannot.
-     *
-     * @param replaced what {@link ObjectStore#stat} found, or null if it found nothing
-     */
-    public void finishReplacing(@Nullable Listed replaced) {
-      finish();
-    }
+    
 
     /** The heap that it holds. */
     public long retainedBytes() {

@@ -386,6 +386,26 @@ public final class S3Store implements ObjectStore {
   }
 
   @Override
+  public Exports exports() {
+    return new Exports() {
+      @Override
+      public S3Upload start(String key) {
+        return S3Upload.export(client, bucket, prefix + key);
+      }
+
+      @Override
+      public boolean finish(String key, Token token, @Nullable Listed replaced) {
+        return start(key).finishParked(token, replaced);
+      }
+
+      @Override
+      public void discard(String key, String id) {
+        start(key).discard(id);
+      }
+    };
+  }
+
+  @Override
   public void discardUploads(String keyPrefix, Predicate<String> keys) {
     // MinIO takes the prefix of this listing for a whole key, so the filtering is done here.
     for (MultipartUpload upload : unfinishedUploads()) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import java.util.stream.IntStream;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,8 +19,8 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 
-/** Holds one part in memory. An object that fits in one part is sent as a single PUT. */
-final class S3Upload extends ObjectStore.Upload {
+/** Holds one part in memory. An object that fits in one part is sent as a single PUT, unless it is an export. */
+final class S3Upload extends Exports.Upload {
   private static final Logger LOG = LoggerFactory.getLogger(S3Upload.class);
   static final int PART_BYTES = 5 << 20;
 
@@ -30,9 +32,10 @@ final class S3Upload extends ObjectStore.Upload {
   private final String bucket;
   private final String key;
   private final boolean mayOverwrite;
-  private final List<CompletedPart> parts = new ArrayList<>();
+  private final List<String> parts = new ArrayList<>();
   private byte[] part = new byte[0];
   private int filled;
+  private boolean isExport;
   private @Nullable String uploadId;
 
   S3Upload(S3Client client, String bucket, String key, boolean mayOverwrite) {
@@ -40,6 +43,12 @@ final class S3Upload extends ObjectStore.Upload {
     this.client = client;
     this.bucket = bucket;
     this.key = key;
+  }
+
+  static S3Upload export(S3Client client, String bucket, String key) {
+    var upload = new S3Upload(client, bucket, key, true);
+    upload.isExport = true;
+    return upload;
   }
 
   @Override
@@ -77,7 +86,23 @@ final class S3Upload extends ObjectStore.Upload {
   }
 
   @Override
-  public void finishReplacing(ObjectStore.@Nullable Listed replaced) {
+  public String id() {
+    if (uploadId == null) {
+      uploadId = request(() -> client.createMultipartUpload(begin -> begin.bucket(bucket).key(key).metadata(Map.of(WRITER, writer)))).uploadId();
+    }
+    return uploadId;
+  }
+
+  @Override
+  public Exports.Token park() {
+    sendPart();
+    var token = new Exports.Token(id(), List.copyOf(parts));
+    uploadId = null;
+    return token;
+  }
+
+  /** See {@link Exports#finish}. */
+  boolean finishParked(Exports.Token token, ObjectStore.@Nullable Listed replaced) {
     Consumer<AwsRequestOverrideConfiguration.Builder> unchanged =
         options -> {
           // MinIO ends the connection after a 412 without saying so.
@@ -88,7 +113,46 @@ final class S3Upload extends ObjectStore.Upload {
             options.putHeader("If-Match", '"' + replaced.tag() + '"');
           }
         };
-    publish(write -> send(write, unchanged));
+    return unlessGone(() -> complete(token, unchanged));
+  }
+
+  void discard(String id) {
+    var _ = unlessGone(() -> client.abortMultipartUpload(abort -> abort.bucket(bucket).key(key).uploadId(id)));
+  }
+
+  private boolean unlessGone(Runnable onUpload) {
+    return request(
+        () -> {
+          try {
+            onUpload.run();
+            return true;
+          } catch (S3Exception e) {
+            if (e.awsErrorDetails() == null || !"NoSuchUpload".equals(e.awsErrorDetails().errorCode())) {
+              throw e;
+            }
+            return false;
+          }
+        });
+  }
+
+  /** S3 can fail after it has sent 200, and then names no object. */
+  private void complete(Exports.Token token, Consumer<AwsRequestOverrideConfiguration.Builder> condition) {
+    List<CompletedPart> all =
+        IntStream.range(0, token.parts().size())
+            .mapToObj(i -> CompletedPart.builder().partNumber(i + 1).eTag(token.parts().get(i)).build())
+            .toList();
+    String tag =
+        client
+            .completeMultipartUpload(
+                last -> last.bucket(bucket).key(key).uploadId(token.id()).overrideConfiguration(condition).multipartUpload(upload -> upload.parts(all)))
+            .eTag();
+    if (tag == null) {
+      throw incomplete();
+    }
+  }
+
+  private StoreException incomplete() {
+    return StoreException.unclear("could not write \"" + uri() + "\": S3 did not complete the upload", null);
   }
 
   private void send(
@@ -102,8 +166,8 @@ final class S3Upload extends ObjectStore.Upload {
 
   /** Takes the way to send the last request. */
   private void publish(Consumer<S3Store.Write> sender) {
-    if (uploadId == null) {
-      sender.accept(
+    if (uploadId == null && !isExport) {
+ sender.accept(
           condition ->
               client.putObject(
                   put ->
@@ -118,25 +182,14 @@ final class S3Upload extends ObjectStore.Upload {
     sendPart();
     StoreException failure;
     try {
-      sender.accept(
-          condition ->
-              client.completeMultipartUpload(
-                  complete ->
-                      complete
-                          .bucket(bucket)
-                          .key(key)
-                          .uploadId(uploadId)
-                          .overrideConfiguration(condition)
-                          .multipartUpload(upload -> upload.parts(parts))));
-      failure =
-          StoreException.unclear(
-              "could not write \"" + uri() + "\": S3 did not complete the upload", null);
+      sender.accept(condition -> complete(new Exports.Token(id(), parts), condition));
+      // An export may be taken away at once, or go where its writer may not read.
+      failure = isExport ? null : incomplete();
     } catch (StoreException e) {
       failure = e;
     }
-    // Neither reply is proof. S3 can fail after it has sent 200, and a request that is sent again
-    // finds a completed upload gone.
-    if (!isInPlace()) {
+    // A request that is sent again finds a completed upload gone.
+    if (failure != null && !isInPlace()) {
       throw failure;
     }
     uploadId = null;
@@ -168,14 +221,7 @@ final class S3Upload extends ObjectStore.Upload {
   }
 
   private void sendPart() {
-    if (uploadId == null) {
-      uploadId =
-          request(
-                  () ->
-                      client.createMultipartUpload(
-                          start -> start.bucket(bucket).key(key).metadata(Map.of(WRITER, writer))))
-              .uploadId();
-    }
+ String id = id();
     int number = parts.size() + 1;
     String tag =
         request(
@@ -184,12 +230,11 @@ final class S3Upload extends ObjectStore.Upload {
                         send ->
                             send.bucket(bucket)
                                 .key(key)
-                                .uploadId(uploadId)
-                                .partNumber(number)
+                                .uploadId(id).partNumber(number)
                                 .contentMD5(S3Store.md5(part, filled)),
                         body()))
             .eTag();
-    parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+    parts.add(tag);
     filled = 0;
   }
 

@@ -168,6 +168,11 @@ public final class WatchedStore implements ObjectStore {
   }
 
   @Override
+  public Exports exports() {
+    return store.exports();
+  }
+
+  @Override
   public void discardUploads(String prefix, Predicate<String> keys) {
     store.discardUploads(prefix, keys);
   }
@@ -230,11 +235,7 @@ public final class WatchedStore implements ObjectStore {
         inTurn(StoreGate.Kind.OTHER, unsentBytes, () -> tell(upload::finish));
       }
 
-      @Override
-      public void finishReplacing(@Nullable Listed replaced) {
-        inTurn(
-            StoreGate.Kind.OTHER, unsentBytes, () -> tell(() -> upload.finishReplacing(replaced)));
-      }
+      
 
       @Override
       public long retainedBytes() {

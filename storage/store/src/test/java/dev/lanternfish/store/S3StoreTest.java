@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -100,9 +101,32 @@ class S3StoreTest extends ObjectStoreContract {
   }
 
   private static void replace(ObjectStore store, ObjectStore.@Nullable Listed old, int size) {
-    try (ObjectStore.Upload upload = store.create("key")) {
+    assertThat(store.exports().finish("key", parked(store, size), old)).isTrue();
+  }
+
+  private static Exports.Token parked(ObjectStore store, int size) {
+    try (Exports.Upload upload = store.exports().start("key")) {
       upload.write(new byte[size], 0, size);
-      upload.finishReplacing(old);
+      return upload.park();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, S3Upload.PART_BYTES})
+  void anExportLandsAtMostOnce(int size) {
+    try (ObjectStore store = ObjectStores.open("s3://" + Minio.BUCKET + "/once" + size, minio.settings())) {
+      Exports.Token landed = parked(store, size);
+      Exports.Token discarded = parked(store, size);
+      assertThat(store.exports().finish("key", landed, null)).isTrue();
+      assertThat(store.stat("key").orElseThrow().size()).isEqualTo(size);
+      store.delete("key");
+      store.exports().discard("key", discarded.id());
+
+      for (Exports.Token spent : List.of(landed, discarded)) {
+        assertThat(store.exports().finish("key", spent, null)).isFalse();
+        store.exports().discard("key", spent.id());
+      }
+      assertThat(store.stat("key")).isEmpty();
     }
   }
 

@@ -277,14 +277,14 @@ public final class Storage implements Scanner, AutoCloseable {
   }
 
   /** The same for a job. */
-  public OutsideWrite export(String path, Consumer<OutputStream> content) {
-    return new FileExport(locations.resolve(path), content);
+  public OutsideWrite export(String path, Consumer<OutputStream> content, Consumer<String> onUpload) {
+    return new FileExport(locations.resolve(path), content, onUpload);
   }
 
-  /** Removes a file's unfinished uploads, so that their writers cannot finish them. */
-  public void discardUploads(String path) {
+  /** Removes an upload of such an export, so that nobody can finish it. */
+  public void discardUpload(String path, String id) {
     Location file = locations.resolve(path);
-    file.store().discardUploads(file.key(), file.key()::equals);
+    file.store().exports().discard(file.key(), id);
   }
 
   public OutsideWrite.Outcome outcomeOf(CommitAttempt attempt) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import static java.util.Objects.requireNonNull;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Setting;
@@ -147,6 +148,11 @@ record JobCaller(
   public byte[] oncePerSnapshot(String name, Supplier<byte[]> make) {
     boolean moved = job.moves() != null && job.movesWhole();
     return once(moved ? name + " at " + job.laterVersions().getLast() : name, make);
+  }
+
+  @Override
+  public void noteUpload(String path, String id) {
+    requireNonNull(files).noteUpload(path, id);
   }
 
   @Override

@@ -152,6 +152,10 @@ final class JobFiles {
     return made;
   }
 
+  void noteUpload(String path, String id) {
+    new UploadNote(store.uri(""), path, id).write(store, folder(job));
+  }
+
   /** A part of RESUME JOB. A job that failed on a file of its own starts afresh. */
   static void resume(CatalogView catalog, JobEntry job) {
     Entry entry = Entry.of(catalog, job.name());
@@ -213,7 +217,7 @@ final class JobFiles {
         .forEach(batch -> unfinished.add(batch.queryId()));
     for (String key : keys) {
       Matcher ours = KEY.matcher(key);
-      if (ours.matches() && !unfinished.contains(ours.group(1))) {
+      if (ours.matches() && !unfinished.contains(ours.group(1)) && UploadNote.settle(services.storage(), key)) {
         store.delete(key);
       }
     }

@@ -271,12 +271,7 @@ final class JobRun {
 
   /** Stores the receipt of a commit that another system already has. */
   private boolean wasCommittedOutside() {
-    Storage storage = services.storage();
-    if (job.epoch() > 1 && definition.statement() instanceof UtilityStatement.CopyTo copy) {
-      // An earlier run may only be frozen.
-      storage.discardUploads(requireNonNull(copy.path()));
-    }
-    OptionalLong rows = outside.settle(storage::outcomeOf);
+    OptionalLong rows = outside.settle(services.storage()::outcomeOf);
     if (rows.isPresent()) {
       tracked.countRows(rows.getAsLong());
       services.catalog().commit(receipt()::changeOf);
@@ -327,7 +322,8 @@ final class JobRun {
         case Statement write -> new Writes(scope.apply(caller)).run((DataStatement) write, recheck);
       }
       if (work.takeOutsideWrite().orElse(null) instanceof StagedOutsideWrite staged) {
-        outside.commit(staged, tracked::rows);
+        long rows = outside.commit(staged, tracked::rows);
+ tracked.countRows(rows - tracked.rows());
         services.catalog().commit(receipt()::changeOf);
         return;
       }

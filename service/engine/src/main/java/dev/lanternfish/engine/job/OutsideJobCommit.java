@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.StagedOutsideWrite;
@@ -30,6 +31,9 @@ final class OutsideJobCommit {
   private final BiConsumer<Duration, SqlException> pause;
   private OptionalLong committedRows = OptionalLong.empty();
 
+  /** The latest attempt, of this run or an earlier one. */
+  private @Nullable OpenCommit recorded;
+
   OutsideJobCommit(
       Catalog store,
       JobEntry job,
@@ -51,9 +55,11 @@ final class OutsideJobCommit {
     return committedRows;
   }
 
-  void commit(StagedOutsideWrite staged, LongSupplier rows) {
+  /** Returns the count of rows, which is an earlier run's if this one only finished its attempt. */
+  long commit(StagedOutsideWrite staged, LongSupplier rows) {
     protocol(staged.beforeSending(), rows).commit(staged.write());
-    committedRows = OptionalLong.of(rows.getAsLong());
+    committedRows = OptionalLong.of(recorded == null ? rows.getAsLong() : recorded.rows());
+    return committedRows.getAsLong();
   }
 
   private Optional<OpenCommit> stored(CatalogSnapshot snapshot) {
@@ -67,13 +73,15 @@ final class OutsideJobCommit {
         new OutsideCommit.Host() {
           @Override
           public void record(CommitAttempt attempt) {
+            var open = new OpenCommit(attempt, recorded != null && attempt.sendsSameRowsAs(recorded.attempt()) ? recorded.rows() : rows.getAsLong());
             commitIfHeld(
                 catalog -> {
                   checkNotCancelled.run();
                   beforeSending.apply(catalog);
                   catalog.put(
-                      OpenCommit.KEYSPACE, job.name(), new OpenCommit(attempt, rows.getAsLong()));
-                });
+                      OpenCommit.KEYSPACE, job.name(), open);
+ });
+ recorded = open;
           }
 
           @Override
@@ -93,8 +101,8 @@ final class OutsideJobCommit {
             pause.accept(time, reason);
           }
         };
-    return new OutsideCommit(
-        host, PATIENCE, stored(store.snapshot()).map(OpenCommit::attempt).orElse(null));
+    recorded = stored(store.snapshot()).orElse(null);
+ return new OutsideCommit(host, PATIENCE, recorded == null ? null : recorded.attempt());
   }
 
   private void commitIfHeld(Edit edit) {

@@ -84,6 +84,9 @@ public interface Caller extends Submitter {
     return make.get();
   }
 
+  /** Has an unfinished upload of a file discarded once the job has committed or is dropped. */
+  default void noteUpload(String path, String id) {}
+
   /** As {@link #once}, but made anew when a job takes all its sources from a later snapshot. */
   default byte[] oncePerSnapshot(String name, Supplier<byte[]> make) {
     return once(name, make);

@@ -1,5 +1,11 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import java.util.ArrayList;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.core.expr.Expr;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -90,9 +96,7 @@ public final class Refresh implements Submitter, CarryOver {
             () -> outer.caller().pieces().orElseGet(() -> files.stage(outer.tracked().id())));
     scope = new StatementScope(outer.services(), outer.caller(), outer.tracked(), List.of(), this);
     queries = new Queries(scope);
-    bound =
-        (BoundStatement.Rows)
-            queries.bind((DataStatement) SqlParser.parse(view.query().sql()).getFirst());
+    bound = withIntegersOf(view.query().columns(), (BoundStatement.Rows) queries.bind((DataStatement) SqlParser.parse(view.query().sql()).getFirst()));
     if (!view.query().hasColumns(bound.columns())) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
@@ -345,5 +349,21 @@ public final class Refresh implements Submitter, CarryOver {
   public void finished(String lineage, List<Piece> pieces) {
     madeLineage = lineage;
     made = pieces;
+  }
+
+  /** Other programs widen their integers. The view keeps its own, and fails on what does not fit. */
+  private static BoundStatement.Rows withIntegersOf(List<Column> own, BoundStatement.Rows rows) {
+    Set<SqlType> integers = Set.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT);
+    List<Column> columns = new ArrayList<>(rows.columns());
+    List<Term> outputs = new ArrayList<>(rows.query().outputs());
+    for (int i = 0; i < Math.min(own.size(), columns.size()); i++) {
+      SqlType kept = own.get(i).type();
+      SqlType given = columns.get(i).type();
+      if (!given.equals(kept) && integers.containsAll(List.of(given, kept))) {
+        columns.set(i, new Column(columns.get(i).name(), kept));
+        outputs.set(i, new Term.Special(Expr.Form.CAST, List.of(outputs.get(i)), kept));
+      }
+    }
+    return new BoundStatement.Rows(new Query(rows.query().rel(), outputs), columns, rows.columnsUsed());
   }
 }

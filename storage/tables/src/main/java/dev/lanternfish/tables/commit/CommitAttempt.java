@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.commit;
 
+import dev.lanternfish.store.Exports;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lanternfish.plan.ScanSource;
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CommitAttempt {
   /** The table or file, for messages. */
   String targetName();
+
+  /** Whether it only finishes the other, so that its own run may not have counted the rows. */
+  default boolean sendsSameRowsAs(CommitAttempt other) {
+    return false;
+  }
 
   /**
    * Adds a snapshot to a catalog's table.
@@ -36,9 +42,14 @@ public sealed interface CommitAttempt {
    * Replaces a file.
    *
    * @param replaced the version that it had, or null if there was none
+   * @param token null if an earlier release made the attempt
    */
-  record File(String path, @Nullable String replaced, long bytes, String sha256)
-      implements CommitAttempt {
+  record File(String path, @Nullable String replaced, long bytes, String sha256, Exports.@Nullable Token token) implements CommitAttempt {
+    @Override
+    public boolean sendsSameRowsAs(CommitAttempt other) {
+      return other instanceof File file && token != null && token.equals(file.token);
+    }
+
     @Override
     public String targetName() {
       return path;

@@ -119,9 +119,7 @@ public final class OutsideCommit {
       if (refusals.size() > 1) {
         throw refusals.getLast();
       }
-      try (OutsideWrite.Request request = host.await(() -> target.prepare(open))) {
-        send(request).ifPresent(refusals::add);
-      }
+      send(host.await(() -> target.prepare(open))).ifPresent(refusals::add);
     }
   }
 

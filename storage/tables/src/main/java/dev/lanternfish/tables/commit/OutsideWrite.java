@@ -29,14 +29,13 @@ public interface OutsideWrite {
   }
 
   /** A commit that has not been sent. */
-  interface Request extends AutoCloseable {
+  interface Request {
     CommitAttempt attempt();
 
     /** Throws {@link OutsideCommit.Failure} if it was refused. After any other, it may land. */
     void send();
 
-    @Override
-    default void close() {}
+    
   }
 
   State read();

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.io;
 
+import dev.lanternfish.store.Exports;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
@@ -135,8 +136,8 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
   }
 
   /** Starts to write the file, as COPY TO does. */
-  public ObjectStore.Upload export() {
-    return store instanceof DirectoryStore local ? local.export(key) : store.createOrReplace(key);
+  public Exports.Upload export() {
+    return store.exports().start(key);
   }
 
   public long size() {

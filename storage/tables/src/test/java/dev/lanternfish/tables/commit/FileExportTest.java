@@ -1,5 +1,14 @@
 package dev.lanternfish.tables.commit;
 
+import dev.lanternfish.store.DirectoryStore;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.io.TempDir;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.lanternfish.store.ObjectStore;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,7 +31,7 @@ class FileExportTest implements OutsideCommit.Host {
   private final AtomicInteger uploads = new AtomicInteger();
   private final FileExport export =
       new FileExport(
-          file, out -> new PrintStream(out, true, UTF_8).print("try " + uploads.incrementAndGet()));
+          file, out -> new PrintStream(out, true, UTF_8).print("try " + uploads.incrementAndGet()), _ -> {});
 
   @Override
   public void record(CommitAttempt attempt) {}
@@ -36,10 +45,9 @@ class FileExportTest implements OutsideCommit.Host {
   /** Has one coordinator die, after doing this with its request, and another take over. */
   private String afterTakeover(Consumer<OutsideWrite.Request> lastAct) {
     bucket.replace(file.key(), "yesterday".getBytes(UTF_8));
-    try (OutsideWrite.Request request = export.read().prepare(null)) {
+    OutsideWrite.Request request = export.read().prepare(null);
       lastAct.accept(request);
       new OutsideCommit(this, Duration.ZERO, request.attempt()).commit(export);
-    }
     return new String(file.read(), UTF_8);
   }
 
@@ -49,19 +57,71 @@ class FileExportTest implements OutsideCommit.Host {
   }
 
   @Test
-  void anUnfinishedUploadIsRepeated() {
-    assertThat(afterTakeover(_ -> {})).isEqualTo("try 2");
+  void anUnfinishedUploadIsFinished() {
+    assertThat(afterTakeover(_ -> {})).isEqualTo("try 1");
+  }
+
+  @Test
+  void soIsThatOfANewFile() {
+    var successor = new OutsideCommit(this, Duration.ZERO, export.read().prepare(null).attempt());
+    assertThat(successor.hasLanded(this::lookUp)).isFalse();
+    successor.commit(export);
+    assertThat(file.read()).asString(UTF_8).isEqualTo("try 1");
+  }
+
+  private OutsideWrite.Outcome lookUp(CommitAttempt attempt) {
+    return FileExport.outcomeOf(file, (CommitAttempt.File) attempt);
+  }
+
+  @Test
+  void anUploadThatTheStoreHasRemovedIsRepeatedIfTheOldFileIsStillThere() {
+    assertThat(afterTakeover(request -> bucket.exports().discard(file.key(), requireNonNull(((CommitAttempt.File) request.attempt()).token()).id())))
+        .isEqualTo("try 2");
+  }
+
+  @Test
+  void anAttemptOfAnEarlierReleaseIsRepeatedOnlyOverTheOldFile() {
+    assertThat(lookUp(new CommitAttempt.File(file.uri(), null, 1, "", null))).isEqualTo(OutsideWrite.Outcome.UNKNOWN);
+    bucket.put(file.key(), "yesterday".getBytes(UTF_8));
+    String old = ((CommitAttempt.File) export.read().prepare(null).attempt()).replaced();
+    new OutsideCommit(this, Duration.ZERO, new CommitAttempt.File(file.uri(), old, 1, "", null)).commit(export);
+    assertThat(file.read()).asString(UTF_8).isEqualTo("try 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void behindALinkATakeoverStopsTheFrozenRunAndNoOtherWriter(boolean overtaken, @TempDir Path folder) throws IOException {
+    Path link = Files.createSymbolicLink(folder.resolve("link"), folder.resolve("target"));
+    var linked = new Location(new DirectoryStore(folder), "link");
+    var job = new FileExport(linked, out -> new PrintStream(out, true, UTF_8).print("older"), _ -> {});
+    var frozen = (CommitAttempt.File) job.read().prepare(null).attempt();
+    var successor = new OutsideCommit(this, Duration.ZERO, frozen);
+
+    try (ObjectStore.Upload other = linked.export()) {
+      other.write("newer".getBytes(UTF_8));
+      if (overtaken) {
+        other.finish();
+        assertThatThrownBy(() -> successor.commit(job)).hasMessageContaining("not known");
+      } else {
+        successor.commit(job);
+        other.finish();
+      }
+    }
+
+    assertThat(linked.store().exports().finish("link", requireNonNull(frozen.token()), null)).isFalse();
+    assertThat(link).hasContent("newer");
   }
 
   @Test
   void aNewFileThatAReaderTookAwayBeforeTheTakeoverIsLeftInDoubt() {
-    try (OutsideWrite.Request request = export.read().prepare(null)) {
+    OutsideWrite.Request request = export.read().prepare(null);
       request.send();
       bucket.delete(file.key());
 
-      assertThat(FileExport.outcomeOf(file, (CommitAttempt.File) request.attempt()))
-          .isEqualTo(OutsideWrite.Outcome.UNKNOWN);
-    }
+      var successor = new OutsideCommit(this, Duration.ZERO, request.attempt());
+    assertThat(successor.hasLanded(this::lookUp)).isFalse();
+    assertThatThrownBy(() -> successor.commit(export)).hasMessageContaining("not known");
+    assertThat(bucket.stat(file.key())).isEmpty();
   }
 
   @Test
@@ -82,30 +142,27 @@ class FileExportTest implements OutsideCommit.Host {
             out -> {
               bucket.replace(file.key(), "another's".getBytes(UTF_8));
               new PrintStream(out, true, UTF_8).print("ours");
-            });
+ }, _ -> {});
     new OutsideCommit(this, Duration.ZERO, null).commit(overtaken);
     assertThat(file.read()).asString(UTF_8).isEqualTo("ours");
   }
 
   @Test
-  @KnownBug("Z1466")
   void aRepeatedRequestDoesNotBringBackANewFileThatAReaderTookAway() {
-    try (OutsideWrite.Request frozen = export.read().prepare(null)) {
+    OutsideWrite.Request frozen = export.read().prepare(null);
       frozen.send();
       bucket.delete(file.key());
       // As an HTTP client does when the reply was lost.
       var _ = catchThrowable(frozen::send);
-    }
     assertThat(bucket.stat(file.key())).isEmpty();
   }
 
   @Test
   void aCoordinatorThatWakesLateDoesNotReplaceANewerFile() {
-    try (OutsideWrite.Request frozen = export.read().prepare(null)) {
+    OutsideWrite.Request frozen = export.read().prepare(null);
       new OutsideCommit(this, Duration.ZERO, frozen.attempt()).commit(export);
       bucket.replace(file.key(), "newer".getBytes(UTF_8));
       var _ = catchThrowable(frozen::send);
-    }
     assertThat(file.read()).asString(UTF_8).isEqualTo("newer");
   }
 

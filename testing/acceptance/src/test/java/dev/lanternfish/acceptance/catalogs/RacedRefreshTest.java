@@ -36,4 +36,6 @@ class RacedRefreshTest {
       assertThat(sql.number("SELECT count(*) FROM v")).isEqualTo(4);
     }
   }
+
+
 }

@@ -336,6 +336,18 @@ class LaterLoadsTest {
     assertThat(rows).containsExactly(List.of("3"));
   }
 
+  @Test
+  void aViewIsRefreshedFromWiderIntegersThatFit() throws Exception {
+    String file = Sql.literal(drop.resolve("a.parquet"));
+    sql.run("COPY (SELECT 1 AS id) TO " + file);
+    sql.run("CREATE MATERIALIZED VIEW narrow AS SELECT id FROM read_parquet(" + file + ")");
+    sql.run("COPY (SELECT 2::bigint AS id) TO " + file);
+    sql.run("REFRESH MATERIALIZED VIEW narrow");
+    sql.run("COPY (SELECT 3000000000 AS id) TO " + file);
+    assertFails(sql, "REFRESH MATERIALIZED VIEW narrow", "22003");
+    assertThat(sql.number("TABLE narrow")).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void anyDivisionIntoLoadsEqualsOneRead(int seed) throws Exception {

@@ -1,9 +1,13 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.List;
+import dev.lanternfish.knownbugs.KnownBug;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that lost a race compares its changes with the present sources, within its budget. */
@@ -64,6 +68,13 @@ class NarrowedReadingsTest extends RaceFixture {
     assertThat(contents("digest")).isEqualTo("2new 3new 4new");
   }
 
+  @KnownBug("Z2039")
+  @Test
+  void aDrawThatNothingUsesDoesNotFailARacedJob() throws Exception {
+    aJobDoesNotPayForANextLoadWithTheSameKeys(
+        "SELECT id, $slow(id || body) AS ok, random() AS unused FROM tickets UNION ALL SELECT 99, false, 0");
+  }
+
   static List<String> answersInASubquery() {
     return List.of(
         "SELECT n AS id, true IN (SELECT $slow(id || body) FROM tickets) AS ok FROM notes",
@@ -75,7 +86,7 @@ class NarrowedReadingsTest extends RaceFixture {
   @ParameterizedTest
   @MethodSource("answersInASubquery")
   void aJobWithAnswersInASubqueryCommitsAfterARace(String source) throws Exception {
-    neitherPaysForANextLoadWithTheSameKeys(source);
+    aJobDoesNotPayForANextLoadWithTheSameKeys(source);
   }
 
   @ParameterizedTest

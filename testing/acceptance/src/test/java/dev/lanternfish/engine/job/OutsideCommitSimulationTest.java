@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.catalogs.Lake;
@@ -108,6 +109,19 @@ class OutsideCommitSimulationTest {
     assertThat(new Night(-2).only("refuse", "refuse").play()).isEqualTo("28000");
   }
 
+  @Test
+  @KnownBug("Z3122")
+  void aLateCreationDoesNotBringBackADroppedTable() {
+    Night night = new Night(-20).only("delay");
+    night.submit();
+    night.takeOver();
+    lake.catalog.dropTable(night.table, false);
+
+    night.delayed.forEach(Runnable::run);
+
+    assertThat(night.landings).isOne();
+  }
+
   /** A seed that 4 divides creates its table. */
   @ParameterizedTest
   @CsvSource({
@@ -180,15 +194,14 @@ class OutsideCommitSimulationTest {
       return this;
     }
 
+    void submit() {
+      lake.gate = this::carry;
+      edit(catalog -> catalog.put(JobEntry.KEYSPACE, "night", JobEntry.submitted("night", "ana", HOLDER, Instant.now())));
+    }
+
     /** Returns how the job ended while there were faults. */
     String play() {
-      lake.gate = this::carry;
-      edit(
-          catalog ->
-              catalog.put(
-                  JobEntry.KEYSPACE,
-                  "night",
-                  JobEntry.submitted("night", "ana", HOLDER, Instant.now())));
+      submit();
       while (job().isRunning()) {
         takeOver();
       }

@@ -1,0 +1,117 @@
+package dev.lanternfish.acceptance.catalogs;
+
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import dev.lanternfish.cli.demo.Sql;
+import java.util.Base64;
+import dev.lanternfish.acceptance.TestCluster;
+import org.junit.jupiter.api.Timeout;
+import java.io.IOException;
+import java.util.Set;
+import java.util.HexFormat;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.io.OutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import static org.awaitility.Awaitility.await;
+
+/** An export job that stops while its bucket gives no clear reply to the last request. */
+@Timeout(180)
+class OpenExportsTest {
+  /** The keys of the uploads that were begun, finished and aborted. */
+  private final List<String> begun = new CopyOnWriteArrayList<>();
+
+  private final List<String> finished = new CopyOnWriteArrayList<>();
+  private final List<String> aborted = new CopyOnWriteArrayList<>();
+  private final Set<String> refused = ConcurrentHashMap.newKeySet();
+  private final Set<String> refusedCalls = ConcurrentHashMap.newKeySet();
+ private volatile boolean busy = true;
+
+  @Test
+  void itsNextRunFinishesTheUploadAndADropAbortsIt() throws Exception {
+    HttpServer bucket = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    bucket.createContext("/", this::answer);
+    bucket.start();
+    Map<String, String> s3 =
+        Map.of(
+            "AWS_ENDPOINT_URL", "http://127.0.0.1:" + bucket.getAddress().getPort(),
+            "AWS_ACCESS_KEY_ID", "key",
+            "AWS_SECRET_ACCESS_KEY", "secret",
+            "AWS_REGION", "us-east-1",
+            "AWS_EC2_METADATA_DISABLED", "true");
+    try (TestCluster cluster = TestCluster.start(1, 1, shape -> shape, s3);
+        Sql sql = cluster.connect()) {
+      for (String job : List.of("resumed", "dropped")) {
+        sql.run("SUBMIT JOB %s AS COPY (SELECT generate_series(1, 7)) TO 's3://out/%<s'".formatted(job));
+        await().until(() -> refused.contains(job));
+        assertThatThrownBy(
+                () -> {
+                  sql.run("CANCEL JOB " + job);
+                  sql.run("WAIT FOR JOB " + job);
+                })
+            .hasFieldOrPropertyWithValue("SQLState", "08007");
+      }
+      
+      busy = false;
+
+      sql.run("DROP JOB dropped");
+      await().until(() -> aborted.contains("dropped"));
+      sql.run("RESUME JOB resumed");
+
+      assertThat(sql.rows("WAIT FOR JOB resumed")).containsExactly(List.of("resumed", "committed", "7"));
+      assertThat(begun).containsExactly("resumed", "dropped");
+      assertThat(finished).containsExactly("resumed");
+    } finally {
+      bucket.stop(0);
+    }
+  }
+
+  private void answer(HttpExchange request) throws IOException {
+    String key = request.getRequestURI().getPath().replace("/out/", "");
+    request.getRequestBody().transferTo(OutputStream.nullOutputStream());
+    switch (request.getRequestMethod()) {
+      case "PUT" -> {
+        byte[] md5 = Base64.getDecoder().decode(request.getRequestHeaders().getFirst("Content-MD5"));
+        request.getResponseHeaders().set("ETag", '"' + HexFormat.of().formatHex(md5) + '"');
+        reply(request, 200, "");
+      }
+      case "POST" -> post(request, key);
+      case "DELETE" -> {
+        aborted.add(key);
+        reply(request, 204, "");
+      }
+      default -> reply(request, 404, "");
+    }
+  }
+
+  private void post(HttpExchange request, String key) throws IOException {
+    // The client of a cancelled run may still repeat its request.
+    String call = request.getRequestHeaders().getFirst("amz-sdk-invocation-id");
+    if (request.getRequestURI().getQuery().startsWith("uploads")) {
+      begun.add(key);
+      reply(request, 200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
+    } else if (busy || refusedCalls.contains(call)) {
+ refusedCalls.add(call);
+      refused.add(key);
+      reply(request, 503, "<Error><Code>SlowDown</Code></Error>");
+    } else {
+      finished.add(key);
+      reply(request, 200, "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>");
+    }
+  }
+
+  private static void reply(HttpExchange request, int status, String body) throws IOException {
+    try (request) {
+      request.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+      if (!body.isEmpty()) {
+        request.getResponseBody().write(body.getBytes(UTF_8));
+      }
+    }
+  }
+}
