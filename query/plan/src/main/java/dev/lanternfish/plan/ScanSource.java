@@ -1,6 +1,5 @@
 package dev.lanternfish.plan;
 
-import java.util.TreeMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.collect.ImmutableSortedMap;
@@ -8,6 +7,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Where a {@link Scan} gets its rows. */

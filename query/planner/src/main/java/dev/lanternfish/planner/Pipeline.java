@@ -1,6 +1,5 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.planner.load.MarkCastColumns;
 import static dev.lanternfish.planner.Pass.each;
 import static dev.lanternfish.planner.Pass.whole;
 import static dev.lanternfish.planner.Pass.withOutputs;
@@ -34,6 +33,7 @@ import dev.lanternfish.planner.lists.BreakListTies;
 import dev.lanternfish.planner.lists.CollectedLists;
 import dev.lanternfish.planner.lists.SortQuestionLists;
 import dev.lanternfish.planner.lists.SortWindowTexts;
+import dev.lanternfish.planner.load.MarkCastColumns;
 import dev.lanternfish.planner.matching.ModelJoin;
 import dev.lanternfish.planner.matching.OrderByLikeness;
 import dev.lanternfish.planner.matching.RecallPlacement;

@@ -1,6 +1,5 @@
 package dev.lanternfish.catalog;
 
-import java.time.Duration;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
@@ -15,6 +14,7 @@ import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.trino.spi.Page;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,10 +1,12 @@
 package dev.lanternfish.store;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Writes of users' files, which replace what is there. Each is finished through a token that landing
- * uses up, so no request that is late or repeated can write it a second time. Methods block.
+ * Writes of users' files, which replace what is there. Each is finished through a token that
+ * landing uses up, so no request that is late or repeated can write it a second time. Methods
+ * block.
  */
 public interface Exports {
   /**

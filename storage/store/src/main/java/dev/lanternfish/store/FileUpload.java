@@ -1,7 +1,5 @@
 package dev.lanternfish.store;
 
-import java.nio.file.NoSuchFileException;
-import java.util.List;
 import static dev.lanternfish.store.DirectoryStore.failure;
 import static dev.lanternfish.store.DirectoryStore.sync;
 
@@ -9,10 +7,12 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
+import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,9 +124,9 @@ final class FileUpload extends Exports.Upload {
   @Override
   public void close() {
     try (out) {
- if (!parked) {
- Files.deleteIfExists(temporary);
-}
+      if (!parked) {
+        Files.deleteIfExists(temporary);
+      }
     } catch (IOException e) {
       LOG.warn("Could not remove {}", temporary, e);
     }

@@ -132,8 +132,6 @@ public interface ObjectStore extends AutoCloseable {
     /** Makes the object durable and visible. */
     public abstract void finish();
 
-    
-
     /** The heap that it holds. */
     public long retainedBytes() {
       return 0;

@@ -1,7 +1,5 @@
 package dev.lanternfish.store;
 
-import java.util.stream.IntStream;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +8,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,8 +17,12 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Holds one part in memory. An object that fits in one part is sent as a single PUT, unless it is an export. */
+/**
+ * Holds one part in memory. An object that fits in one part is sent as a single PUT, unless it is
+ * an export.
+ */
 final class S3Upload extends Exports.Upload {
   private static final Logger LOG = LoggerFactory.getLogger(S3Upload.class);
   static final int PART_BYTES = 5 << 20;
@@ -88,7 +91,12 @@ final class S3Upload extends Exports.Upload {
   @Override
   public String id() {
     if (uploadId == null) {
-      uploadId = request(() -> client.createMultipartUpload(begin -> begin.bucket(bucket).key(key).metadata(Map.of(WRITER, writer)))).uploadId();
+      uploadId =
+          request(
+                  () ->
+                      client.createMultipartUpload(
+                          begin -> begin.bucket(bucket).key(key).metadata(Map.of(WRITER, writer))))
+              .uploadId();
     }
     return uploadId;
   }
@@ -117,7 +125,9 @@ final class S3Upload extends Exports.Upload {
   }
 
   void discard(String id) {
-    var _ = unlessGone(() -> client.abortMultipartUpload(abort -> abort.bucket(bucket).key(key).uploadId(id)));
+    var _ =
+        unlessGone(
+            () -> client.abortMultipartUpload(abort -> abort.bucket(bucket).key(key).uploadId(id)));
   }
 
   private boolean unlessGone(Runnable onUpload) {
@@ -127,7 +137,8 @@ final class S3Upload extends Exports.Upload {
             onUpload.run();
             return true;
           } catch (S3Exception e) {
-            if (e.awsErrorDetails() == null || !"NoSuchUpload".equals(e.awsErrorDetails().errorCode())) {
+            if (e.awsErrorDetails() == null
+                || !"NoSuchUpload".equals(e.awsErrorDetails().errorCode())) {
               throw e;
             }
             return false;
@@ -136,15 +147,22 @@ final class S3Upload extends Exports.Upload {
   }
 
   /** S3 can fail after it has sent 200, and then names no object. */
-  private void complete(Exports.Token token, Consumer<AwsRequestOverrideConfiguration.Builder> condition) {
+  private void complete(
+      Exports.Token token, Consumer<AwsRequestOverrideConfiguration.Builder> condition) {
     List<CompletedPart> all =
         IntStream.range(0, token.parts().size())
-            .mapToObj(i -> CompletedPart.builder().partNumber(i + 1).eTag(token.parts().get(i)).build())
+            .mapToObj(
+                i -> CompletedPart.builder().partNumber(i + 1).eTag(token.parts().get(i)).build())
             .toList();
     String tag =
         client
             .completeMultipartUpload(
-                last -> last.bucket(bucket).key(key).uploadId(token.id()).overrideConfiguration(condition).multipartUpload(upload -> upload.parts(all)))
+                last ->
+                    last.bucket(bucket)
+                        .key(key)
+                        .uploadId(token.id())
+                        .overrideConfiguration(condition)
+                        .multipartUpload(upload -> upload.parts(all)))
             .eTag();
     if (tag == null) {
       throw incomplete();
@@ -152,7 +170,8 @@ final class S3Upload extends Exports.Upload {
   }
 
   private StoreException incomplete() {
-    return StoreException.unclear("could not write \"" + uri() + "\": S3 did not complete the upload", null);
+    return StoreException.unclear(
+        "could not write \"" + uri() + "\": S3 did not complete the upload", null);
   }
 
   private void send(
@@ -167,7 +186,7 @@ final class S3Upload extends Exports.Upload {
   /** Takes the way to send the last request. */
   private void publish(Consumer<S3Store.Write> sender) {
     if (uploadId == null && !isExport) {
- sender.accept(
+      sender.accept(
           condition ->
               client.putObject(
                   put ->
@@ -221,7 +240,7 @@ final class S3Upload extends Exports.Upload {
   }
 
   private void sendPart() {
- String id = id();
+    String id = id();
     int number = parts.size() + 1;
     String tag =
         request(
@@ -230,7 +249,8 @@ final class S3Upload extends Exports.Upload {
                         send ->
                             send.bucket(bucket)
                                 .key(key)
-                                .uploadId(id).partNumber(number)
+                                .uploadId(id)
+                                .partNumber(number)
                                 .contentMD5(S3Store.md5(part, filled)),
                         body()))
             .eTag();

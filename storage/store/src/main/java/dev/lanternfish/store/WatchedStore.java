@@ -235,8 +235,6 @@ public final class WatchedStore implements ObjectStore {
         inTurn(StoreGate.Kind.OTHER, unsentBytes, () -> tell(upload::finish));
       }
 
-      
-
       @Override
       public long retainedBytes() {
         return upload.retainedBytes();

@@ -1,6 +1,5 @@
 package dev.lanternfish.store;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.lanternfish.store.catalog.Change;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -114,7 +114,8 @@ class S3StoreTest extends ObjectStoreContract {
   @ParameterizedTest
   @ValueSource(ints = {0, 10, S3Upload.PART_BYTES})
   void anExportLandsAtMostOnce(int size) {
-    try (ObjectStore store = ObjectStores.open("s3://" + Minio.BUCKET + "/once" + size, minio.settings())) {
+    try (ObjectStore store =
+        ObjectStores.open("s3://" + Minio.BUCKET + "/once" + size, minio.settings())) {
       Exports.Token landed = parked(store, size);
       Exports.Token discarded = parked(store, size);
       assertThat(store.exports().finish("key", landed, null)).isTrue();

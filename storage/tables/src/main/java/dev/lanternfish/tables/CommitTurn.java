@@ -1,12 +1,13 @@
 package dev.lanternfish.tables;
 
-import java.time.Instant;
-import java.time.Duration;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.store.catalog.Change;
-import java.util.List;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
 /**
  * Holds up a table's other commits for a moment, so that one which they keep overtaking can catch
  * up. No result rests on it, so a clock may end it. See journal/commit-turns.md.
@@ -27,7 +28,9 @@ record CommitTurn(String holder, Instant from, Instant until) {
   }
 
   Change on(List<TableName> tables) {
-    return tables.stream().map(table -> Change.NONE.put(key(table), this)).reduce(Change.NONE, Change::and);
+    return tables.stream()
+        .map(table -> Change.NONE.put(key(table), this))
+        .reduce(Change.NONE, Change::and);
   }
 
   static void requireFree(CatalogSnapshot catalog, TableName table, String holder) {
@@ -43,7 +46,10 @@ record CommitTurn(String holder, Instant from, Instant until) {
   /** Also removes those that lost coordinators have left. */
   static Change release(CatalogSnapshot catalog, String holder) {
     return catalog.list(PREFIX, CommitTurn.class).entrySet().stream()
-        .filter(turn -> turn.getValue().holder.equals(holder) || turn.getValue().until.isBefore(Instant.now()))
+        .filter(
+            turn ->
+                turn.getValue().holder.equals(holder)
+                    || turn.getValue().until.isBefore(Instant.now()))
         .map(turn -> Change.NONE.delete(PREFIX + turn.getKey()))
         .reduce(Change.NONE, Change::and);
   }

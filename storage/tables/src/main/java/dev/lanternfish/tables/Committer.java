@@ -1,27 +1,27 @@
 package dev.lanternfish.tables;
 
-import com.google.common.base.Stopwatch;
-import java.time.Instant;
-import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
-import dev.lanternfish.core.SqlException;
-import java.time.Duration;
-import dev.lanternfish.core.SqlState;
-import java.util.Objects;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.spi.WrittenFile;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import com.google.common.collect.Comparators;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a transaction's staged changes into one entry of the catalog. */
@@ -56,7 +56,8 @@ final class Committer {
       StagedChanges staged,
       FileNames names,
       TableEditor editor,
-      @Nullable String claimant, @Nullable Consumer<Duration> pause) {
+      @Nullable String claimant,
+      @Nullable Consumer<Duration> pause) {
     this.tables = tables;
     this.staged = staged;
     this.names = names;
@@ -79,7 +80,8 @@ final class Committer {
           Change all = staged.replay(newest, true);
           return all.and(last.apply(newest.with(all)));
         };
-    return waiting(() -> tables.appends().commit(table, new AppendGroups.Append(files, editor, rest)));
+    return waiting(
+        () -> tables.appends().commit(table, new AppendGroups.Append(files, editor, rest)));
   }
 
   /** Takes a last step, which is given the catalog without and with the transaction's changes. */
@@ -89,7 +91,8 @@ final class Committer {
       Duration longest = Duration.ZERO;
       for (int late = 0; ; late++) {
         try {
-          CatalogSnapshot committed = waiting(() -> tables.catalog().commit(newest -> propose(newest, last)));
+          CatalogSnapshot committed =
+              waiting(() -> tables.catalog().commit(newest -> propose(newest, last)));
           hasTurn = false;
           return committed;
         } catch (TableMerge.TooCostly costly) {
@@ -97,7 +100,8 @@ final class Committer {
             throw ConflictException.on(costly.table());
           }
           if (late >= CATCH_UPS) {
-            takeTurn(SHORTEST_TURN.plus(longest.multipliedBy(3)).multipliedBy(1L << (late - CATCH_UPS)));
+            takeTurn(
+                SHORTEST_TURN.plus(longest.multipliedBy(3)).multipliedBy(1L << (late - CATCH_UPS)));
           }
           longest = Comparators.max(longest, catchUp());
         }
@@ -110,7 +114,8 @@ final class Committer {
   }
 
   /** Every commit of this coordinator waits for it, so it reads no data file. */
-  private Change propose(CatalogSnapshot newest, BiFunction<CatalogSnapshot, CatalogSnapshot, Change> last) {
+  private Change propose(
+      CatalogSnapshot newest, BiFunction<CatalogSnapshot, CatalogSnapshot, Change> last) {
     requireKept(newest);
     giveWay(newest);
     // Others' changes in the same entry may never commit, so nothing of them is kept.
@@ -140,7 +145,8 @@ final class Committer {
         newest -> {
           giveWay(newest);
           Instant now = Instant.now();
-          return new CommitTurn(id, now, now.plus(length)).on(edited().map(Committer::nameOf).toList());
+          return new CommitTurn(id, now, now.plus(length))
+              .on(edited().map(Committer::nameOf).toList());
         };
     try {
       var _ = waiting(() -> tables.catalog().commit(take));
@@ -162,7 +168,8 @@ final class Committer {
 
   /** The changes of tables that others can write too. */
   private Stream<TableChange> edited() {
-    return staged.tables().stream().filter(change -> change.before() != null && !change.before().equals(change.after()));
+    return staged.tables().stream()
+        .filter(change -> change.before() != null && !change.before().equals(change.after()));
   }
 
   private static TableName nameOf(TableChange change) {
@@ -188,7 +195,9 @@ final class Committer {
       try {
         return commit.get();
       } catch (CommitTurn.NotYet _) {
-        Objects.<Consumer<Duration>>requireNonNullElse(pause, Uninterruptibles::sleepUninterruptibly).accept(PAUSE);
+        Objects.<Consumer<Duration>>requireNonNullElse(
+                pause, Uninterruptibles::sleepUninterruptibly)
+            .accept(PAUSE);
       }
     }
   }

@@ -1,8 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.tables.load.Loads;
-import dev.lanternfish.tables.files.FileListing;
-import dev.lanternfish.tables.files.Feed;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -10,6 +7,7 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.store.Exports;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.S3Settings;
@@ -18,6 +16,8 @@ import dev.lanternfish.tables.commit.CommitAttempt;
 import dev.lanternfish.tables.commit.FileExport;
 import dev.lanternfish.tables.commit.OutsideWrite;
 import dev.lanternfish.tables.derived.IndexFiles;
+import dev.lanternfish.tables.files.Feed;
+import dev.lanternfish.tables.files.FileListing;
 import dev.lanternfish.tables.files.ParquetScanner;
 import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
@@ -33,9 +33,8 @@ import dev.lanternfish.tables.iceberg.TableTotals;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.RangeCache;
-import dev.lanternfish.tables.load.Load;
-import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.load.LoadedFiles;
+import dev.lanternfish.tables.load.Loads;
 import dev.lanternfish.tables.outside.ConfinedFiles;
 import dev.lanternfish.tables.outside.NodeEnvironment;
 import dev.lanternfish.tables.outside.OutsideCatalogs;
@@ -59,7 +58,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -224,11 +222,12 @@ public final class Storage implements Scanner, AutoCloseable {
   public ScanSource files(String format, String path, Map<String, String> options, ZoneId zone) {
     TextOptions given = new TextOptions(options, zone);
     if (given.has(Loads.ON_CHANGE)) {
- throw TextOptions.invalid(Loads.ON_CHANGE, "needs only_new => true");
+      throw TextOptions.invalid(Loads.ON_CHANGE, "needs only_new => true");
     }
     return switch (format) {
       case "csv", "json", "parquet" ->
-          describe(new Loads.Call(format, path, given), locations.resolve(path).expand(), Feed.NONE);
+          describe(
+              new Loads.Call(format, path, given), locations.resolve(path).expand(), Feed.NONE);
       case "iceberg" -> {
         given.allowing(ExternalTables.VERSION, Loss.OPTION);
         yield ExternalTables.open(
@@ -258,8 +257,10 @@ public final class Storage implements Scanner, AutoCloseable {
 
   private ScanSource.Files describe(Loads.Call call, List<ScanSource.File> files, Feed earlier) {
     return switch (call.format()) {
-      case "csv" -> textScanner.describe(ScanSource.Format.CSV, call.path(), files, call.options(), earlier);
-      case "json" -> textScanner.describe(ScanSource.Format.JSON, call.path(), files, call.options(), earlier);
+      case "csv" ->
+          textScanner.describe(ScanSource.Format.CSV, call.path(), files, call.options(), earlier);
+      case "json" ->
+          textScanner.describe(ScanSource.Format.JSON, call.path(), files, call.options(), earlier);
       case "parquet" -> parquetScanner.describe(call.path(), files, call.options(), earlier);
       default -> throw SqlException.unsupported("only_new for read_" + call.format());
     };
@@ -272,12 +273,13 @@ public final class Storage implements Scanner, AutoCloseable {
   }
 
   /** Starts a file on this node or on S3, for COPY TO. */
-  public ObjectStore.Upload writeFile(String path) {
+  public Exports.Upload writeFile(String path) {
     return locations.resolve(path).export();
   }
 
   /** The same for a job. */
-  public OutsideWrite export(String path, Consumer<OutputStream> content, Consumer<String> onUpload) {
+  public OutsideWrite export(
+      String path, Consumer<OutputStream> content, Consumer<String> onUpload) {
     return new FileExport(locations.resolve(path), content, onUpload);
   }
 

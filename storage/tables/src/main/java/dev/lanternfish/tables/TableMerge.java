@@ -93,18 +93,17 @@ final class TableMerge {
       throw ConflictException.on(before.name());
     }
     if (ourEntry.equals(before)) {
- return change.movedTo(theirEntry, theirEntry);
-}
+      return change.movedTo(theirEntry, theirEntry);
+    }
 
-var their = new FileChanges(files, base, theirs);
- if (change.forgets()) {
+    var their = new FileChanges(files, base, theirs);
+    if (change.forgets()) {
       requireAffordable(before, their, maxCost);
       // A version that replaces a merged one brings back the deleted rows that the merge left out.
       if (their.addsMarkedData()) {
         throw ConflictException.on(before.name());
       }
     }
-    
 
     var our = new FileChanges(files, base, ours);
     var versions = new RowRebase.Versions(base, ours, theirs);
@@ -179,8 +178,8 @@ var their = new FileChanges(files, base, theirs);
   }
 
   private static void requireAffordable(TableEntry table, FileChanges changes, long maxCost) {
- if (changes.cost() > maxCost) {
- throw new TooCostly(table.name());
+    if (changes.cost() > maxCost) {
+      throw new TooCostly(table.name());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.time.Duration;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -17,6 +16,7 @@ import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.load.LoadedFiles;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.WrittenFile;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
@@ -307,12 +307,15 @@ public final class Transaction implements AutoCloseable {
                 .orElseThrow(() -> ConflictException.on(name)));
   }
 
-  /** Changes no row. A manifest keeps the least and greatest values of a file that was removed. Conflicts with a transaction that first adds a file with deleted rows. */
+  /**
+   * Changes no row. A manifest keeps the least and greatest values of a file that was removed.
+   * Conflicts with a transaction that first adds a file with deleted rows.
+   */
   public void forgetRemovedFiles(TableName name) {
     if (editor.listsRemovedFiles(existing(name).metadata())) {
       edit(name, Reliance.SHAPE, Set.of(), editor::rewriteManifests);
-staged.record(name, changeOf(name).forgetting());
-}
+      staged.record(name, changeOf(name).forgetting());
+    }
   }
 
   public void truncate(TableName name) {

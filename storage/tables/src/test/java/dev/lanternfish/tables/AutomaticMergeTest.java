@@ -1,27 +1,27 @@
 package dev.lanternfish.tables;
 
-import java.util.concurrent.CompletableFuture;
-import dev.lanternfish.store.catalog.Change;
-import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.Change;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import static org.awaitility.Awaitility.await;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -261,20 +261,31 @@ class AutomaticMergeTest {
     user.insert(LongStream.range(100, 200).mapToObj(Warehouse::row).toList());
     assertThat(merge()).isTrue();
     List<CompletableFuture<Void>> small = new ArrayList<>();
-    
+
     Runnable overtake =
         () -> {
           long id = 101 + small.size();
-          small.add(CompletableFuture.runAsync(() -> leader.commit(other -> delete(other, id, true)), Thread::startVirtualThread));
-          await().atMost(Duration.ofMinutes(1)).until(() -> small.getLast().isDone() || leader.catalog.snapshot().containsAny("commit-turn/"));
-          assertThat(CompletableFuture.runAsync(() -> user.catalog.commit(_ -> Change.NONE.put("elsewhere", id)), Thread::startVirtualThread))
+          small.add(
+              CompletableFuture.runAsync(
+                  () -> leader.commit(other -> delete(other, id, true)),
+                  Thread::startVirtualThread));
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () ->
+                      small.getLast().isDone()
+                          || leader.catalog.snapshot().containsAny("commit-turn/"));
+          assertThat(
+                  CompletableFuture.runAsync(
+                      () -> user.catalog.commit(_ -> Change.NONE.put("elsewhere", id)),
+                      Thread::startVirtualThread))
               .succeedsWithin(Duration.ofSeconds(30));
         };
 
     user.commit(
         transaction -> {
           delete(transaction, 100, true);
- overtake.run();
+          overtake.run();
           beforePut =
               key -> {
                 if (small.getLast().isDone() && key.endsWith(".metadata.json")) {
@@ -296,7 +307,7 @@ class AutomaticMergeTest {
       undoing.relyOnRows(T);
       user.insert(undoing, newRows());
       assertThat(merge()).isTrue();
-      
+
       try (Transaction erasure = user.tables.begin()) {
         erasure.forgetRemovedFiles(T);
         undoing.commit();

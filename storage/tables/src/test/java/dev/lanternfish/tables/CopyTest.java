@@ -247,7 +247,8 @@ class CopyTest {
     Map<String, String> options = Map.of("format", format);
     List<Column> columns = List.of(COLUMNS.getLast());
     List<List<Object>> rows = List.of(row("\uFEFFa"), row("\uFEFFb"));
-    assertThat(load(unload(rows, options, columns).getBytes(UTF_8), options, columns)).isEqualTo(rows);
+    assertThat(load(unload(rows, options, columns).getBytes(UTF_8), options, columns))
+        .isEqualTo(rows);
   }
 
   @Test

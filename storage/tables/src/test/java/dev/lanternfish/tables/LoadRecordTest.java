@@ -1,23 +1,19 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.core.Json;
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.store.Sealed;
-import dev.lanternfish.tables.load.Loads;
-import dev.lanternfish.tables.text.TextOptions;
-import java.util.Arrays;
-import java.util.function.Function;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Migration;
@@ -26,6 +22,8 @@ import dev.lanternfish.tables.backup.BackupLayout;
 import dev.lanternfish.tables.backup.Restore;
 import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.LoadRecord;
+import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.tables.text.TextOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,11 +31,13 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,7 +76,8 @@ class LoadRecordTest {
   }
 
   private Load choose(Warehouse on, String format, String onChange, LoadRecord record) {
-    var options = new TextOptions(Map.of("only_new", "true", "on_change", onChange), ZoneOffset.UTC);
+    var options =
+        new TextOptions(Map.of("only_new", "true", "on_change", onChange), ZoneOffset.UTC);
     return on.storage.loads().choose(new Loads.Call(format, drop.toString(), options), record);
   }
 
@@ -84,7 +85,7 @@ class LoadRecordTest {
     Load load = choose(on, "csv", onChange, transaction.loadRecord(T));
     if (!load.source().files().isEmpty()) {
       on.insert(transaction, on.read(load.source()));
- transaction.recordLoads(T, List.of(on.storage.loads().complete(load)));
+      transaction.recordLoads(T, List.of(on.storage.loads().complete(load)));
     }
   }
 
@@ -215,9 +216,7 @@ class LoadRecordTest {
 
   @Test
   void aKnownKeyIsReadFromFilesBeyondTheSkim() throws IOException {
-    Function<Transaction, Load> choose =
-        work ->
-            choose(node, "json", "fail", work.loadRecord(T));
+    Function<Transaction, Load> choose = work -> choose(node, "json", "fail", work.loadRecord(T));
     Files.writeString(drop.resolve("first"), "{\"id\": 1, \"note\": \"first\"}");
     node.commit(work -> work.recordLoads(T, List.of(choose.apply(work))));
     for (int name = 100_000; name < 133_000; name++) {
@@ -228,10 +227,7 @@ class LoadRecordTest {
       ScanSource.Files all = choose.apply(work).source();
       List<ScanSource.File> late =
           all.files().stream().filter(file -> file.uri().endsWith("f132990")).toList();
-      assertThat(
-              node.read(
-                  all.withFiles(late)))
-          .containsExactly(Arrays.asList(null, "late"));
+      assertThat(node.read(all.withFiles(late))).containsExactly(Arrays.asList(null, "late"));
     }
   }
 
@@ -241,7 +237,8 @@ class LoadRecordTest {
     arrive(1);
     byte[] files = Sealed.write(choose(node, "csv", "fail", LoadRecord.EMPTY).source().files());
     store.put("segment", files);
-    List<Column> columns = List.of(new Column("body", SqlType.TEXT), new Column("id", SqlType.BIGINT));
+    List<Column> columns =
+        List.of(new Column("body", SqlType.TEXT), new Column("id", SqlType.BIGINT));
     String name = "csv file://" + drop.toString().replaceAll("\\d{2,}", "#");
     Map<String, ?> stored =
         Map.of(

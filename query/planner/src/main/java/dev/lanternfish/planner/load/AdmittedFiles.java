@@ -1,29 +1,30 @@
 package dev.lanternfish.planner.load;
 
-import java.util.Set;
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.SharedQuery;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.core.type.SqlType;
-import java.util.Map;
-import dev.lanternfish.plan.logical.Assignment;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.plan.JoinKind;
-import java.util.IdentityHashMap;
-import java.util.stream.Stream;
-import com.google.common.collect.Sets;
-import java.util.function.Consumer;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import java.util.ArrayList;
-import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Term;
-import java.util.List;
-import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.plan.logical.Query;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.plan.logical.SharedQuery;
 import java.util.HashSet;
-import static com.google.common.base.Verify.verify;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Finds which files of a source a bound statement lets in, as far as their paths decide that. The
@@ -45,7 +46,8 @@ public final class AdmittedFiles {
   private final Set<SharedQuery> withoutRoutes = new HashSet<>();
   private int count;
 
-  private AdmittedFiles(ScanSource.Files source, ScanSource.Files listing, Set<Integer> pathColumns) {
+  private AdmittedFiles(
+      ScanSource.Files source, ScanSource.Files listing, Set<Integer> pathColumns) {
     this.source = source;
     this.listing = listing;
     this.pathColumns = pathColumns;
@@ -57,11 +59,17 @@ public final class AdmittedFiles {
    * @param listing has the source's columns, and then each file's URI
    * @param pathColumns the positions of the columns that the paths give
    */
-  public static List<Query> find(Query statement, ScanSource.Files source, ScanSource.Files listing, Set<Integer> pathColumns) {
+  public static List<Query> find(
+      Query statement,
+      ScanSource.Files source,
+      ScanSource.Files listing,
+      Set<Integer> pathColumns) {
     var search = new AdmittedFiles(source, listing, pathColumns);
-    List<Assignment> outputs = statement.outputs().stream().map(output -> Assignment.of("output", output)).toList();
+    List<Assignment> outputs =
+        statement.outputs().stream().map(output -> Assignment.of("output", output)).toList();
     List<Route> routes = new ArrayList<>(search.routes(new Rel.Compute(statement.rel(), outputs)));
-    search.inSubqueries.forEach((subquery, its) -> routes.addAll(search.choosing.contains(subquery) ? List.of() : its));
+    search.inSubqueries.forEach(
+        (subquery, its) -> routes.addAll(search.choosing.contains(subquery) ? List.of() : its));
     if (!routes.stream().allMatch(Route::givesOnlyExtremes)) {
       routes.removeIf(Route::givesOnlyExtremes);
     }
@@ -72,26 +80,36 @@ public final class AdmittedFiles {
   /** Whether such a query is sure to decide as the statement itself does. */
   public static boolean isRepeatable(Query query) {
     return SharedQueries.relations(query.rel()).stream()
-        .noneMatch(rel -> Rels.draws(rel) || Rels.allNodes(rel).stream().anyMatch(AdmittedFiles::isReadAnew));
+        .noneMatch(
+            rel ->
+                Rels.draws(rel) || Rels.allNodes(rel).stream().anyMatch(AdmittedFiles::isReadAnew));
   }
 
   private static boolean isReadAnew(Rel node) {
     return node instanceof Rel.Scan scan
-        && (scan.source() instanceof ScanSource.Remote || scan.source() instanceof ScanSource.Coordinator);
+        && (scan.source() instanceof ScanSource.Remote
+            || scan.source() instanceof ScanSource.Coordinator);
   }
 
   private List<Route> routes(Rel rel) {
     Rels.subqueries(rel).forEach(subquery -> inSubqueries.put(subquery, routes(subquery.query())));
     return switch (rel) {
       case Rel.Scan scan -> scan.source().equals(source) ? List.of(start(scan)) : List.of();
-      case Rel.Filter filter -> through(filter.input(), route -> require(route, filter.condition()));
-      case Rel.Compute compute -> through(compute.input(), route -> route.define(compute.assignments()));
+      case Rel.Filter filter ->
+          through(filter.input(), route -> require(route, filter.condition()));
+      case Rel.Compute compute ->
+          through(compute.input(), route -> route.define(compute.assignments()));
       case Rel.Aggregate aggregate -> through(aggregate.input(), route -> group(route, aggregate));
       case Rel.Join join -> join(join);
       case Rel.Shared reader -> read(reader);
       case Rel.SetOperation set ->
           set.branches().stream()
-              .flatMap(branch -> through(branch.rel(), route -> route.define(Assignment.zip(set.variables(), branch.outputs()))).stream())
+              .flatMap(
+                  branch ->
+                      through(
+                          branch.rel(),
+                          route -> route.define(Assignment.zip(set.variables(), branch.outputs())))
+                          .stream())
               .toList();
       default -> Rels.inputs(rel).stream().flatMap(input -> routes(input).stream()).toList();
     };
@@ -106,7 +124,8 @@ public final class AdmittedFiles {
   private Route start(Rel.Scan scan) {
     if (++count > MAX_ROUTES) {
       throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "a call with only_new is read more than " + MAX_ROUTES + " times");
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a call with only_new is read more than " + MAX_ROUTES + " times");
     }
     List<Variable> variables = new ArrayList<>();
     List<Integer> positions = new ArrayList<>();
@@ -125,14 +144,18 @@ public final class AdmittedFiles {
     route.require(condition);
     Logic.conjuncts(condition).stream()
         .filter(route::isOfPaths)
-        .forEach(conjunct -> choosing.addAll(Rels.subqueries(new Rel.Filter(Rel.ONE_ROW, conjunct))));
+        .forEach(
+            conjunct -> choosing.addAll(Rels.subqueries(new Rel.Filter(Rel.ONE_ROW, conjunct))));
   }
 
   private static void group(Route route, Rel.Aggregate aggregate) {
     route.define(aggregate.keys());
     if (aggregate.keys().isEmpty()
         && aggregate.calls().stream()
-            .allMatch(call -> call.function().matches("min|max") && route.isOfPaths(call.arguments().getFirst()))) {
+            .allMatch(
+                call ->
+                    call.function().matches("min|max")
+                        && route.isOfPaths(call.arguments().getFirst()))) {
       route.reduceToExtremes();
     }
   }
@@ -141,7 +164,8 @@ public final class AdmittedFiles {
     JoinKind kind = join.kind();
     boolean keepsRight = kind == JoinKind.RIGHT || kind == JoinKind.FULL;
     return Stream.of(
-            through(join.left(), route -> meet(route, join, join.right(), kind.keepsEveryLeftRow())),
+            through(
+                join.left(), route -> meet(route, join, join.right(), kind.keepsEveryLeftRow())),
             through(join.right(), route -> meet(route, join, join.left(), keepsRight)))
         .flatMap(List::stream)
         .toList();
@@ -161,7 +185,9 @@ public final class AdmittedFiles {
       return List.of();
     }
     List<Route> routes =
-        through(reader.query().rel(), route -> route.define(Assignment.zip(reader.variables(), reader.columns())));
+        through(
+            reader.query().rel(),
+            route -> route.define(Assignment.zip(reader.variables(), reader.columns())));
     if (routes.isEmpty()) {
       withoutRoutes.add(reader.query());
     }

@@ -1,26 +1,26 @@
 package dev.lanternfish.planner.load;
 
-import java.util.Set;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.plan.ScanSource.Files.Note;
-import dev.lanternfish.plan.logical.Assignment;
-import java.util.function.Consumer;
-import dev.lanternfish.planner.algebra.SharedQueries;
-import java.util.Deque;
-import dev.lanternfish.plan.logical.Rel;
-import java.util.List;
-import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.core.expr.Expr;
-import java.util.HashSet;
-import dev.lanternfish.planner.algebra.Equality;
+import dev.lanternfish.plan.ScanSource.Files.Note;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /**
  * Tells the reader of a load which of its text columns the statement casts to dates or numbers, so
  * that it can refuse a value that the cast would misread.
@@ -35,7 +35,10 @@ public final class MarkCastColumns {
   private MarkCastColumns() {}
 
   public static Rel apply(Rel rel) {
-    List<Rel> nodes = SharedQueries.relations(rel).stream().flatMap(each -> Rels.allNodes(each).stream()).toList();
+    List<Rel> nodes =
+        SharedQueries.relations(rel).stream()
+            .flatMap(each -> Rels.allNodes(each).stream())
+            .toList();
     if (nodes.stream().noneMatch(node -> node instanceof Rel.Scan(ScanSource.Files _, _, _))) {
       return rel;
     }
@@ -51,18 +54,22 @@ public final class MarkCastColumns {
         continue;
       }
       switch (text) {
-        case Variable variable -> texts.addAll(cast.add(variable) ? definitions.get(variable) : List.of());
+        case Variable variable ->
+            texts.addAll(cast.add(variable) ? definitions.get(variable) : List.of());
         case Term.Subquery subquery -> texts.add(subquery.value());
         case Term.ModelAnswer _ -> {}
         default -> texts.addAll(text.arguments());
       }
     }
-    return cast.isEmpty() ? rel : SharedQueries.everywhere(rel, each -> Rels.rewrite(each, node -> mark(node, cast)));
+    return cast.isEmpty()
+        ? rel
+        : SharedQueries.everywhere(rel, each -> Rels.rewrite(each, node -> mark(node, cast)));
   }
 
   private static void findCastTexts(Term term, Deque<Term> texts) {
     Category category = Category.of(term.type());
-    if (Logic.is(term, Expr.Form.CAST) && (category == Category.DATETIME || category == Category.NUMBER)) {
+    if (Logic.is(term, Expr.Form.CAST)
+        && (category == Category.DATETIME || category == Category.NUMBER)) {
       texts.add(term.arguments().getFirst());
     }
     (term instanceof Term.Subquery subquery ? List.of(subquery.value()) : term.arguments())
@@ -77,11 +84,15 @@ public final class MarkCastColumns {
         aggregate.keys().forEach(assign);
         aggregate.calls().forEach(call -> definitions.putAll(call.variable(), call.arguments()));
       }
-      case Rel.Window window -> window.calls().forEach(call -> definitions.putAll(call.variable(), call.arguments()));
-      case Rel.SetOperation set -> set.branches().forEach(branch -> set.columnsOf(branch).forEach(definitions::put));
-      case Rel.Shared reader -> Assignment.zip(reader.variables(), reader.columns()).forEach(assign);
+      case Rel.Window window ->
+          window.calls().forEach(call -> definitions.putAll(call.variable(), call.arguments()));
+      case Rel.SetOperation set ->
+          set.branches().forEach(branch -> set.columnsOf(branch).forEach(definitions::put));
+      case Rel.Shared reader ->
+          Assignment.zip(reader.variables(), reader.columns()).forEach(assign);
       default -> {
-        List<Term> terms = Rels.terms(node).stream().filter(term -> !(term instanceof Term.Literal)).toList();
+        List<Term> terms =
+            Rels.terms(node).stream().filter(term -> !(term instanceof Term.Literal)).toList();
         Rels.defined(node).forEach(variable -> definitions.putAll(variable, terms));
       }
     }
@@ -96,7 +107,10 @@ public final class MarkCastColumns {
       int position = scan.positions().get(i);
       if (position >= 0 && cast.contains(scan.variables().get(i))) {
         Column column = files.columns().get(position);
-        marked = files.has(Note.UNSURE_TEXT, column) ? marked.withOption(Note.CAST.key(column), "") : marked;
+        marked =
+            files.has(Note.UNSURE_TEXT, column)
+                ? marked.withOption(Note.CAST.key(column), "")
+                : marked;
       }
     }
     return new Rel.Scan(marked, scan.variables(), scan.positions());

@@ -1,28 +1,30 @@
 package dev.lanternfish.planner.load;
 
-import java.util.Set;
-import java.util.HashMap;
-import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.core.type.SqlType;
-import java.util.Map;
-import dev.lanternfish.planner.algebra.Terms;
-import java.util.Collections;
-import dev.lanternfish.plan.logical.Assignment;
-import dev.lanternfish.plan.JoinKind;
-import com.google.common.collect.Sets;
-import dev.lanternfish.planner.algebra.SharedQueries;
-import java.util.ArrayList;
-import dev.lanternfish.plan.logical.Rel;
-import java.util.List;
-import dev.lanternfish.plan.logical.Term;
-import java.util.function.UnaryOperator;
-import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.plan.logical.Query;
-import dev.lanternfish.core.expr.Expr.Form;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.expr.Expr.Form;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
 /**
  * One way from a scan of files up to a statement's result, with only what their paths decide: the
  * values computed from them, the other relations that they meet, and the conditions on those. A
@@ -138,20 +140,23 @@ final class Route {
     Rel rows =
         tied.size() == 1
             ? files
-            : new Rel.Filter(files, new Term.Subquery(Term.Subquery.Kind.ANY, partners, Logic.TRUE));
+            : new Rel.Filter(
+                files, new Term.Subquery(Term.Subquery.Kind.ANY, partners, Logic.TRUE));
     // A WITH query that the route has passed may also be read in one of its steps.
     Map<Variable, Variable> renamed = new HashMap<>();
     Rel copy = Rels.copy(rows, renamed);
-    Assignment uri = Assignment.of("uri", requireNonNull(renamed.get(listing.variables().getLast())));
-    return Optional.of(new Query(new Rel.Aggregate(copy, List.of(uri), List.of()), List.of(uri.variable())));
+    Assignment uri =
+        Assignment.of("uri", requireNonNull(renamed.get(listing.variables().getLast())));
+    return Optional.of(
+        new Query(new Rel.Aggregate(copy, List.of(uri), List.of()), List.of(uri.variable())));
   }
 
   /** A known term that is true wherever the condition may have this value. */
   private Term mayBe(boolean value, Term condition) {
     if (knows(condition) && needs(condition).equals(Set.of(FILES))) {
- return value ? condition : Logic.not(condition);
- }
- List<Term> parts = condition.arguments();
+      return value ? condition : Logic.not(condition);
+    }
+    List<Term> parts = condition.arguments();
     if (Logic.is(condition, Form.NOT)) {
       return mayBe(!value, parts.getFirst());
     }
@@ -169,7 +174,9 @@ final class Route {
         return left.equals(right) == value ? Logic.FALSE : Logic.TRUE;
       }
       if (Logic.is(parts.getFirst(), Form.CASE)) {
-        return mayChoose(parts.getFirst().arguments(), result -> mayBe(value, Logic.compare(result, "<>", parts.getLast())));
+        return mayChoose(
+            parts.getFirst().arguments(),
+            result -> mayBe(value, Logic.compare(result, "<>", parts.getLast())));
       }
     }
     return !knows(condition) ? Logic.TRUE : value ? condition : Logic.not(condition);
@@ -193,12 +200,15 @@ final class Route {
   /** A model's answer, or a draw that uses no path, is a matter of each row. */
   private boolean knows(Term term) {
     return known.keySet().containsAll(Terms.variables(term))
-        && SharedQueries.relations(new Rel.Filter(Rel.ONE_ROW, term)).stream().noneMatch(Rels::hasCalls)
+        && SharedQueries.relations(new Rel.Filter(Rel.ONE_ROW, term)).stream()
+            .noneMatch(Rels::hasCalls)
         && !(Terms.isVolatile(term) && !needs(term).contains(FILES));
   }
 
   private Set<Integer> needs(Term term) {
-    return Terms.variables(term).stream().flatMap(variable -> requireNonNull(known.get(variable)).stream()).collect(toSet());
+    return Terms.variables(term).stream()
+        .flatMap(variable -> requireNonNull(known.get(variable)).stream())
+        .collect(toSet());
   }
 
   /** A condition on the rows may keep the statement from a path for which a term fails. */

@@ -100,7 +100,8 @@ final class NewFiles {
       // Files of another kind give a star too many columns, and are the better explanation.
       scope.environment().catalog().requireRelatedFiles();
     }
-    if (change == null || !mayBeOfColumns
+    if (change == null
+        || !mayBeOfColumns
         || !source.onlyFromCalls
         || !source.calls.stream().allMatch(new FunctionTableBinder(scope)::findsNoFile)) {
       return Optional.empty();

@@ -18,7 +18,8 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
-import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Exports;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.copy.CopyFormat;
 import dev.lanternfish.tables.schema.TableColumn;
@@ -88,13 +89,27 @@ public final class Copies {
         return tag(count);
       }
       scope.tracked().noteAction();
-      try (ObjectStore.Upload out = scope.services().storage().writeFile(copy.path())) {
+      try (Exports.Upload out = scope.services().storage().writeFile(copy.path())) {
         long count = encoding.write(rows.columns(), rows.stream().iterator(), out);
-        out.finish();
+        finish(out);
         return tag(count);
       }
     } catch (IOException e) {
       throw failure(e);
+    }
+  }
+
+  private static void finish(Exports.Upload file) {
+    // If the store does not even begin the upload, nothing is in doubt.
+    var _ = file.id();
+    try {
+      file.finish();
+    } catch (StoreException e) {
+      throw e.isUnclear()
+          ? new SqlException(
+              SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+              "it is not known whether the file was written: " + e.getMessage())
+          : e;
     }
   }
 

@@ -42,7 +42,13 @@ public record JobExport(StatementScope scope, UtilityStatement.CopyTo copy) {
     BoundStatement.Rows bound = bind();
     Query rows = StagedRows.of(scope, bound.query());
     OutsideWrite export =
-        scope.services().storage().export(path(), out -> write(bound.columns(), rows, out), id -> scope.caller().noteUpload(path(), id));
+        scope
+            .services()
+            .storage()
+            .export(
+                path(),
+                out -> write(bound.columns(), rows, out),
+                id -> scope.caller().noteUpload(path(), id));
     scope.transaction().writeOutside(new StagedOutsideWrite(path(), export, _ -> {}));
   }
 

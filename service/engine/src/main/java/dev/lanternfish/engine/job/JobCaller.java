@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.job;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Setting;

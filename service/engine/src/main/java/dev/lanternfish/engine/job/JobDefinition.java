@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.tables.load.Loads;
-import dev.lanternfish.engine.query.FileSources;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -15,6 +13,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.copy.JobExport;
 import dev.lanternfish.engine.query.AdvancePurchase;
+import dev.lanternfish.engine.query.FileSources;
 import dev.lanternfish.engine.query.Names;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.ResolvedNames;
@@ -33,6 +32,7 @@ import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.load.Load;
+import dev.lanternfish.tables.load.Loads;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -137,7 +137,9 @@ public record JobDefinition(
     JobDefinition moved =
         movesWhole()
             ? copy(time, Map.of())
-            : copy(now, FileSources.remaining(files, loads, trial.loadRecord(raced), settings.timeZone()));
+            : copy(
+                now,
+                FileSources.remaining(files, loads, trial.loadRecord(raced), settings.timeZone()));
     return moved.with(new Moves(versions, raced, time, 0));
   }
 

@@ -217,7 +217,9 @@ final class JobFiles {
         .forEach(batch -> unfinished.add(batch.queryId()));
     for (String key : keys) {
       Matcher ours = KEY.matcher(key);
-      if (ours.matches() && !unfinished.contains(ours.group(1)) && UploadNote.settle(services.storage(), key)) {
+      if (ours.matches()
+          && !unfinished.contains(ours.group(1))
+          && UploadNote.settle(services.storage(), key)) {
         store.delete(key);
       }
     }

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -34,7 +33,6 @@ import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
-import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.commit.OutsideCommit;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -323,7 +321,7 @@ final class JobRun {
       }
       if (work.takeOutsideWrite().orElse(null) instanceof StagedOutsideWrite staged) {
         long rows = outside.commit(staged, tracked::rows);
- tracked.countRows(rows - tracked.rows());
+        tracked.countRows(rows - tracked.rows());
         services.catalog().commit(receipt()::changeOf);
         return;
       }

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.StagedOutsideWrite;
@@ -17,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run's commit in another system. Only the run that holds the job can store an attempt, and the
@@ -73,15 +73,19 @@ final class OutsideJobCommit {
         new OutsideCommit.Host() {
           @Override
           public void record(CommitAttempt attempt) {
-            var open = new OpenCommit(attempt, recorded != null && attempt.sendsSameRowsAs(recorded.attempt()) ? recorded.rows() : rows.getAsLong());
+            var open =
+                new OpenCommit(
+                    attempt,
+                    recorded != null && attempt.sendsSameRowsAs(recorded.attempt())
+                        ? recorded.rows()
+                        : rows.getAsLong());
             commitIfHeld(
                 catalog -> {
                   checkNotCancelled.run();
                   beforeSending.apply(catalog);
-                  catalog.put(
-                      OpenCommit.KEYSPACE, job.name(), open);
- });
- recorded = open;
+                  catalog.put(OpenCommit.KEYSPACE, job.name(), open);
+                });
+            recorded = open;
           }
 
           @Override
@@ -102,7 +106,7 @@ final class OutsideJobCommit {
           }
         };
     recorded = stored(store.snapshot()).orElse(null);
- return new OutsideCommit(host, PATIENCE, recorded == null ? null : recorded.attempt());
+    return new OutsideCommit(host, PATIENCE, recorded == null ? null : recorded.attempt());
   }
 
   private void commitIfHeld(Edit edit) {

@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.job;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import static java.util.Objects.requireNonNullElse;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.settings.Setting;
@@ -78,7 +78,10 @@ public record Schedule(
   }
 
   boolean isDueAt(CatalogView catalog, Instant now) {
-    return next != null && !next.isAfter(now) && !hasHadRun(catalog, now) && !hasLeaptToItsStart(next, now);
+    return next != null
+        && !next.isAfter(now)
+        && !hasHadRun(catalog, now)
+        && !hasLeaptToItsStart(next, now);
   }
 
   /** Empty unless the clock has jumped, so that the next run is due at another time. */
@@ -93,7 +96,8 @@ public record Schedule(
   /** Whether a run began between the same two ticks as this time. */
   private boolean hasHadRun(CatalogView catalog, Instant time) {
     Instant end = tickAfter(time);
-    return Stream.concat(catalog.list(RUNS, name).stream(), catalog.get(JobEntry.KEYSPACE, name).stream())
+    return Stream.concat(
+            catalog.list(RUNS, name).stream(), catalog.get(JobEntry.KEYSPACE, name).stream())
         .map(JobEntry::submitted)
         .filter(end::isAfter)
         .max(Comparator.naturalOrder())
@@ -123,7 +127,7 @@ public record Schedule(
   }
 
   private Instant tickAfter(Instant time) {
-    return Ticks.after(time, cron,  timeZone());
+    return Ticks.after(time, cron, timeZone());
   }
 
   Schedule paused() {

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.util.Comparator;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -124,8 +124,7 @@ public final class Schedules {
       // Read once, since the clock may be stepped meanwhile.
       Instant now = clock.instant();
       // A run must see all that the last one committed.
-      if (!isDue(trial.catalog(), due, now)
-          || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
+      if (!isDue(trial.catalog(), due, now) || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
         return;
       }
       Start checked = check(due, trial, InstantSource.fixed(now));
@@ -189,7 +188,7 @@ public final class Schedules {
     BatchOrder.forget(catalog, ended.queryId());
     catalog.put(Schedule.RUNS, Schedule.key(ended), ended);
     schedule.earlierRuns(catalog).stream()
-.sorted(Comparator.comparing(run -> Duration.between(run.submitted(), now).abs()))
+        .sorted(Comparator.comparing(run -> Duration.between(run.submitted(), now).abs()))
         .skip(KEPT_RUNS)
         .forEach(old -> catalog.remove(Schedule.RUNS, Schedule.key(old)));
   }

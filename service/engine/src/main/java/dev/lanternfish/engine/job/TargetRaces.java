@@ -86,7 +86,8 @@ final class TargetRaces {
       if (!hasChanged(loss.table(), trial)) {
         return;
       }
-      JobDefinition unchecked = definition.with(loss.meanings()).movedTo(trial, loss.table(), services.storage().loads());
+      JobDefinition unchecked =
+          definition.with(loss.meanings()).movedTo(trial, loss.table(), services.storage().loads());
       // For the pin, which must keep the later rows that the next try compares with.
       var _ = JobSnapshots.concurrent(services, unchecked, trial);
       JobSnapshots.showSources(services, unchecked, trial);

@@ -1,13 +1,14 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.store.StoreException;
 import dev.lanternfish.core.SqlException;
-import java.util.UUID;
-import dev.lanternfish.store.Sealed;
-import org.slf4j.Logger;
-import dev.lanternfish.tables.Storage;
-import org.slf4j.LoggerFactory;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.Storage;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * An upload that a job's export has begun, kept among the job's files. It may outlive a run, and
  * goes with those files.

@@ -1,34 +1,34 @@
 package dev.lanternfish.engine.query;
 
-import java.util.Set;
-import dev.lanternfish.tables.files.FileListing;
-import com.google.common.hash.Hashing;
-import dev.lanternfish.tables.text.TextOptions;
-import dev.lanternfish.tables.load.Loads;
-import dev.lanternfish.planner.load.AdmittedFiles;
-import java.util.function.Supplier;
-import dev.lanternfish.plan.logical.Query;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.hash.Hashing;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.Json;
-import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.planner.load.AdmittedFiles;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.files.FileListing;
 import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.LoadRecord;
+import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.tables.text.TextOptions;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,9 @@ public final class FileSources {
             path,
             options,
             zone ->
-                choose(new Loads.Call(format, path, new TextOptions(options, zone)), recordOf(target)));
+                choose(
+                    new Loads.Call(format, path, new TextOptions(options, zone)),
+                    recordOf(target)));
     List<ColumnDefinition> columns =
         Load.of(source).orElseThrow().columns().stream().map(ColumnDefinition::of).toList();
     if (columns.isEmpty()) {
@@ -134,7 +136,8 @@ public final class FileSources {
 
   private Load admitted(Load load, Query write) {
     ScanSource.Files source = load.source();
-    List<Query> queries = AdmittedFiles.find(write, source, FileListing.of(source), FileListing.pathColumns(source));
+    List<Query> queries =
+        AdmittedFiles.find(write, source, FileListing.of(source), FileListing.pathColumns(source));
     if (queries.isEmpty()) {
       return load;
     }
@@ -143,7 +146,8 @@ public final class FileSources {
             .flatMap(query -> new Queries(scope).collectAside(query).stream())
             .map(row -> (String) requireNonNull(row.getFirst()))
             .collect(toSet());
-    if (uris.size() < source.files().size() && !queries.stream().allMatch(AdmittedFiles::isRepeatable)) {
+    if (uris.size() < source.files().size()
+        && !queries.stream().allMatch(AdmittedFiles::isRepeatable)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "only_new cannot leave out files by a condition that uses a volatile function, a system table or a table of PostgreSQL; store its values in a table first");
@@ -160,7 +164,9 @@ public final class FileSources {
             return Json.write(scope.services().storage().loads().complete(load));
           }
         };
-    return Json.read(scope.caller().once("load " + Hashing.sha256().hashBytes(Json.write(load)), complete), Load.class);
+    return Json.read(
+        scope.caller().once("load " + Hashing.sha256().hashBytes(Json.write(load)), complete),
+        Load.class);
   }
 
   /** The calls with {@code only_new} that found files. */

@@ -1,11 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
-import java.util.ArrayList;
-import dev.lanternfish.plan.logical.Query;
-import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.core.expr.Expr;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -13,11 +7,16 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.prepare.ViewDecisions;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.RecallSite;
 import dev.lanternfish.scheduler.Submitter;
@@ -33,6 +32,7 @@ import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.backup.Totals;
 import dev.lanternfish.tables.spi.WrittenFile;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +96,11 @@ public final class Refresh implements Submitter, CarryOver {
             () -> outer.caller().pieces().orElseGet(() -> files.stage(outer.tracked().id())));
     scope = new StatementScope(outer.services(), outer.caller(), outer.tracked(), List.of(), this);
     queries = new Queries(scope);
-    bound = withIntegersOf(view.query().columns(), (BoundStatement.Rows) queries.bind((DataStatement) SqlParser.parse(view.query().sql()).getFirst()));
+    bound =
+        withIntegersOf(
+            view.query().columns(),
+            (BoundStatement.Rows)
+                queries.bind((DataStatement) SqlParser.parse(view.query().sql()).getFirst()));
     if (!view.query().hasColumns(bound.columns())) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
@@ -351,7 +355,9 @@ public final class Refresh implements Submitter, CarryOver {
     made = pieces;
   }
 
-  /** Other programs widen their integers. The view keeps its own, and fails on what does not fit. */
+  /**
+   * Other programs widen their integers. The view keeps its own, and fails on what does not fit.
+   */
   private static BoundStatement.Rows withIntegersOf(List<Column> own, BoundStatement.Rows rows) {
     Set<SqlType> integers = Set.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT);
     List<Column> columns = new ArrayList<>(rows.columns());
@@ -364,6 +370,7 @@ public final class Refresh implements Submitter, CarryOver {
         outputs.set(i, new Term.Special(Expr.Form.CAST, List.of(outputs.get(i)), kept));
       }
     }
-    return new BoundStatement.Rows(new Query(rows.query().rel(), outputs), columns, rows.columnsUsed());
+    return new BoundStatement.Rows(
+        new Query(rows.query().rel(), outputs), columns, rows.columnsUsed());
   }
 }

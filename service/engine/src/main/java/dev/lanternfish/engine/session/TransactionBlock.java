@@ -1,9 +1,8 @@
 package dev.lanternfish.engine.session;
 
-import java.time.Duration;
-import com.google.common.util.concurrent.Uninterruptibles;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.SqlTransaction;
@@ -20,6 +19,7 @@ import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.pgwire.SessionMemory;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

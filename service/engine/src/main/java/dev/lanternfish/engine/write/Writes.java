@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.write;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.Keyspace;
@@ -88,7 +86,8 @@ public final class Writes {
       return new Result.Command(tag(statement).formatted(rows));
     }
     List<Load> loads = new FileSources(scope).loadedBy(write.query());
-    Written written = switch (recheck == null
+    Written written =
+        switch (recheck == null
             ? write
             : recheck.apply(statement, write, table(target(statement, write)))) {
           case BoundStatement.Rows bound ->
@@ -117,8 +116,6 @@ public final class Writes {
 
     return new Result.Command(tag);
   }
-
-  
 
   private void recordLoads(QualifiedName target, List<Load> loads, @Nullable Recheck recheck) {
     if (loads.isEmpty()) {

@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,8 +13,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SchedulesTest {
@@ -228,17 +228,23 @@ class SchedulesTest {
     Random random = new Random(seed);
     List<Long> periods = new ArrayList<>();
     Duration day = Duration.ofDays(1);
-    for (Instant right = night(-1).plusSeconds(30); right.isBefore(night(6)); right = right.plus(day.dividedBy(4))) {
+    for (Instant right = night(-1).plusSeconds(30);
+        right.isBefore(night(6));
+        right = right.plus(day.dividedBy(4))) {
       Duration error = Duration.ofHours(random.nextBoolean() ? random.nextInt(-100, 100) : 0);
       Instant wrong = right.plus(error);
       // The wrong clock may last until it reaches a tick.
-      Instant reached = error.isZero() || random.nextBoolean() ? wrong : Ticks.after(wrong, schedule().cron(), schedule().timeZone());
+      Instant reached =
+          error.isZero() || random.nextBoolean()
+              ? wrong
+              : Ticks.after(wrong, schedule().cron(), schedule().timeZone());
       for (Instant shown : List.of(right, wrong, reached, right)) {
         int before = runs().size();
         first.tick(shown);
         if (runs().size() > before) {
           finish(first.nextPlan());
-          periods.add(Math.floorDiv(Duration.between(firstTick, shown).toSeconds(), day.toSeconds()));
+          periods.add(
+              Math.floorDiv(Duration.between(firstTick, shown).toSeconds(), day.toSeconds()));
         }
       }
     }

@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param lookUp the keys of the running statement, which count once it adds a row
  * @param outdated whether the table changed after the look-up and before any row was added
  */
-public record Absence(Set<List<NestedField>> keys, List<DataFile> added, Set<List<NestedField>> lookUp, boolean outdated) {
+public record Absence(
+    Set<List<NestedField>> keys,
+    List<DataFile> added,
+    Set<List<NestedField>> lookUp,
+    boolean outdated) {
   public static final Absence UNCHECKED = new Absence(Set.of(), List.of(), Set.of(), false);
 
   public boolean isLookingUp() {
@@ -50,7 +54,11 @@ public record Absence(Set<List<NestedField>> keys, List<DataFile> added, Set<Lis
   public Absence adding(List<DataFile> files) {
     return files.isEmpty()
         ? this
-        : new Absence(Sets.union(keys, lookUp).immutableCopy(), Stream.concat(added.stream(), files.stream()).toList(), lookUp, outdated);
+        : new Absence(
+            Sets.union(keys, lookUp).immutableCopy(),
+            Stream.concat(added.stream(), files.stream()).toList(),
+            lookUp,
+            outdated);
   }
 
   public Absence overtaken() {

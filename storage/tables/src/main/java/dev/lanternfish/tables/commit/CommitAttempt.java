@@ -1,9 +1,9 @@
 package dev.lanternfish.tables.commit;
 
-import dev.lanternfish.store.Exports;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.Exports;
 import org.jspecify.annotations.Nullable;
 
 /** What any coordinator needs in order to learn whether a commit happened. A job stores it. */
@@ -44,7 +44,13 @@ public sealed interface CommitAttempt {
    * @param replaced the version that it had, or null if there was none
    * @param token null if an earlier release made the attempt
    */
-  record File(String path, @Nullable String replaced, long bytes, String sha256, Exports.@Nullable Token token) implements CommitAttempt {
+  record File(
+      String path,
+      @Nullable String replaced,
+      long bytes,
+      String sha256,
+      Exports.@Nullable Token token)
+      implements CommitAttempt {
     @Override
     public boolean sendsSameRowsAs(CommitAttempt other) {
       return other instanceof File file && token != null && token.equals(file.token);

@@ -1,13 +1,12 @@
 package dev.lanternfish.tables.commit;
 
-import java.util.Set;
-import dev.lanternfish.store.Exports;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.CountingOutputStream;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.Exports;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.commit.OutsideWrite.Outcome;
@@ -18,7 +17,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,10 @@ public final class FileExport implements OutsideWrite {
 
   /** No file proves nothing, since a reader may have taken it away. Only the upload can tell. */
   private static Outcome outcomeOf(
-      Location file, ObjectStore.@Nullable Listed found, CommitAttempt.File attempt, Set<Exports.Token> spent) {
+      Location file,
+      ObjectStore.@Nullable Listed found,
+      CommitAttempt.File attempt,
+      Set<Exports.Token> spent) {
     Exports.Token token = attempt.token();
     if (found == null) {
       return token == null || spent.contains(token) ? Outcome.UNKNOWN : Outcome.OPEN;
@@ -120,7 +124,11 @@ public final class FileExport implements OutsideWrite {
       @Override
       public OutsideWrite.Request prepare(@Nullable CommitAttempt open) {
         if (open instanceof CommitAttempt.File last && last.token() != null) {
-          return new Finishing(found, new CommitAttempt.File(last.path(), version(found), last.bytes(), last.sha256(), last.token()), false);
+          return new Finishing(
+              found,
+              new CommitAttempt.File(
+                  last.path(), version(found), last.bytes(), last.sha256(), last.token()),
+              false);
         }
         // An open attempt was judged on this state, so the next must compete for the same one.
         // Without one, the file may change freely while the rows are written.
@@ -142,7 +150,12 @@ public final class FileExport implements OutsideWrite {
       ObjectStore.Listed replaced = toReplace.get();
       return new Finishing(
           replaced,
-          new CommitAttempt.File(file.uri(), version(replaced), counted.getCount(), hashed.hash().toString(), upload.park()),
+          new CommitAttempt.File(
+              file.uri(),
+              version(replaced),
+              counted.getCount(),
+              hashed.hash().toString(),
+              upload.park()),
           true);
     }
   }
@@ -177,7 +190,8 @@ public final class FileExport implements OutsideWrite {
         }
         if (!file.store().exports().finish(file.key(), token, replaced)) {
           spent.add(token);
-          throw new OutsideCommit.Failure(SqlState.IO_ERROR, "the upload of \"" + file.uri() + "\" was removed");
+          throw new OutsideCommit.Failure(
+              SqlState.IO_ERROR, "the upload of \"" + file.uri() + "\" was removed");
         }
       } catch (StoreException e) {
         if (e.isUnclear()) {

@@ -34,8 +34,6 @@ public interface OutsideWrite {
 
     /** Throws {@link OutsideCommit.Failure} if it was refused. After any other, it may land. */
     void send();
-
-    
   }
 
   State read();

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.copy;
 
-import dev.lanternfish.expr.type.Category;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -8,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.text.EscapedLines;
@@ -178,7 +178,8 @@ public final class CopyFormat {
     Lines lines =
         csv
             ? new CopyCsv(input, options, this, columns)
-            : new EscapedLines(options.decode(input, startsWithText(columns)), delimiter(), nullText());
+            : new EscapedLines(
+                options.decode(input, startsWithText(columns)), delimiter(), nullText());
     TextOptions settled = lines instanceof CopyCsv found ? found.settle(options) : options;
     if (hasHeader()) {
       lines = CopyHeader.skip(new Lookahead(lines), columns, mustMatchHeader(), options);
@@ -201,7 +202,9 @@ public final class CopyFormat {
 
   /** Then U+FEFF at the start may be data, as it is to PostgreSQL. Elsewhere it is only a mark. */
   private boolean startsWithText(List<Column> columns) {
-    return !hasHeader() && !columns.isEmpty() && Category.of(columns.getFirst().type()) == Category.STRING;
+    return !hasHeader()
+        && !columns.isEmpty()
+        && Category.of(columns.getFirst().type()) == Category.STRING;
   }
 
   /** Delimiters alone are a row of NULLs to PostgreSQL, and an empty row to a spreadsheet. */

@@ -260,7 +260,9 @@ final class CsvFile implements TextFile {
         && !settled.flag(FileColumns.UNION_BY_NAME, false)) {
       throw Line.malformed(
           headerLine,
-          "the header does not have the columns of the %s; if the file belongs with them, give union_by_name => true".formatted(others.areEarlierLoads() ? "files that were loaded before" : "other files"));
+          "the header does not have the columns of the %s; if the file belongs with them, give union_by_name => true"
+              .formatted(
+                  others.areEarlierLoads() ? "files that were loaded before" : "other files"));
     }
     if (!all.containsAll(names)) {
       throw Line.malformed(

@@ -1,24 +1,26 @@
 package dev.lanternfish.tables.files;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.plan.ScanSource.Files.Note;
-import dev.lanternfish.plan.ScanSource;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import java.util.List;
-import java.util.LinkedHashMap;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.tables.text.TextOptions;
-import java.util.TreeMap;
 import dev.lanternfish.core.type.Column;
-import java.util.Optional;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.core.type.SqlType;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.ScanSource.Files.Note;
+import dev.lanternfish.tables.text.TextOptions;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
- * What the files that a table has loaded from one pattern have had so far. A load reads its files as
- * if those came first. See journal/later-loads.md.
+ * What the files that a table has loaded from one pattern have had so far. A load reads its files
+ * as if those came first. See journal/later-loads.md.
  *
  * @param columns in the order of {@code SELECT *}. One that has had no value has the unknown type.
  * @param filenameAt how many columns came before {@code filename} when a load first asked for it
@@ -31,7 +33,8 @@ public record Feed(
     List<Column> columns,
     @Nullable Integer filenameAt,
     @Nullable String records,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> longNames,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        Map<String, String> longNames,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> header) {
   public static final Feed NONE = new Feed("", List.of(), null, null, Map.of(), null);
 
@@ -60,10 +63,12 @@ public record Feed(
     Map<String, SqlType> types = new LinkedHashMap<>();
     columns.forEach(column -> types.put(column.name(), column.type()));
     for (Column column : source.columns()) {
-      types.put(column.name(), source.has(Note.NO_VALUES, column) ? SqlType.UNKNOWN : column.type());
+      types.put(
+          column.name(), source.has(Note.NO_VALUES, column) ? SqlType.UNKNOWN : column.type());
     }
     Integer at = filenameAt;
-    if (FileColumns.options(source).flag(PathColumns.FILENAME, false) && !source.files().isEmpty()) {
+    if (FileColumns.options(source).flag(PathColumns.FILENAME, false)
+        && !source.files().isEmpty()) {
       types.remove(PathColumns.FILENAME);
       at = at == null ? types.size() : Math.min(at, types.size());
     }

@@ -1,27 +1,28 @@
 package dev.lanternfish.tables.files;
 
-import java.util.LinkedHashSet;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.function.Predicate;
-import dev.lanternfish.expr.type.Casts;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.ScanSource.Files.Note;
 import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Collects the columns of a call of a {@code read_} function, and makes its source. */
@@ -31,7 +32,15 @@ final class FileColumns {
   static final String UNION_BY_NAME = "union_by_name";
 
   private static final List<String> SHARED_OPTIONS =
-      List.of("only_new", "on_change", "filename", "lossy", "null", "date_order", "text_columns", UNION_BY_NAME);
+      List.of(
+          "only_new",
+          "on_change",
+          "filename",
+          "lossy",
+          "null",
+          "date_order",
+          "text_columns",
+          UNION_BY_NAME);
 
   private final TextOptions options;
   private final Feed earlier;
@@ -98,7 +107,8 @@ final class FileColumns {
     Map<String, String> values = new HashMap<>(options.values());
     values.put(ZONE, options.zone().getId());
     List<Column> columns = new ArrayList<>();
-    Comparator<String> ownFirst = Comparator.comparing(each -> notes.containsEntry(each, Note.IN_PATH));
+    Comparator<String> ownFirst =
+        Comparator.comparing(each -> notes.containsEntry(each, Note.IN_PATH));
     for (String written : types.keySet().stream().sorted(ownFirst).toList()) {
       String name = requireNonNull(names.get(written));
       var column = new Column(name, settle(written, earlier.typeOf(name)));

@@ -1,32 +1,33 @@
 package dev.lanternfish.tables.files;
 
-import dev.lanternfish.tables.parquet.Channel;
-import java.util.Set;
-import dev.lanternfish.tables.spi.Split;
-import dev.lanternfish.plan.Scan;
+import static java.util.stream.Collectors.toSet;
+
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import java.net.URI;
-import dev.lanternfish.plan.ScanSource.Files.Note;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.trino.spi.Page;
 import dev.lanternfish.core.type.Values;
-import io.trino.spi.connector.SourcePage;
-import java.util.Iterator;
-import java.util.stream.Stream;
-import dev.lanternfish.tables.spi.PageSource;
-import java.util.ArrayList;
-import java.util.List;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
-
-import java.util.stream.IntStream;
+import dev.lanternfish.plan.ScanSource.Files.Note;
+import dev.lanternfish.tables.parquet.Channel;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
+import io.trino.spi.Page;
+import io.trino.spi.connector.SourcePage;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import static java.util.stream.Collectors.toSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A source's files as a table, for a query that asks which of them pass conditions on their paths.
- * It has the source's columns, and then each file's URI. A scan of only what the paths give opens no
- * file, and has one row for each.
+ * It has the source's columns, and then each file's URI. A scan of only what the paths give opens
+ * no file, and has one row for each.
  */
 public final class FileListing {
   /** No file's column has capitals. */
@@ -46,7 +47,10 @@ public final class FileListing {
         PathColumns.ofFolders(source.name(), source.files(), FileColumns.options(source)).keySet();
     List<Column> written = FileNaming.written(source);
     return IntStream.range(0, written.size())
-        .filter(i -> source.has(Note.IN_PATH, source.columns().get(i)) || folders.contains(written.get(i).name()))
+        .filter(
+            i ->
+                source.has(Note.IN_PATH, source.columns().get(i))
+                    || folders.contains(written.get(i).name()))
         .boxed()
         .collect(toSet());
   }
@@ -55,12 +59,15 @@ public final class FileListing {
   public static Optional<PageSource> open(Scan scan, Split split) {
     if (!(scan.source() instanceof ScanSource.Files source
         && source.has(Note.IN_PATH, URI)
-        && scan.columns().stream().allMatch(i -> source.has(Note.IN_PATH, source.columns().get(i))))) {
+        && scan.columns().stream()
+            .allMatch(i -> source.has(Note.IN_PATH, source.columns().get(i))))) {
       return Optional.empty();
     }
     Map<Integer, Channel.Constant> values = PathColumns.values(scan, split.file(), _ -> true);
     List<@Nullable Object> row = new ArrayList<>();
-    scan.columns().forEach(i -> row.add(values.get(i) instanceof Channel.Constant given ? given.value() : null));
+    scan.columns()
+        .forEach(
+            i -> row.add(values.get(i) instanceof Channel.Constant given ? given.value() : null));
     Iterator<Page> pages = List.of(Values.page(scan.types(), List.of(row))).iterator();
     return Optional.of(
         new PageSource() {

@@ -1,16 +1,14 @@
 package dev.lanternfish.tables.files;
 
 import com.google.common.collect.Sets;
-import java.util.HashMap;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.plan.ScanSource;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Gives a file's columns names that SQL can reach, and remembers the names that the file has. */
@@ -41,7 +39,8 @@ final class FileNaming {
   }
 
   /** Adds a column to those of a source, and its written name to the options if that differs. */
-  static void add(Column column, String written, List<Column> columns, Map<String, String> options) {
+  static void add(
+      Column column, String written, List<Column> columns, Map<String, String> options) {
     if (!written.equals(column.name())) {
       options.put(WRITTEN + columns.size(), written);
     }

@@ -1,22 +1,23 @@
 package dev.lanternfish.tables.files;
 
-import java.util.Set;
-import java.util.List;
-import dev.lanternfish.core.Json;
-import java.util.stream.IntStream;
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.tables.text.CsvLines;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,8 @@ final class JsonEnvelope {
    */
   static void refuseAround(List<String> earlierKeys, List<Column> columns, Line row) {
     Set<String> known = Set.copyOf(earlierKeys);
-    int[] filled = IntStream.range(0, columns.size()).filter(i -> row.fields().get(i) != null).toArray();
+    int[] filled =
+        IntStream.range(0, columns.size()).filter(i -> row.fields().get(i) != null).toArray();
     long own = IntStream.of(filled).filter(i -> known.contains(columns.get(i).name())).count();
     for (int i : filled) {
       Column column = columns.get(i);

@@ -155,7 +155,9 @@ final class JsonFile implements TextFile {
   @Override
   public Lines lines(List<Column> columns, Others others, boolean wantsAll) {
     Lines rows = lines(columns, wantsAll);
-    if (!others.areEarlierLoads() || envelope != null || options.flag(FileColumns.UNION_BY_NAME, false)) {
+    if (!others.areEarlierLoads()
+        || envelope != null
+        || options.flag(FileColumns.UNION_BY_NAME, false)) {
       return rows;
     }
     return () -> {

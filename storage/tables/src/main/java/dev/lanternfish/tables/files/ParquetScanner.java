@@ -54,7 +54,8 @@ public final class ParquetScanner implements Scanner {
   }
 
   /** Takes every column of any of the files, in a type that holds the values of all. */
-  public ScanSource.Files describe(String path, List<ScanSource.File> files, TextOptions options, Feed earlier) {
+  public ScanSource.Files describe(
+      String path, List<ScanSource.File> files, TextOptions options, Feed earlier) {
     FileColumns.allowOnly(options);
     List<List<Seen>> perFile = eachFile(files, this::columns);
     Map<String, Seen> seen = new LinkedHashMap<>();

@@ -132,7 +132,14 @@ final class PathColumns {
               TextReading.naming(
                   file,
                   "",
-                  () -> new Channel.Constant(column.type(), parse(column, written, options, source.has(Note.CAST, source.columns().get(position))))));
+                  () ->
+                      new Channel.Constant(
+                          column.type(),
+                          parse(
+                              column,
+                              written,
+                              options,
+                              source.has(Note.CAST, source.columns().get(position))))));
         }
       }
     }
@@ -149,7 +156,8 @@ final class PathColumns {
     }
   }
 
-  private static @Nullable Object parse(Column column, String written, TextOptions options, boolean isCast) {
+  private static @Nullable Object parse(
+      Column column, String written, TextOptions options, boolean isCast) {
     SqlType type = column.type();
     if (isNull(written, options) || (written.isEmpty() && !type.equals(SqlType.TEXT))) {
       return null;
@@ -157,15 +165,16 @@ final class PathColumns {
     // A view that was made over month=12 goes on to read month=01 as a number.
     boolean number = Category.of(type) == Category.NUMBER && DIGITS.test(written);
     try {
-      var parser = new FieldParser(
+      var parser =
+          new FieldParser(
               type,
               options,
               number ? FieldParser.Types.DECLARED : FieldParser.Types.GUESSED,
               List.of());
- if (isCast) {
- parser.guardCasts();
- }
- return parser.parse(written);
+      if (isCast) {
+        parser.guardCasts();
+      }
+      return parser.parse(written);
     } catch (SqlException e) {
       throw new SqlException(e.state(), "column \"" + column.name() + "\": " + e.getMessage(), e);
     }

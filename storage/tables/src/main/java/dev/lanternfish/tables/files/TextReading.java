@@ -1,14 +1,14 @@
 package dev.lanternfish.tables.files;
 
-import com.google.common.collect.Lists;
-import dev.lanternfish.plan.ScanSource.Files.Note;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.ScanSource.Files.Note;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.PageSource;
@@ -102,14 +102,16 @@ record TextReading(Scan scan, TextOptions options) {
             file.options(),
             FieldParser.Types.GUESSED,
             RejectedRows.of(options))
-        .withDefaults(defaults).guardingCasts(position -> source().has(Note.CAST, source().columns().get(position)));
+        .withDefaults(defaults)
+        .guardingCasts(position -> source().has(Note.CAST, source().columns().get(position)));
   }
 
   private Lines lines(TextFile file) {
     List<Column> columns = FileNaming.written(source());
     int own = PathColumns.ownColumns(source());
     List<String> earlier = Feed.before(source()).orElse(Feed.NONE).expectedOf(source());
-    List<Column> ofFirstFile = columns.subList(0, (int) Math.min(own, options.count(FIRST_WIDTH, own)));
+    List<Column> ofFirstFile =
+        columns.subList(0, (int) Math.min(own, options.count(FIRST_WIDTH, own)));
     Lines lines =
         file.lines(
             columns.subList(0, own),

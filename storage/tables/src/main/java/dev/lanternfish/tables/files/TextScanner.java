@@ -1,9 +1,5 @@
 package dev.lanternfish.tables.files;
 
-import java.util.Iterator;
-import dev.lanternfish.tables.unpack.Unpacking;
-import java.util.Optional;
-import java.io.IOException;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
@@ -12,10 +8,14 @@ import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.TextOptions;
+import dev.lanternfish.tables.unpack.Unpacking;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Scans of read_csv and read_json. A large file of plain text is read in ranges. */
@@ -45,7 +45,11 @@ public final class TextScanner implements Scanner {
 
   /** Finds the files, and their columns from the first rows. */
   public ScanSource.Files describe(
-      ScanSource.Format format, String path, List<ScanSource.File> files, TextOptions options, Feed earlier) {
+      ScanSource.Format format,
+      String path,
+      List<ScanSource.File> files,
+      TextOptions options,
+      Feed earlier) {
     if (format == ScanSource.Format.CSV) {
       FileColumns.allowOnly(
           options,
@@ -69,7 +73,8 @@ public final class TextScanner implements Scanner {
     try {
       return new TextSampling(locations, format, options).describe(path, files, earlier);
     } catch (JsonEnvelope.Found envelope) {
-      return new TextSampling(locations, format, envelope.addTo(options)).describe(path, files, earlier);
+      return new TextSampling(locations, format, envelope.addTo(options))
+          .describe(path, files, earlier);
     }
   }
 

@@ -19,7 +19,8 @@ record FilePattern(ObjectStore store, String key) {
       Map.of("_delta_log/", "Delta", ".hoodie/", "Hudi");
 
   /** As for Spark, an underscore does not hide a partition's folder. Hadoop marks its uploads. */
-  private static final Pattern HIDDEN = Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))|\\._COPYING_$");
+  private static final Pattern HIDDEN =
+      Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))|\\._COPYING_$");
 
   /** A folder such as day=1, or one of a date's parts, as Hudi names them. */
   private static final Pattern LAST_PARTITION =

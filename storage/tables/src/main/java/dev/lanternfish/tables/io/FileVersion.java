@@ -1,15 +1,14 @@
 package dev.lanternfish.tables.io;
 
-import dev.lanternfish.core.CancellationCheck;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 

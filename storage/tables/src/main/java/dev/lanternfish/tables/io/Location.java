@@ -1,10 +1,9 @@
 package dev.lanternfish.tables.io;
 
-import dev.lanternfish.store.Exports;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.Exports;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.io.BufferedInputStream;
@@ -150,7 +149,9 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
   }
 
   public InputStream stream(long from, long to) {
-    return new BufferedInputStream(new RangeStream(openVersion(), from, to), Math.clamp(to - from, 1 << 13, STREAM_BUFFER_BYTES));
+    return new BufferedInputStream(
+        new RangeStream(openVersion(), from, to),
+        Math.clamp(to - from, 1 << 13, STREAM_BUFFER_BYTES));
   }
 
   /** The file of this name, as it is now. */

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.load;
 
 import java.util.regex.Pattern;
+
 /** Patterns that differ only in a date are one feed, since a path may be made from the date. */
 final class FeedNames {
   private static final Pattern DATE =

@@ -1,24 +1,26 @@
 package dev.lanternfish.tables.load;
 
-import java.util.ArrayList;
-import java.time.ZoneOffset;
-import java.util.Map;
-import dev.lanternfish.tables.text.TextOptions;
-import dev.lanternfish.plan.ScanSource.Files.Note;
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.Json;
-import java.util.List;
-import dev.lanternfish.core.SqlException;
-import java.util.Optional;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.core.SqlState;
-import java.util.HashMap;
-import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.tables.files.Feed;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
+
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.ScanSource.Files.Note;
+import dev.lanternfish.tables.files.Feed;
+import dev.lanternfish.tables.text.TextOptions;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
 /**
  * The files that one call with {@code only_new} has chosen. All that its commit needs is among the
  * source's options, so a job that keeps the source can commit in any later run.
@@ -40,7 +42,9 @@ public record Load(ScanSource.Files source) {
   static Load of(ScanSource.Files found, Feed feed, List<ScanSource.File> replaced) {
     Map<String, String> notes = new HashMap<>(found.options());
     replaced.forEach(then -> notes.put(REPLACES + then.uri(), new String(Json.write(then), UTF_8)));
-    return new Load(new ScanSource.Files(found.name(), found.columns(), found.format(), found.files(), notes))
+    return new Load(
+            new ScanSource.Files(
+                found.name(), found.columns(), found.format(), found.files(), notes))
         .with(feed);
   }
 
@@ -58,7 +62,9 @@ public record Load(ScanSource.Files source) {
   }
 
   public Load only(Set<String> uris) {
-    return new Load(source.withFiles(source.files().stream().filter(file -> uris.contains(file.uri())).toList()));
+    return new Load(
+        source.withFiles(
+            source.files().stream().filter(file -> uris.contains(file.uri())).toList()));
   }
 
   /** Files of another kind must pass neither for rows of NULLs, nor for the earlier columns. */
@@ -67,7 +73,8 @@ public record Load(ScanSource.Files source) {
         Feed.before(source).orElse(Feed.NONE).columns().stream().map(Column::name).collect(toSet());
     boolean related =
         source.columns().stream()
-            .filter(column -> !source.has(Note.IN_PATH, column) && !source.has(Note.NOT_SEEN, column))
+            .filter(
+                column -> !source.has(Note.IN_PATH, column) && !source.has(Note.NOT_SEEN, column))
             .anyMatch(column -> earlier.contains(column.name()));
     if (!related && !earlier.isEmpty() && !isOn("union_by_name")) {
       throw new SqlException(

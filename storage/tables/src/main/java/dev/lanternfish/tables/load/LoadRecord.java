@@ -1,17 +1,12 @@
 package dev.lanternfish.tables.load;
 
-import dev.lanternfish.tables.files.Feed;
-import com.google.common.collect.Iterables;
-import dev.lanternfish.core.type.Column;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.files.Feed;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog's entry for what a table has loaded with {@code only_new}. The files are listed in
@@ -27,12 +22,9 @@ public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
   public static final LoadRecord EMPTY = new LoadRecord(List.of(), List.of());
 
   private static final int MERGED_AT_ONCE = 8;
-  
 
   /** A list of so many files, under a key of the store. */
   public record Segment(String key, int files, long bytes) {}
-
-  
 
   public static LoadRecord of(CatalogSnapshot catalog, String folder) {
     return catalog.get(PREFIX + folder, LoadRecord.class).orElse(EMPTY);
@@ -48,8 +40,6 @@ public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
   public static Change drop(CatalogSnapshot catalog, String folder) {
     return catalog.contains(PREFIX + folder) ? Change.NONE.delete(PREFIX + folder) : Change.NONE;
   }
-
-  
 
   /**
    * The last segments, if there are enough to merge. One is rewritten only once as many files have

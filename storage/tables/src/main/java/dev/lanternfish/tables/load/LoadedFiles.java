@@ -1,23 +1,22 @@
 package dev.lanternfish.tables.load;
 
-import dev.lanternfish.tables.files.Feed;
 import static java.util.stream.Collectors.toMap;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.lanternfish.plan.ScanSource;
 import com.google.errorprone.annotations.Keep;
-import com.fasterxml.jackson.annotation.JsonCreator;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
+import dev.lanternfish.tables.files.Feed;
 import dev.lanternfish.tables.load.LoadRecord.Segment;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads and writes the segments of {@link LoadRecord}s. Thread-safe; methods block. */
@@ -55,11 +54,17 @@ public final class LoadedFiles {
 
     /** The version that was loaded last. */
     Optional<ScanSource.File> file(String uri) {
-      return newestFirst.stream().map(each -> each.files.get(uri)).filter(Objects::nonNull).findFirst();
+      return newestFirst.stream()
+          .map(each -> each.files.get(uri))
+          .filter(Objects::nonNull)
+          .findFirst();
     }
 
     Optional<Feed> feed(String name) {
-      return newestFirst.stream().map(each -> each.feeds.get(name)).filter(Objects::nonNull).findFirst();
+      return newestFirst.stream()
+          .map(each -> each.feeds.get(name))
+          .filter(Objects::nonNull)
+          .findFirst();
     }
 
     /** Whether another write has loaded a file since this load chose it. */
@@ -86,7 +91,10 @@ public final class LoadedFiles {
           .maximumWeight(CACHED_FILES)
           .<Segment, Content>weigher(
               (segment, content) ->
-                  segment.files() + content.feeds.values().stream().mapToInt(feed -> 1 + feed.columns().size() / 2).sum())
+                  segment.files()
+                      + content.feeds.values().stream()
+                          .mapToInt(feed -> 1 + feed.columns().size() / 2)
+                          .sum())
           .build();
 
   public LoadedFiles(ObjectStore store) {
@@ -95,7 +103,9 @@ public final class LoadedFiles {
 
   Lookup in(LoadRecord record) {
     Content oldest = Content.of(Stream.empty(), record.feeds().stream());
-    return new Lookup(Stream.concat(record.segments().reversed().stream().map(this::read), Stream.of(oldest)).toList());
+    return new Lookup(
+        Stream.concat(record.segments().reversed().stream().map(this::read), Stream.of(oldest))
+            .toList());
   }
 
   /**
@@ -136,7 +146,9 @@ public final class LoadedFiles {
   }
 
   private Segment write(Content content, String key) {
-    byte[] bytes = Sealed.write(new Stored(List.copyOf(content.files.values()), List.copyOf(content.feeds.values())));
+    byte[] bytes =
+        Sealed.write(
+            new Stored(List.copyOf(content.files.values()), List.copyOf(content.feeds.values())));
     store.put(key, bytes);
     Segment segment = new Segment(key, content.files.size(), bytes.length);
     segments.put(segment, content);
@@ -147,7 +159,8 @@ public final class LoadedFiles {
     Content content = segments.getIfPresent(segment);
     if (content == null) {
       String key = segment.key();
-      Stored stored = Sealed.read(store.require(key, () -> store.get(key)), Stored.class, store.uri(key));
+      Stored stored =
+          Sealed.read(store.require(key, () -> store.get(key)), Stored.class, store.uri(key));
       content = Content.of(stored.files.stream(), stored.feeds.stream());
       segments.put(segment, content);
     }

@@ -1,16 +1,17 @@
 package dev.lanternfish.tables.load;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.files.Feed;
-import dev.lanternfish.tables.io.Location;
-import java.util.List;
-import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.files.TextScanner;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.text.TextOptions;
-import dev.lanternfish.core.SqlState;
-import com.github.benmanes.caffeine.cache.Cache;
+import java.util.List;
+
 /** Chooses the files of calls with {@code only_new}. Thread-safe; methods block. */
 public final class Loads {
   public static final String ON_CHANGE = "on_change";
@@ -56,13 +57,16 @@ public final class Loads {
             .resolve(call.path)
             .expandOnly(
                 (at, now) ->
-                    loaded.file(now.uri()).map(then -> isReloaded(at, then, now, onChange)).orElse(true));
+                    loaded
+                        .file(now.uri())
+                        .map(then -> isReloaded(at, then, now, onChange))
+                        .orElse(true));
     return describe(call, files, loaded);
   }
 
   /**
-   * What is left of a load once other writers have added to the record. It gains no file, since that
-   * would be newer than the tables and the time of its statement.
+   * What is left of a load once other writers have added to the record. It gains no file, since
+   * that would be newer than the tables and the time of its statement.
    */
   public Load remainder(Load load, Call call, LoadRecord record) {
     LoadedFiles.Lookup loaded = segments.in(record);
@@ -70,31 +74,48 @@ public final class Loads {
     if (files.isEmpty() || loaded.findOvertaken(load).isEmpty()) {
       return load;
     }
-    return describe(call, files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(), loaded);
+    return describe(
+        call, files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(), loaded);
   }
 
   /** Adds what later loads compare their files with. It reads local files to their ends. */
   public Load complete(Load load) {
     ScanSource.Files source = load.source();
     var digested =
-        new Load(source.withFiles(source.files().stream().map(file -> locations.resolve(file).withDigest(file)).toList()));
-    return texts.lastHeader(source).map(load.feed()::withHeader).map(digested::with).orElse(digested);
+        new Load(
+            source.withFiles(
+                source.files().stream()
+                    .map(file -> locations.resolve(file).withDigest(file))
+                    .toList()));
+    return texts
+        .lastHeader(source)
+        .map(load.feed()::withHeader)
+        .map(digested::with)
+        .orElse(digested);
   }
 
   private Load describe(Call call, List<ScanSource.File> files, LoadedFiles.Lookup loaded) {
     String uri = locations.resolve(call.path).uri();
     String name = FeedNames.of(call.format, uri);
-    Feed earlier = loaded.feed(name).or(() -> loaded.feed(FeedNames.former(call.format, uri))).orElse(Feed.NONE);
+    Feed earlier =
+        loaded
+            .feed(name)
+            .or(() -> loaded.feed(FeedNames.former(call.format, uri)))
+            .orElse(Feed.NONE);
     ScanSource.Files found =
-        describer.describe(new Call(call.format, call.path, earlier.settle(call.options)), files, earlier);
+        describer.describe(
+            new Call(call.format, call.path, earlier.settle(call.options)), files, earlier);
     return Load.of(
         found,
         earlier.after(found, name),
         found.files().stream().flatMap(file -> loaded.file(file.uri()).stream()).toList());
   }
 
-  private boolean isReloaded(Location at, ScanSource.File then, ScanSource.File now, OnChange onChange) {
-    if (onChange == OnChange.SKIP || at.hasSameTag(then, now) || then.equals(unchanged.getIfPresent(now))) {
+  private boolean isReloaded(
+      Location at, ScanSource.File then, ScanSource.File now, OnChange onChange) {
+    if (onChange == OnChange.SKIP
+        || at.hasSameTag(then, now)
+        || then.equals(unchanged.getIfPresent(now))) {
       return false;
     }
     if (at.hasSameContent(then, now)) {

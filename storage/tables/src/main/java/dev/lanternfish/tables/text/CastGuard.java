@@ -1,16 +1,17 @@
 package dev.lanternfish.tables.text;
 
-import dev.lanternfish.core.SqlException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.HashMap;
-import dev.lanternfish.core.SqlState;
 import com.google.common.base.CharMatcher;
-import java.util.function.Supplier;
-import dev.lanternfish.expr.format.TextFormat;
-import java.util.Optional;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.format.TextFormat;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Checks the fields of a text column that the statement casts. A cast knows nothing of {@code
  * date_order} or {@code decimal}, and takes 01.02.2026 for January without a doubt.
@@ -34,11 +35,14 @@ final class CastGuard {
       return;
     }
     FieldParser reader =
-        parsers.computeIfAbsent(type, _ -> new FieldParser(type, options, FieldParser.Types.GUESSED, sample));
+        parsers.computeIfAbsent(
+            type, _ -> new FieldParser(type, options, FieldParser.Types.GUESSED, sample));
     Optional<Object> cast = unlessInvalid(() -> TextFormat.parse(type, field, options.zone()));
     // A cast that fails needs no guard.
     if (cast.isPresent()
-        && unlessInvalid(() -> reader.parse(field)).filter(read -> agree(type, cast.get(), read)).isEmpty()) {
+        && unlessInvalid(() -> reader.parse(field))
+            .filter(read -> agree(type, cast.get(), read))
+            .isEmpty()) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "this column is text, since it has had words or the sampled rows have no value, and the statement's cast may misread this "
@@ -61,7 +65,9 @@ final class CastGuard {
   }
 
   private static boolean agree(SqlType type, Object cast, Object read) {
-    return type.equals(SqlType.TIMESTAMPTZ) ? Math.abs((Long) cast - (Long) read) <= 1 : cast.equals(read);
+    return type.equals(SqlType.TIMESTAMPTZ)
+        ? Math.abs((Long) cast - (Long) read) <= 1
+        : cast.equals(read);
   }
 
   private static Optional<Object> unlessInvalid(Supplier<Object> parse) {

@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.text;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import com.google.common.base.CharMatcher;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -14,10 +12,12 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one column's fields. They are PostgreSQL's text forms, but for two spellings that depend on

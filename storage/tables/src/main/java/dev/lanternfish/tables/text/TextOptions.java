@@ -1,8 +1,8 @@
 package dev.lanternfish.tables.text;
 
-import com.google.common.collect.ObjectArrays;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ObjectArrays;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -147,13 +147,12 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
   public Reader decode(InputStream input, boolean keepsMark) {
     ByteOrderMark[] wide = {ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE};
     ByteOrderMark[] marks =
-        keepsMark && charset().equals(UTF_8) ? wide : ObjectArrays.concat(ByteOrderMark.UTF_8, wide);
+        keepsMark && charset().equals(UTF_8)
+            ? wide
+            : ObjectArrays.concat(ByteOrderMark.UTF_8, wide);
     try {
       BOMInputStream marked =
-          BOMInputStream.builder()
-              .setInputStream(input)
-              .setByteOrderMarks(marks)
-              .get();
+          BOMInputStream.builder().setInputStream(input).setByteOrderMarks(marks).get();
       Charset charset = marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : charset();
       return new InputStreamReader(
           marked,

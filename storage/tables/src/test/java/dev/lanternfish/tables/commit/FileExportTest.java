@@ -1,29 +1,28 @@
 package dev.lanternfish.tables.commit;
 
-import dev.lanternfish.store.DirectoryStore;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lanternfish.store.ObjectStore;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.knownbugs.KnownBug;
+import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.io.Location;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileExportTest implements OutsideCommit.Host {
   private final InMemoryStore bucket = new InMemoryStore();
@@ -31,7 +30,9 @@ class FileExportTest implements OutsideCommit.Host {
   private final AtomicInteger uploads = new AtomicInteger();
   private final FileExport export =
       new FileExport(
-          file, out -> new PrintStream(out, true, UTF_8).print("try " + uploads.incrementAndGet()), _ -> {});
+          file,
+          out -> new PrintStream(out, true, UTF_8).print("try " + uploads.incrementAndGet()),
+          _ -> {});
 
   @Override
   public void record(CommitAttempt attempt) {}
@@ -46,8 +47,8 @@ class FileExportTest implements OutsideCommit.Host {
   private String afterTakeover(Consumer<OutsideWrite.Request> lastAct) {
     bucket.replace(file.key(), "yesterday".getBytes(UTF_8));
     OutsideWrite.Request request = export.read().prepare(null);
-      lastAct.accept(request);
-      new OutsideCommit(this, Duration.ZERO, request.attempt()).commit(export);
+    lastAct.accept(request);
+    new OutsideCommit(this, Duration.ZERO, request.attempt()).commit(export);
     return new String(file.read(), UTF_8);
   }
 
@@ -75,25 +76,36 @@ class FileExportTest implements OutsideCommit.Host {
 
   @Test
   void anUploadThatTheStoreHasRemovedIsRepeatedIfTheOldFileIsStillThere() {
-    assertThat(afterTakeover(request -> bucket.exports().discard(file.key(), requireNonNull(((CommitAttempt.File) request.attempt()).token()).id())))
+    assertThat(
+            afterTakeover(
+                request ->
+                    bucket
+                        .exports()
+                        .discard(
+                            file.key(),
+                            requireNonNull(((CommitAttempt.File) request.attempt()).token()).id())))
         .isEqualTo("try 2");
   }
 
   @Test
   void anAttemptOfAnEarlierReleaseIsRepeatedOnlyOverTheOldFile() {
-    assertThat(lookUp(new CommitAttempt.File(file.uri(), null, 1, "", null))).isEqualTo(OutsideWrite.Outcome.UNKNOWN);
+    assertThat(lookUp(new CommitAttempt.File(file.uri(), null, 1, "", null)))
+        .isEqualTo(OutsideWrite.Outcome.UNKNOWN);
     bucket.put(file.key(), "yesterday".getBytes(UTF_8));
     String old = ((CommitAttempt.File) export.read().prepare(null).attempt()).replaced();
-    new OutsideCommit(this, Duration.ZERO, new CommitAttempt.File(file.uri(), old, 1, "", null)).commit(export);
+    new OutsideCommit(this, Duration.ZERO, new CommitAttempt.File(file.uri(), old, 1, "", null))
+        .commit(export);
     assertThat(file.read()).asString(UTF_8).isEqualTo("try 2");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void behindALinkATakeoverStopsTheFrozenRunAndNoOtherWriter(boolean overtaken, @TempDir Path folder) throws IOException {
+  void behindALinkATakeoverStopsTheFrozenRunAndNoOtherWriter(
+      boolean overtaken, @TempDir Path folder) throws IOException {
     Path link = Files.createSymbolicLink(folder.resolve("link"), folder.resolve("target"));
     var linked = new Location(new DirectoryStore(folder), "link");
-    var job = new FileExport(linked, out -> new PrintStream(out, true, UTF_8).print("older"), _ -> {});
+    var job =
+        new FileExport(linked, out -> new PrintStream(out, true, UTF_8).print("older"), _ -> {});
     var frozen = (CommitAttempt.File) job.read().prepare(null).attempt();
     var successor = new OutsideCommit(this, Duration.ZERO, frozen);
 
@@ -108,17 +120,18 @@ class FileExportTest implements OutsideCommit.Host {
       }
     }
 
-    assertThat(linked.store().exports().finish("link", requireNonNull(frozen.token()), null)).isFalse();
+    assertThat(linked.store().exports().finish("link", requireNonNull(frozen.token()), null))
+        .isFalse();
     assertThat(link).hasContent("newer");
   }
 
   @Test
   void aNewFileThatAReaderTookAwayBeforeTheTakeoverIsLeftInDoubt() {
     OutsideWrite.Request request = export.read().prepare(null);
-      request.send();
-      bucket.delete(file.key());
+    request.send();
+    bucket.delete(file.key());
 
-      var successor = new OutsideCommit(this, Duration.ZERO, request.attempt());
+    var successor = new OutsideCommit(this, Duration.ZERO, request.attempt());
     assertThat(successor.hasLanded(this::lookUp)).isFalse();
     assertThatThrownBy(() -> successor.commit(export)).hasMessageContaining("not known");
     assertThat(bucket.stat(file.key())).isEmpty();
@@ -142,7 +155,8 @@ class FileExportTest implements OutsideCommit.Host {
             out -> {
               bucket.replace(file.key(), "another's".getBytes(UTF_8));
               new PrintStream(out, true, UTF_8).print("ours");
- }, _ -> {});
+            },
+            _ -> {});
     new OutsideCommit(this, Duration.ZERO, null).commit(overtaken);
     assertThat(file.read()).asString(UTF_8).isEqualTo("ours");
   }
@@ -150,19 +164,19 @@ class FileExportTest implements OutsideCommit.Host {
   @Test
   void aRepeatedRequestDoesNotBringBackANewFileThatAReaderTookAway() {
     OutsideWrite.Request frozen = export.read().prepare(null);
-      frozen.send();
-      bucket.delete(file.key());
-      // As an HTTP client does when the reply was lost.
-      var _ = catchThrowable(frozen::send);
+    frozen.send();
+    bucket.delete(file.key());
+    // As an HTTP client does when the reply was lost.
+    var _ = catchThrowable(frozen::send);
     assertThat(bucket.stat(file.key())).isEmpty();
   }
 
   @Test
   void aCoordinatorThatWakesLateDoesNotReplaceANewerFile() {
     OutsideWrite.Request frozen = export.read().prepare(null);
-      new OutsideCommit(this, Duration.ZERO, frozen.attempt()).commit(export);
-      bucket.replace(file.key(), "newer".getBytes(UTF_8));
-      var _ = catchThrowable(frozen::send);
+    new OutsideCommit(this, Duration.ZERO, frozen.attempt()).commit(export);
+    bucket.replace(file.key(), "newer".getBytes(UTF_8));
+    var _ = catchThrowable(frozen::send);
     assertThat(file.read()).asString(UTF_8).isEqualTo("newer");
   }
 

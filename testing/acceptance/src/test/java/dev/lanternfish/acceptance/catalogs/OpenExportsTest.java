@@ -1,27 +1,32 @@
 package dev.lanternfish.acceptance.catalogs;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.lanternfish.cli.demo.Sql;
-import java.util.Base64;
-import dev.lanternfish.acceptance.TestCluster;
-import org.junit.jupiter.api.Timeout;
-import java.io.IOException;
-import java.util.Set;
-import java.util.HexFormat;
-import java.net.InetSocketAddress;
-import java.util.Map;
-import java.io.OutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import static org.awaitility.Awaitility.await;
 
-/** An export job that stops while its bucket gives no clear reply to the last request. */
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * Exports to a bucket that shows no file, and at first gives no clear reply to the last request.
+ */
 @Timeout(180)
 class OpenExportsTest {
   /** The keys of the uploads that were begun, finished and aborted. */
@@ -31,11 +36,15 @@ class OpenExportsTest {
   private final List<String> aborted = new CopyOnWriteArrayList<>();
   private final Set<String> refused = ConcurrentHashMap.newKeySet();
   private final Set<String> refusedCalls = ConcurrentHashMap.newKeySet();
- private volatile boolean busy = true;
+  private volatile boolean busy = true;
 
-  @Test
-  void itsNextRunFinishesTheUploadAndADropAbortsIt() throws Exception {
-    HttpServer bucket = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+  private HttpServer bucket;
+  private TestCluster cluster;
+  private Sql sql;
+
+  @BeforeEach
+  void start() throws Exception {
+    bucket = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     bucket.createContext("/", this::answer);
     bucket.start();
     Map<String, String> s3 =
@@ -45,31 +54,52 @@ class OpenExportsTest {
             "AWS_SECRET_ACCESS_KEY", "secret",
             "AWS_REGION", "us-east-1",
             "AWS_EC2_METADATA_DISABLED", "true");
-    try (TestCluster cluster = TestCluster.start(1, 1, shape -> shape, s3);
-        Sql sql = cluster.connect()) {
-      for (String job : List.of("resumed", "dropped")) {
-        sql.run("SUBMIT JOB %s AS COPY (SELECT generate_series(1, 7)) TO 's3://out/%<s'".formatted(job));
-        await().until(() -> refused.contains(job));
-        assertThatThrownBy(
-                () -> {
-                  sql.run("CANCEL JOB " + job);
-                  sql.run("WAIT FOR JOB " + job);
-                })
-            .hasFieldOrPropertyWithValue("SQLState", "08007");
-      }
-      
-      busy = false;
+    cluster = TestCluster.start(1, 1, shape -> shape, s3);
+    sql = cluster.connect();
+  }
 
-      sql.run("DROP JOB dropped");
-      await().until(() -> aborted.contains("dropped"));
-      sql.run("RESUME JOB resumed");
+  @AfterEach
+  void stop() throws Exception {
+    sql.close();
+    cluster.close();
+    bucket.stop(0);
+  }
 
-      assertThat(sql.rows("WAIT FOR JOB resumed")).containsExactly(List.of("resumed", "committed", "7"));
-      assertThat(begun).containsExactly("resumed", "dropped");
-      assertThat(finished).containsExactly("resumed");
-    } finally {
-      bucket.stop(0);
+  @Test
+  void aStatementSaysThatItIsInDoubtAndLeavesNoRequestThatCouldLandLater() throws Exception {
+    assertThatThrownBy(() -> sql.run("COPY (SELECT 1) TO 's3://out/first'"))
+        .hasFieldOrPropertyWithValue("SQLState", "08007");
+    assertThat(aborted).containsExactly("first");
+
+    busy = false;
+    sql.run("COPY (SELECT 1) TO 's3://out/second'");
+    assertThat(finished).containsExactly("second");
+  }
+
+  @Test
+  void itsNextRunFinishesTheUploadAndADropAbortsIt() throws Exception {
+    for (String job : List.of("resumed", "dropped")) {
+      sql.run(
+          "SUBMIT JOB %s AS COPY (SELECT generate_series(1, 7)) TO 's3://out/%<s'".formatted(job));
+      await().until(() -> refused.contains(job));
+      assertThatThrownBy(
+              () -> {
+                sql.run("CANCEL JOB " + job);
+                sql.run("WAIT FOR JOB " + job);
+              })
+          .hasFieldOrPropertyWithValue("SQLState", "08007");
     }
+
+    busy = false;
+
+    sql.run("DROP JOB dropped");
+    await().until(() -> aborted.contains("dropped"));
+    sql.run("RESUME JOB resumed");
+
+    assertThat(sql.rows("WAIT FOR JOB resumed"))
+        .containsExactly(List.of("resumed", "committed", "7"));
+    assertThat(begun).containsExactly("resumed", "dropped");
+    assertThat(finished).containsExactly("resumed");
   }
 
   private void answer(HttpExchange request) throws IOException {
@@ -77,7 +107,8 @@ class OpenExportsTest {
     request.getRequestBody().transferTo(OutputStream.nullOutputStream());
     switch (request.getRequestMethod()) {
       case "PUT" -> {
-        byte[] md5 = Base64.getDecoder().decode(request.getRequestHeaders().getFirst("Content-MD5"));
+        byte[] md5 =
+            Base64.getDecoder().decode(request.getRequestHeaders().getFirst("Content-MD5"));
         request.getResponseHeaders().set("ETag", '"' + HexFormat.of().formatHex(md5) + '"');
         reply(request, 200, "");
       }
@@ -95,14 +126,20 @@ class OpenExportsTest {
     String call = request.getRequestHeaders().getFirst("amz-sdk-invocation-id");
     if (request.getRequestURI().getQuery().startsWith("uploads")) {
       begun.add(key);
-      reply(request, 200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
+      reply(
+          request,
+          200,
+          "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
     } else if (busy || refusedCalls.contains(call)) {
- refusedCalls.add(call);
+      refusedCalls.add(call);
       refused.add(key);
       reply(request, 503, "<Error><Code>SlowDown</Code></Error>");
     } else {
       finished.add(key);
-      reply(request, 200, "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>");
+      reply(
+          request,
+          200,
+          "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>");
     }
   }
 

@@ -1,27 +1,28 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import java.nio.file.Files;
-import java.util.function.UnaryOperator;
-import java.util.Map;
-import org.junit.jupiter.api.AutoClose;
-import java.util.List;
-import dev.lanternfish.acceptance.TestCluster;
-import java.nio.file.Path;
-import dev.lanternfish.cli.demo.Sql;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Collections;
-import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.stream.Collectors.joining;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * However files are divided among loads with {@code only_new}, the table gets what one read of them
@@ -76,7 +77,8 @@ class LaterLoadsTest {
   }
 
   private String stored(String value) throws SQLException {
-    return sql.rows("SELECT coalesce(string_agg((%s)::text, ' ' ORDER BY id), '') FROM t".formatted(value))
+    return sql.rows(
+            "SELECT coalesce(string_agg((%s)::text, ' ' ORDER BY id), '') FROM t".formatted(value))
         .getFirst()
         .getFirst();
   }
@@ -210,7 +212,8 @@ class LaterLoadsTest {
         sql.run("INSERT INTO t SELECT * FROM " + call("json", String.valueOf(brand), ""));
       }
     }
-    assertThat(sql.rows("SELECT count(id), count(body) FROM t")).containsExactly(List.of("18", "36"));
+    assertThat(sql.rows("SELECT count(id), count(body) FROM t"))
+        .containsExactly(List.of("18", "36"));
   }
 
   @ParameterizedTest
@@ -309,7 +312,8 @@ class LaterLoadsTest {
     arrive("2026-01-02/f", "{'id': 2, 'a': 1}");
     cluster.gateway().configure(Map.of("stalled", true));
     sql.run(
-        "SUBMIT JOB slow AS INSERT INTO t SELECT ai_summarize('key ' || id)" + from.apply("2026-01-01"));
+        "SUBMIT JOB slow AS INSERT INTO t SELECT ai_summarize('key ' || id)"
+            + from.apply("2026-01-01"));
     sql.run("INSERT INTO t SELECT ''" + from.apply("2026-01-02"));
     cluster.gateway().configure(Map.of("stalled", false));
     sql.run("WAIT FOR JOB slow");
@@ -384,7 +388,8 @@ class LaterLoadsTest {
     for (Map.Entry<String, String> field :
         List.of(
             Map.entry("body", "'text " + id + "'"),
-            Map.entry("due", "'0%d.0%d.2026'".formatted(random.nextInt(1, 9), random.nextInt(1, 9))),
+            Map.entry(
+                "due", "'0%d.0%d.2026'".formatted(random.nextInt(1, 9), random.nextInt(1, 9))),
             Map.entry("amount", id + ".5"))) {
       if (whole || random.nextInt(4) > 0) {
         fields.add(whole || random.nextBoolean() ? field : Map.entry(field.getKey(), "''"));

@@ -1,13 +1,13 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.knownbugs.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import java.util.List;
-import dev.lanternfish.knownbugs.KnownBug;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that lost a race compares its changes with the present sources, within its budget. */

@@ -59,8 +59,14 @@ class ManualTest {
   void theRecipesRunAfterTheFirstQuery() throws Exception {
     String recipes = Files.readString(HOME.resolve("docs/guide/recipes.md"));
     String models =
-        Pattern.compile("`(CREATE MODEL [^`]+)`").matcher(recipes).results().map(found -> found.group(1) + ";\n").collect(joining());
-    run("recipes", examples(HOME.resolve("docs/guide/first-query.md")) + models + examples(recipes));
+        Pattern.compile("`(CREATE MODEL [^`]+)`")
+            .matcher(recipes)
+            .results()
+            .map(found -> found.group(1) + ";\n")
+            .collect(joining());
+    run(
+        "recipes",
+        examples(HOME.resolve("docs/guide/first-query.md")) + models + examples(recipes));
   }
 
   private static void run(String page, String script) throws Exception {

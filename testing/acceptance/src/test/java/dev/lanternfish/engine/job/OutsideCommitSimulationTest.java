@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.catalogs.Lake;
@@ -12,6 +11,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
@@ -196,7 +196,12 @@ class OutsideCommitSimulationTest {
 
     void submit() {
       lake.gate = this::carry;
-      edit(catalog -> catalog.put(JobEntry.KEYSPACE, "night", JobEntry.submitted("night", "ana", HOLDER, Instant.now())));
+      edit(
+          catalog ->
+              catalog.put(
+                  JobEntry.KEYSPACE,
+                  "night",
+                  JobEntry.submitted("night", "ana", HOLDER, Instant.now())));
     }
 
     /** Returns how the job ended while there were faults. */
