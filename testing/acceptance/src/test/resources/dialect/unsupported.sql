@@ -67,3 +67,4 @@ CREATE FUNCTION later(n OUT int) LANGUAGE sql AS 'SELECT 1'
 ALTER FUNCTION later OWNER TO current_user
 DROP ROUTINE later
 SELECT count(DISTINCT (i, 1)) FROM (VALUES ('1 day'::interval(0)), ('24 hours'::interval(0))) v (i)
+SELECT 'note' ~ '(s?)$|^\1'

@@ -56,3 +56,5 @@ SET TimeZone = 'America/St_Johns'
 SELECT to_char(timestamptz '2021-01-05 10:00', 'FMOF OF'), to_char(timestamptz '1800-01-05 10:00', 'FMOF OF')
 SELECT t::timestamptz FROM unnest(ARRAY['2024-01-05 1011', '2024-1-5 1011', '2024-01-05  101112', '01/05/2024T1011', 'Jan 5 2024 1011 pm', 'Fri 5 Jan 2024 101112.5+02', 'Thu Mar 05 2026', 'Mon Jan 5 1011']) t
 SELECT '3-5-2026 101112'::timestamp
+SELECT t::timestamptz, left(t, 16)::timestamp AT TIME ZONE 'MSK' FROM unnest(ARRAY['2011-03-27 01:59 MSK', '2011-03-27 02:10 MSK', '2011-03-27 03:00 MSK', '2014-10-26 01:10 MSK', '2011-03-27 02:10 Europe/Moscow']) t
+SELECT z, pg_input_is_valid('18:40 ' || z, 'time'), pg_input_is_valid('2025-05-06 18:40 ' || z, 'time') FROM unnest(ARRAY['Asia/Tokyo', 'Japan', 'Etc/UTC', 'UTC', 'CET', 'MSK', '+02']) z

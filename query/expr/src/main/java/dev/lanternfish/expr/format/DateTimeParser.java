@@ -163,7 +163,11 @@ final class DateTimeParser {
                         zoneName.matches(".*/.*|[a-z]+[-+]\\d+")
                             ? Zones.unknown()
                             : Errors.invalidText(type));
+    boolean hasDate = parts.group("first") != null || parts.group("packed") != null;
     long time = time();
+    if (!hasDate && zoneName != null && Zones.needsDate(zoneName)) {
+      throw Errors.invalidText(type);
+    }
     return switch (type.kind()) {
       case TIME -> time;
       case DATE -> Times.checkDate(date().toEpochDay());

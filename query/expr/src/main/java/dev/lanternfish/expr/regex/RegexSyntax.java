@@ -32,6 +32,10 @@ final class RegexSyntax {
   private final PatternPiece whole;
 
   private int groups;
+
+  /** The groups up to the end of the last whole alternative that can match nothing. */
+  private int groupsOfEmptyAlternatives;
+
   private int unevenChoices;
   private int lazyQuantifiers;
   private int greedyQuantifiers;
@@ -125,6 +129,9 @@ final class RegexSyntax {
         sequence.add(term(depth));
       }
       choices.add(PatternPiece.sequence(sequence));
+      if (depth == 0 && choices.getLast().mayBeEmpty()) {
+        groupsOfEmptyAlternatives = groups;
+      }
     } while (in.accept("|"));
     if (choices.size() == 1) {
       return choices.getFirst();
@@ -155,6 +162,10 @@ final class RegexSyntax {
     if (reference != null) {
       if (Integer.parseInt(reference.group(1)) > groups) {
         throw invalid("invalid backreference number");
+      }
+      if (Integer.parseInt(reference.group(1)) <= groupsOfEmptyAlternatives) {
+        throw SqlException.unsupported(
+            "a backreference across an alternative that can match nothing");
       }
       if (splitsUnpredictably) {
         throw SqlException.unsupported(

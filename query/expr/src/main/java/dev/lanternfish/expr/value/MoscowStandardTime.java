@@ -29,6 +29,10 @@ final class MoscowStandardTime extends ZoneRulesProvider {
     return ZoneId.of(ID);
   }
 
+  static boolean is(ZoneId zone) {
+    return zone.getId().equals(ID);
+  }
+
   @Override
   protected Set<String> provideZoneIds() {
     return Set.of(ID);

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 
 /** Dates and timestamps as counts since 1970, and their conversions to java.time. */
 public final class Times {
@@ -137,7 +138,10 @@ public final class Times {
     }
     LocalDateTime time =
         LocalDateTime.ofEpochSecond(Math.floorDiv(local, MICROS_PER_SECOND), 0, ZoneOffset.UTC);
-    long seconds = time.atZone(zone).withLaterOffsetAtOverlap().toEpochSecond();
+    ZonedDateTime zoned = time.atZone(zone).withLaterOffsetAtOverlap();
+    // An abbreviation stands for an offset, which in a skipped hour is the new one.
+    long seconds =
+        MoscowStandardTime.is(zone) ? time.toEpochSecond(zoned.getOffset()) : zoned.toEpochSecond();
     return Math.addExact(
         Math.multiplyExact(seconds, MICROS_PER_SECOND), Math.floorMod(local, MICROS_PER_SECOND));
   }

@@ -60,6 +60,14 @@ public final class Zones {
     return find(name, false);
   }
 
+  /** Whether this names a place whose offset has changed, and is no abbreviation. */
+  public static boolean needsDate(String name) {
+    String key = name.toLowerCase(Locale.ROOT);
+    return REGIONS.get(key) instanceof ZoneId region
+        && region.equals(NAMED.get(key))
+        && !region.getRules().isFixedOffset();
+  }
+
   private static Optional<ZoneId> find(String name, boolean posix) {
     String key = name.toLowerCase(Locale.ROOT);
     Matcher offset = OFFSET.matcher(key);
