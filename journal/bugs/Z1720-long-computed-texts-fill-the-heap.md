@@ -1,14 +1,13 @@
 # Z1720. Long texts that a call computes from short rows fill the heap
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on running the finders' scripts of earlier bugs
 Test: `LongTextsTest.longTextsThatACallComputesFromShortRowsFitInMemory`
 
-**How it showed.** `ai_complete(repeat('a', 15000000 - 1000 * id) || ...)` over a table of 60 ids failed with 53200 after a second, on workers of 1 GB, before any call.
-No node was lost. It is a regression: ab2ea7d3 returned 47 right rows in the minute that it was given.
+`ai_complete(repeat('a', 15000000 - 1000 * id) || ...)` over 60 ids failed with 53200 before any call, on workers of 1 GB. It was a regression: scans now begin with full pages, and a whole sub-batch started before its arguments' size was known.
 
-**Likely cause,** from reading the code. `CallOperator.admit` starts a whole sub-batch of 16 rows before it knows how large their arguments are. Scans now begin with full pages,
-so all 16 texts are computed at once. The same expression outside a call works, since `SlicedPages` begins with one row.
+**Fix.** Where arguments can be far larger than their rows, `ArgumentTrial` first computes them under [Z1781](Z1781-long-values-after-short-rows.md)'s budget of bytes. Only the rows that fit start, or move on to their next step.
+Starting with one row and doubling was the first idea. It would leave the first packs short, and still fail where long texts follow short ones.
 
-**A possible fix,** not tried. Where `Inflation.isPossible` holds for an argument, let `admit` size its steps as `SlicedPages` does. Packs and requests for embeddings must stay full.
+The test now computes 960 MB in one sub-batch, which no such node can hold, so it no longer depends on how full the heap is.
 
-**A way round it.** With `model_sub_batch = 1`, the query returns right rows and the test passes. The test is marked intermittent, since it depends on how full the heap is.
+**Cost.** Arguments that use `repeat`, `format`, `replace` and their like are computed twice. That was not timed. A search in a learned order has no trial. No tester has tried the fix yet.

@@ -1,9 +1,11 @@
 # Z1781. Long values after many short rows fail with 53200
-Status: open
+Status: fixed
 Found by: a developer (a model), fixing Z1300, and confirmed by an independent tester (a model)
-Test: `LongValuesTest.longValuesCanBeComputedAfterManyShortOnes`, `RepeatedLongValuesTest.pagesStaySmallWhenLongValuesFollowManyShortOnes`
+Test: `LongValuesTest.longValuesCanBeComputedAfterManyShortOnes`
 
-On nodes of 1 GB, an expression that gives 20,000 short texts and then 500 of 1 MB fails with 53200, in a filter or in `CREATE TABLE AS`. With the long ones first, both work. No node is lost.
+On nodes of 1 GB, an expression that gave 20,000 short texts and then 500 of 1 MB failed with 53200. Each slice of rows was sized by the one before it.
 
-The likely cause is that pages are sized by the rows before them, as [a scan's are](Z1300-repeated-long-values-fill-the-heap.md). The second test shows a scan's oversized page.
-No scan was seen to fail, with up to 8,000 stored values of 100 kB or 2,000 of 400 kB after 20,000 short ones.
+**Fix.** Functions already announce the bytes that they are about to make. `RowSlices` abandons a slice that announces over 16 MB, and starts it again with a quarter of the rows.
+`random()` and its like are drawn before that, once for each row, or rows with large results would be drawn anew until they were small. An expression with any other volatile call, such as `read_file`, is never started again.
+
+A scan's pages are still sized by earlier rows: see [Z3221](Z3221-scan-pages-after-short-values.md). No tester has tried the fix yet.

@@ -1,7 +1,9 @@
 package dev.lanternfish.core;
 
 import com.google.common.math.LongMath;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,17 @@ public final class CancellationCheck implements AutoCloseable {
   private long checkpoints;
   private long spent;
   private long nextLook = HEAVY_BYTES;
+  private long allowed = Long.MAX_VALUE;
+
+  /** Ends work that would pass the budget of {@link #within}. */
+  public static final class OverBudget extends RuntimeException {
+    private OverBudget() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** A result, and the bytes that were announced for it. */
+  public record Measured<T>(T result, long bytes) {}
 
   private CancellationCheck(CompletableFuture<SqlException> stopped) {
     this.stopped = stopped;
@@ -47,6 +60,25 @@ public final class CancellationCheck implements AutoCloseable {
     return cancellation;
   }
 
+  /** Does some work, but abandons it as soon as it announces more than these bytes in all. */
+  public static <T> Optional<Measured<T>> within(long bytes, Supplier<T> work) {
+    CancellationCheck step = CURRENT.get();
+    if (step == null) {
+      return Optional.of(new Measured<>(work.get(), 0));
+    }
+    long before = step.spent;
+    long outerBudget = step.allowed;
+    step.allowed = LongMath.saturatedAdd(before, bytes);
+    try {
+      T result = work.get();
+      return Optional.of(new Measured<>(result, step.spent - before));
+    } catch (OverBudget _) {
+      return Optional.empty();
+    } finally {
+      step.allowed = outerBudget;
+    }
+  }
+
   /** Announces that about this many bytes will be read or allocated. */
   public static void spend(long bytes) {
     CancellationCheck cancellation = CURRENT.get();
@@ -58,7 +90,11 @@ public final class CancellationCheck implements AutoCloseable {
     }
     cancellation.checkpoints++;
     long earlier = cancellation.spent;
-    cancellation.spent = LongMath.saturatedAdd(earlier, bytes);
+    long total = LongMath.saturatedAdd(earlier, bytes);
+    if (total > cancellation.allowed) {
+      throw new OverBudget();
+    }
+    cancellation.spent = total;
     if (cancellation.sharesCarrier
         && (cancellation.spent >= BUSY_BYTES || cancellation.checkpoints >= BUSY_CHECKPOINTS)) {
       cancellation.sharesCarrier = false;

@@ -36,7 +36,7 @@ class RepeatedLongValuesTest {
   }
 
   @Test
-  @KnownBug("Z1781")
+  @KnownBug("Z3221")
   void pagesStaySmallWhenLongValuesFollowManyShortOnes() {
     String longValue = "x".repeat(4000);
     assertThat(lengthsByPage(row -> row < ROWS / 2 ? "short" : longValue))

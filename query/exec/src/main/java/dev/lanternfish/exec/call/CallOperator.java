@@ -339,7 +339,7 @@ final class CallOperator implements Operator {
       passFailures(gate, wide, rows);
     }
     if (stop.keep() == null) {
-      moveOn(stop.done(), wide, rows);
+      leave(stop, wide, rows);
       return;
     }
     int[] kept = stop.keep().select(wide).positions();
@@ -355,8 +355,8 @@ final class CallOperator implements Operator {
     droppedRows += dropped.size();
     decide(dropped, WaitingRow.Fate.DROPPED);
     if (kept.length > 0) {
-      moveOn(
-          stop.done(),
+      leave(
+          stop,
           wide.copyPositions(kept, 0, kept.length),
           Arrays.stream(kept).mapToObj(rows::get).toList());
     }
@@ -372,6 +372,17 @@ final class CallOperator implements Operator {
       if (rows.get(position).failure instanceof SqlException failure) {
         listener.failed(BigintType.BIGINT.getLong(groups, position), failure);
       }
+    }
+  }
+
+  /** Moves rows on from a stop, in such numbers that their next arguments fit. */
+  private void leave(Route.Stop stop, Page wide, List<WaitingRow> rows) {
+    boolean isLast = stop.done().cardinality() == node.steps().size();
+    for (int from = 0; from < rows.size(); ) {
+      int left = rows.size() - from;
+      int count = isLast ? left : route.fittingRows(wide.getRegion(from, left));
+      moveOn(stop.done(), wide.getRegion(from, count), rows.subList(from, from + count));
+      from += count;
     }
   }
 

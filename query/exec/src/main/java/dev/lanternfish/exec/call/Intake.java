@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a call operator's input waits to start. It decides which rows go next. */
 sealed interface Intake permits Intake.Plain, LearnedOrder {
-  Factory PLAIN = (_, _) -> new Plain();
+  Factory PLAIN = (route, _) -> new Plain(route);
 
   @FunctionalInterface
   interface Factory {
@@ -57,8 +57,13 @@ sealed interface Intake permits Intake.Plain, LearnedOrder {
 
   /** Rows start in the order they came. */
   final class Plain implements Intake {
+    private final Route route;
     private @Nullable Page page;
     private int position;
+
+    Plain(Route route) {
+      this.route = route;
+    }
 
     @Override
     public boolean needsInput() {
@@ -83,8 +88,9 @@ sealed interface Intake permits Intake.Plain, LearnedOrder {
 
     @Override
     public Page take(int count) {
-      Page taken = requireNonNull(page).getRegion(position, count);
-      position += count;
+      Page offered = requireNonNull(page).getRegion(position, count);
+      Page taken = offered.getRegion(0, route.fittingRows(route.widen(offered)));
+      position += taken.getPositionCount();
       if (ready() == 0) {
         page = null;
       }

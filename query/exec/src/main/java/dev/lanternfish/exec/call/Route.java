@@ -45,6 +45,7 @@ final class Route {
   private final List<SqlType> wideTypes;
   private final int inputColumns;
   private final StepOrder order;
+  private final ArgumentTrial trial;
   private final List<List<CompiledQuestion>> questions = new ArrayList<>();
   private final List<@Nullable Selector> keeps = new ArrayList<>();
   private final List<Integer> firstColumns = new ArrayList<>();
@@ -54,6 +55,7 @@ final class Route {
   Route(ModelCall node, StatementContext statement, ProxyCache proxies) {
     this.node = node;
     zone = statement.timeZone();
+    trial = new ArgumentTrial(node, statement);
     wideTypes = node.wideTypes();
     inputColumns = node.input().types().size();
     // A proxy's promise is about the rows that reach it in the plan's order.
@@ -87,6 +89,11 @@ final class Route {
 
   StepOrder order() {
     return order;
+  }
+
+  /** See {@link ArgumentTrial#fittingRows}. */
+  int fittingRows(Page wide) {
+    return trial.fittingRows(wide);
   }
 
   /** The room for every answer that one row may get. */

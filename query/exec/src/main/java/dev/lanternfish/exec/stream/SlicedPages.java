@@ -1,30 +1,50 @@
 package dev.lanternfish.exec.stream;
 
-import com.sun.management.ThreadMXBean;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.expr.PageProcessor;
+import dev.lanternfish.expr.library.Functions;
 import io.trino.spi.Page;
-import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Function;
 
-/**
- * Evaluates expressions that can make far more bytes than they read, a few rows at a time. It goes
- * by what the last slice allocated, since the large value may be one that is never put out.
- */
+/** Evaluates expressions that can make far more bytes than they read, a few rows at a time. */
 final class SlicedPages implements Function<Page, Iterator<Page>> {
-  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static final long SLICE_BYTES = 4 << 20;
-  private static final int MAX_ROWS = 1024;
+  private final RowSlices slices = new RowSlices(1);
+
+  /** Adds each row's random values, so that a slice that starts again finds the same ones. */
+  private final PageProcessor drawing;
 
   private final PageProcessor processor;
-  private int sliceRows = 1;
+  private final boolean repeatable;
 
-  SlicedPages(PageProcessor processor) {
-    this.processor = processor;
+  SlicedPages(Transform transform, StatementContext statement) {
+    List<Expr> columns = new ArrayList<>(Transform.columns(transform.input().types()));
+    var drawn =
+        new Transform(
+            transform.input(),
+            transform.filter() instanceof Expr filter ? drawnInto(columns, filter) : null,
+            transform.projections().stream().map(each -> drawnInto(columns, each)).toList());
+    repeatable = !drawn.isVolatile();
+    drawing =
+        new PageProcessor(
+            null, repeatable ? columns : Transform.columns(transform.input().types()), statement);
+    processor = (repeatable ? drawn : transform).compile(statement);
+  }
+
+  private static Expr drawnInto(List<Expr> columns, Expr expression) {
+    if (!expression.arguments().isEmpty() || !Functions.isVolatile(expression)) {
+      return expression.mapArguments(argument -> drawnInto(columns, argument));
+    }
+    columns.add(expression);
+    return new Expr.ColumnRef(columns.size() - 1, expression.type());
   }
 
   @Override
-  public Iterator<Page> apply(Page page) {
+  public Iterator<Page> apply(Page input) {
+    Page page = drawing.process(input);
     return new Iterator<>() {
       private int position;
 
@@ -35,13 +55,10 @@ final class SlicedPages implements Function<Page, Iterator<Page>> {
 
       @Override
       public Page next() {
-        int rows = Math.min(sliceRows, page.getPositionCount() - position);
-        long before = THREADS.getCurrentThreadAllocatedBytes();
-        Page output = processor.process(page.getRegion(position, rows));
-        long rowBytes = 1 + (THREADS.getCurrentThreadAllocatedBytes() - before) / rows;
-        sliceRows = Math.clamp(SLICE_BYTES / rowBytes, 1, Math.min(2 * sliceRows, MAX_ROWS));
-        position += rows;
-        return output;
+        Page rest = page.getRegion(position, page.getPositionCount() - position);
+        RowSlices.Part part = slices.first(rest, processor::process, repeatable);
+        position += part.rows();
+        return part.output();
       }
     };
   }

@@ -9,7 +9,6 @@ import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.expr.ConstantFolder;
-import dev.lanternfish.expr.PageProcessor;
 import dev.lanternfish.plan.Cutoff;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Generate;
@@ -66,11 +65,10 @@ public final class StreamingOperators implements OperatorPlanner {
   }
 
   private static Operator transforming(Transform transform, StatementContext statement) {
-    PageProcessor processor = transform.compile(statement);
     StreamingOperator operator =
         transform.mayInflate()
-            ? new StreamingOperator(new SlicedPages(processor))
-            : StreamingOperator.mapping(processor::process);
+            ? new StreamingOperator(new SlicedPages(transform, statement))
+            : StreamingOperator.mapping(transform.compile(statement)::process);
     return operator.passingOn(row -> transform.passOn(row, statement));
   }
 

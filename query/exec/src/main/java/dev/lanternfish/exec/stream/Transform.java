@@ -38,7 +38,7 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
         : new Transform(filter.input(), filter.condition(), projections);
   }
 
-  private static List<Expr> columns(List<SqlType> types) {
+  static List<Expr> columns(List<SqlType> types) {
     return IntStream.range(0, types.size())
         .<Expr>mapToObj(column -> new Expr.ColumnRef(column, types.get(column)))
         .toList();
@@ -53,6 +53,11 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
     return projections.stream().filter(each -> !(each instanceof Expr.ColumnRef)).count()
             > MANY_COLUMNS
         || projections.stream().anyMatch(Inflation::isPossible);
+  }
+
+  boolean isVolatile() {
+    return (filter != null && Functions.isVolatile(filter))
+        || projections.stream().anyMatch(Functions::isVolatile);
   }
 
   /** Whether an output is a column of the input, and the only use of it. */

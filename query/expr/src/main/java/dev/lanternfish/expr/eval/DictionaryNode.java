@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.eval;
 
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.ObjectVector;
@@ -70,6 +71,10 @@ final class DictionaryNode implements Node {
       } catch (SqlException e) {
         // The entry that failed may be one that no wanted row uses.
         failed = true;
+      } catch (CancellationCheck.OverBudget e) {
+        // Fewer rows would not make the entries fewer.
+        failed = true;
+        throw e;
       }
     }
     return entries;

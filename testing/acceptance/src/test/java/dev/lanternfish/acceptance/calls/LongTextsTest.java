@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LongTextsTest {
@@ -38,17 +39,23 @@ class LongTextsTest {
     }
   }
 
-  /** With only stored answers allowed, the texts are computed but never sent. */
-  @Test
-  @KnownBug(value = "Z1720", intermittent = true)
-  void longTextsThatACallComputesFromShortRowsFitInMemory() throws Exception {
+  /**
+   * With only stored answers allowed, the texts are computed but never sent. No heap has room for
+   * all.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ai_complete(repeat('a', 15000000 - id) || id) FROM ids WHERE id > 2000",
+        "SELECT ai_complete(repeat('a', CASE WHEN id > 2000 THEN 15000000 ELSE 1 END) || id) FROM ids"
+      })
+  void longTextsThatACallComputesFromShortRowsFitInMemory(String query) throws Exception {
     try (TestCluster cluster = TestCluster.start(1, 1).withModels(1000);
         Sql sql = cluster.connect()) {
-      sql.run("CREATE TABLE ids AS SELECT id FROM generate_series(1, 16) id");
-      sql.run("SET model_cache = 'only'");
-      assertThat(
-              sql.rows("SELECT id, ai_complete(repeat('a', 15000000 - id) || '#' || id) FROM ids"))
-          .hasSize(16);
+      sql.run("CREATE TABLE ids AS SELECT id FROM generate_series(1, 2064) id");
+      sql.run("SET model_cache = 'only'; SET model_sub_batch = 64");
+
+      assertThat(sql.rows(query)).hasSize(query.contains("WHERE") ? 64 : 2064);
     }
   }
 }

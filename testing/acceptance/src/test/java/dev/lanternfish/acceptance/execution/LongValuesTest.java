@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A few long values among many short ones, so that the average row says little about a page. */
 @Timeout(120)
@@ -48,17 +47,18 @@ class LongValuesTest {
   }
 
   /** On a cluster of its own, since a full heap would end the shared nodes. */
-  @Test
-  @KnownBug("Z1781")
-  void longValuesCanBeComputedAfterManyShortOnes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "random()"})
+  void longValuesCanBeComputedAfterManyShortOnes(String ending) throws Exception {
     try (TestCluster cluster = TestCluster.start(1, 1);
         Sql sql = cluster.connect()) {
       assertThat(
               sql.number(
                   """
                   SELECT count(*) FROM generate_series(1, 21000) id
-                  WHERE octet_length(repeat('x', CASE WHEN id > 20000 THEN 1000000 ELSE 5 END) || id) > 1000
-                  """))
+                  WHERE octet_length(repeat('x', CASE WHEN id > 20000 THEN 1000000 ELSE 5 END) || %s) > 1000
+                  """
+                      .formatted(ending)))
           .isEqualTo(1000);
     }
   }
