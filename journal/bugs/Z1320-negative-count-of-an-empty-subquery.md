@@ -1,8 +1,8 @@
 # Z1320. A negative count for an outer row is no error if its subquery has no rows
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on LIMITs whose count differs for each outer row
-Test: `MovedCallsTest.aNegativeCountFailsThoughItsSubqueryHasNoRows`
+Test: `MovedCallsTest.aNegativeCountFailsThoughItsSubqueryHasNoRows`, `MovedCallsTest.aNegativeCountDoesNoHarmInARowThatIsLeftOut`
 
-`LATERAL (... LIMIT c.n)` with a negative `n` fails with 2201W only if the subquery has a row for that outer row. PostgreSQL fails either way. It needs no model call.
+`LATERAL (... LIMIT c.n)` with a negative `n` failed with 2201W only if the subquery had a row for that outer row. PostgreSQL fails either way.
 
-**A fix would** test the count on the outer rows, and not only on the subquery's.
+**Fix.** `CheckRowCounts` also tests the count on the outer rows, after their filters. [Z3220](Z3220-negative-count-with-no-rows.md) has the counts that it leaves alone. No tester has tried the fix yet.

@@ -55,6 +55,7 @@ import dev.lanternfish.planner.rewrite.PushDownLimits;
 import dev.lanternfish.planner.rewrite.SealViews;
 import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
+import dev.lanternfish.planner.subquery.CheckRowCounts;
 import dev.lanternfish.planner.subquery.CompareWithExtremes;
 import dev.lanternfish.planner.subquery.ComputeKeysOutside;
 import dev.lanternfish.planner.subquery.Decorrelate;
@@ -128,7 +129,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("StopRecursions", StopRecursions::apply),
         whole(
             "SpellOutOrder",
-            rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion())),
+            rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion(), estimator)),
         each("LowerValues", LowerValues::apply),
         each("LowerSetOperations", LowerSetOperations::apply),
         each("LowerAggregates", LowerAggregates::apply),
@@ -154,6 +155,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("SealViews", SealViews::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         PUSH_DOWN_FILTERS,
+        whole("CheckRowCounts", CheckRowCounts::apply),
         each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
         withDemand("SubqueryByRow", new SubqueryByRow(estimator)::apply),
         whole(

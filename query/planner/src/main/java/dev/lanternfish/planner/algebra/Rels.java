@@ -261,11 +261,18 @@ public final class Rels {
 
   /** The order that the relation's rows are sure to have. */
   public static List<Ordering> order(Rel rel) {
-    return switch (rel) {
-      case Rel.Sort sort -> sort.orderBy();
-      case Rel.Unary unary when keepsOrder(unary) -> order(unary.input());
-      default -> List.of();
-    };
+    return orderSource(rel) instanceof Rel.Sort sort ? sort.orderBy() : List.of();
+  }
+
+  /** The highest node that does not just keep the order of its input. */
+  public static Rel orderSource(Rel rel) {
+    return rel instanceof Rel.Unary unary && keepsOrder(unary) ? orderSource(unary.input()) : rel;
+  }
+
+  /** Whether the rows come one by one from VALUES, an array, a series or a recursion. */
+  public static boolean streamsFromList(Rel rel) {
+    Rel source = orderSource(rel);
+    return source instanceof Rel.Rows || source instanceof Rel.Recursive;
   }
 
   /** The positions of the columns that a step may read from the round before. */
@@ -292,7 +299,20 @@ public final class Rels {
           Rel.Barrier _,
           Rel.Calls _ ->
           true;
-      default -> false;
+      case Rel.Scan _,
+          Rel.Rows _,
+          Rel.Shared _,
+          Rel.Recursive _,
+          Rel.LastRound _,
+          Rel.Join _,
+          Rel.SetOperation _,
+          Rel.Sort _,
+          Rel.Aggregate _,
+          Rel.Expand _,
+          Rel.Window _,
+          Rel.FirstPassing _,
+          Rel.Cutoff _ ->
+          false;
     };
   }
 

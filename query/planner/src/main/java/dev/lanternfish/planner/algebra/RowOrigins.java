@@ -201,12 +201,7 @@ public final class RowOrigins {
     List<Variable> columns =
         reader.query().columns().stream().filter(sharedKeys::contains).toList();
     List<Variable> keys = columns.stream().map(Variable::fresh).toList();
-    Rel read =
-        new Rel.Shared(
-            reader.query(),
-            concat(reader.variables(), keys),
-            concat(reader.columns(), columns),
-            reader.arguments());
+    Rel read = SharedQueries.alsoReading(reader, keys, columns);
     return keys.isEmpty() ? Optional.empty() : Optional.of(new Traced(read, keys));
   }
 

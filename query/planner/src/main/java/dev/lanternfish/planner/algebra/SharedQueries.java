@@ -78,6 +78,16 @@ public final class SharedQueries {
     return rewritten.isEmpty() ? rel : mapReaders(rel, renew);
   }
 
+  /** A reader that also has these columns of its query, in these variables. */
+  public static Rel.Shared alsoReading(
+      Rel.Shared reader, List<Variable> variables, List<Variable> columns) {
+    return new Rel.Shared(
+        reader.query(),
+        Stream.concat(reader.variables().stream(), variables.stream()).toList(),
+        Stream.concat(reader.columns().stream(), columns.stream()).toList(),
+        reader.arguments());
+  }
+
   /** A copy of the shared rows, in a reader's variables. */
   public static Rel copyFor(Rel.Shared reader, Rel rows) {
     Map<Variable, Variable> renamed = new HashMap<>();

@@ -190,15 +190,23 @@ public final class PhysicalPlanner {
       case Rel.Barrier _ -> input;
       case Rel.Numbered numbered ->
           flows.extend(input, new RowIds(input.node()), List.of(numbered.id()));
-      case Rel.Calls calls when isShortList(calls.input()) && !input.isDistributed() ->
-          callPlanner.calls(calls, input.withOrder(true));
-      case Rel.Calls calls when dealtToPieces.contains(calls) && !input.node().isPaced() ->
-          callPlanner.calls(calls, callInputs.forLimitedPieces(calls, input));
-      case Rel.Calls calls ->
-          readInPart || calls.isStopped() || rounds != null
-              ? callPlanner.calls(calls, flows.gather(input))
-              : callInputs.calls(calls, input, callPlanner);
+      case Rel.Calls calls -> calls(calls, input, readInPart);
     };
+  }
+
+  /** Answers leave in the order of a list if it is short, or if a LIMIT keeps its first rows. */
+  private Flow calls(Rel.Calls calls, Flow input, boolean readInPart) {
+    boolean listed = Rels.streamsFromList(calls.input()) && !input.isDistributed();
+    if (listed && isShortList(calls.input())) {
+      return callPlanner.calls(calls, input.withOrder(true));
+    }
+    Flow rows = listed && calls.isStopped() ? input.withOrder(true) : input;
+    if (dealtToPieces.contains(calls) && !rows.node().isPaced()) {
+      return callPlanner.calls(calls, callInputs.forLimitedPieces(calls, rows));
+    }
+    return readInPart || calls.isStopped() || rounds != null
+        ? callPlanner.calls(calls, flows.gather(rows))
+        : callInputs.calls(calls, rows, callPlanner);
   }
 
   /** The calls and a LIMIT get a fragment of their own. Its pieces may give more rows together. */
@@ -208,11 +216,8 @@ public final class PhysicalPlanner {
         callInputs.staged(first(plan(calls.rows(), needed, false), wanted)));
   }
 
-  /** Answers about a few listed values leave in the list's order. */
   private boolean isShortList(Rel rel) {
-    return estimator.of(rel).rows() <= SHORT_LIST_ROWS
-        && Rels.nodes(rel).stream()
-            .allMatch(node -> node instanceof Rel.Rows || Rels.keepsOrder(node));
+    return estimator.of(rel).rows() <= SHORT_LIST_ROWS && Rels.orderSource(rel) instanceof Rel.Rows;
   }
 
   private Flow scan(Rel.Scan scan, Term condition) {

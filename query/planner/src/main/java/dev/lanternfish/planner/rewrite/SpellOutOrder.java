@@ -7,8 +7,10 @@ import dev.lanternfish.expr.function.FunctionKind;
 import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Window;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
@@ -17,17 +19,24 @@ import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Writes down the order that PostgreSQL's users rely on though SQL leaves it open: that of a sorted
  * subquery, an array, a VALUES list or a recursion. It then survives model calls, joins and
- * exchanges on its way to {@code string_agg} and its kind, ARRAY, a window or a subquery's LIMIT.
+ * exchanges on its way to {@code string_agg} and its kind, ARRAY, a window or a LIMIT.
  *
  * <pre>
  * Aggregate string_agg(ai_translate(w))     Aggregate string_agg(ai_translate(w) ORDER BY n)
@@ -50,6 +59,12 @@ public final class SpellOutOrder {
       return new Ordered(above, Stream.concat(keys.stream(), more.stream()).toList(), nowTotal);
     }
 
+    /** The same order, where other variables hold its keys. */
+    Ordered as(Rel other, List<Variable> values) {
+      return new Ordered(
+          other, Streams.zip(keys.stream(), values.stream(), Ordering::withValue).toList(), total);
+    }
+
     Rel sorted() {
       return keys.isEmpty() || keys.equals(Rels.order(rel)) ? rel : new Rel.Sort(rel, keys);
     }
@@ -57,6 +72,12 @@ public final class SpellOutOrder {
 
   /** Gives the origins of rows, where their order must be the same in every run. */
   private final Function<Rel, Optional<RowOrigins.Traced>> origins;
+
+  /** The columns of the shared queries whose order some reader has asked for. */
+  private final Set<Variable> readInOrder = new HashSet<>();
+
+  /** The shared queries that put out the keys of their order. */
+  private final Map<SharedQuery, Ordered> sharedOrders = new HashMap<>();
 
   private SpellOutOrder(Function<Rel, Optional<RowOrigins.Traced>> origins) {
     this.origins = origins;
@@ -68,16 +89,74 @@ public final class SpellOutOrder {
    * @param repeatable whether rows that have no order are kept apart by their origins, and not as
    *     they come
    */
-  public static Rel apply(Rel rel, boolean repeatable) {
+  public static Rel apply(Rel rel, boolean repeatable, Estimator estimator) {
     RowOrigins origins = RowOrigins.acrossReaders();
-    return repeatable
-        ? SharedQueries.everywhere(
-            origins.throughSharedQueries(rel), new SpellOutOrder(origins::of)::rewrite)
-        : SharedQueries.everywhere(rel, new SpellOutOrder(_ -> Optional.empty())::rewrite);
+    var order = new SpellOutOrder(repeatable ? origins::of : _ -> Optional.empty());
+    UnaryOperator<Rel> rule = each -> order.rewrite(each, estimator);
+    return order.withSharedOrders(repeatable ? origins.throughSharedQueries(rel) : rel, rule, rule);
   }
 
-  private Rel rewrite(Rel rel) {
-    return ofResult(Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, this::inArrays))));
+  /** The same rows under a sort that gives their whole order, if they stem from an ORDER BY. */
+  public static Optional<Rel.Sort> ofSorted(Rel rel) {
+    if (!ListedRows.areSorted(rel)) {
+      return Optional.empty();
+    }
+    var order = new SpellOutOrder(RowOrigins.acrossRuns()::of);
+    Ordered rows = order.withSharedOrders(rel, shared -> shared, order::ordered);
+    return rows.keys.isEmpty() ? Optional.empty() : Optional.of(new Rel.Sort(rows.rel, rows.keys));
+  }
+
+  /**
+   * Applies the rules twice. The first time only shows which shared queries must tell their order.
+   */
+  private <T> T withSharedOrders(Rel rel, UnaryOperator<Rel> ofShared, Function<Rel, T> ofWhole) {
+    List<SharedQuery> queries = SharedQueries.of(rel);
+    UnaryOperator<SharedQuery> rule =
+        query -> tellingOrder(query.with(ofShared.apply(query.rel())));
+    if (!queries.isEmpty()) {
+      var _ = ofWhole.apply(rel);
+    }
+    for (SharedQuery query : queries) {
+      var _ = rule.apply(query);
+    }
+    return ofWhole.apply(SharedQueries.replace(rel, rule));
+  }
+
+  private SharedQuery tellingOrder(SharedQuery query) {
+    if (Collections.disjoint(readInOrder, query.columns())) {
+      return query;
+    }
+    Ordered rows = ordered(query.rel());
+    if (rows.keys.isEmpty()) {
+      return query;
+    }
+    List<Assignment> values =
+        rows.keys.stream().map(key -> Assignment.of("position", key.value())).toList();
+    List<Variable> columns = values.stream().map(Assignment::variable).toList();
+    var telling =
+        new SharedQuery(
+            new Rel.Compute(rows.rel, values),
+            Stream.concat(query.columns().stream(), columns.stream()).toList(),
+            query.parameters());
+    sharedOrders.put(telling, rows.as(telling.rel(), columns));
+    return telling;
+  }
+
+  private Optional<Ordered> ofReader(Rel.Shared reader) {
+    readInOrder.addAll(reader.query().columns());
+    return Optional.ofNullable(sharedOrders.get(reader.query()))
+        .map(
+            rows -> {
+              List<Variable> columns =
+                  rows.keys.stream().map(key -> (Variable) key.value()).toList();
+              List<Variable> keys = columns.stream().map(Variable::fresh).toList();
+              return rows.as(SharedQueries.alsoReading(reader, keys, columns), keys);
+            });
+  }
+
+  private Rel rewrite(Rel rel, Estimator estimator) {
+    return ofResult(
+        Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, this::inArrays), estimator)));
   }
 
   /** Such that what is made of one row can be kept together. */
@@ -118,7 +197,7 @@ public final class SpellOutOrder {
     return Terms.hasSubquery(term) ? term.mapArguments(this::inArrays) : term;
   }
 
-  private Rel ofNode(Rel node) {
+  private Rel ofNode(Rel node, Estimator estimator) {
     return switch (node) {
       case Rel.Aggregate aggregate
           when aggregate.calls().stream().anyMatch(SpellOutOrder::takesInputOrder) -> {
@@ -132,7 +211,8 @@ public final class SpellOutOrder {
       }
       case Rel.Window window when window.orderBy().isEmpty() -> ofWindow(window);
       // Any other LIMIT takes its rows as they stream, which an endless series needs.
-      case Rel.Limit limit when !Rels.free(limit).isEmpty() ->
+      case Rel.Limit limit
+          when !Rels.free(limit).isEmpty() || ListedRows.needSorting(limit, estimator) ->
           Rels.withInput(limit, ordered(limit.input()).sorted());
       default -> node;
     };
@@ -236,6 +316,10 @@ public final class SpellOutOrder {
       return none;
     }
     return switch (rel) {
+      case Rel.Sort sort
+          when isGenerated(sort.input())
+              && origins.apply(sort).orElse(null) instanceof RowOrigins.Traced(Rel apart, _) ->
+          new Ordered(apart, Rels.order(apart), true);
       case Rel.Sort sort -> new Ordered(rel, sort.orderBy(), false);
       case Rel.Rows rows -> {
         RowOrigins.Traced numbered = RowOrigins.numbered(rows);
@@ -256,6 +340,7 @@ public final class SpellOutOrder {
         yield input.then(Rels.withInput(expand, input.rel), List.of(), false);
       }
       case Rel.Recursive _ -> withoutTies(none);
+      case Rel.Shared reader -> ofReader(reader).orElse(none);
       case Rel.Join join when join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT ->
           ofJoin(join).orElse(none);
       case Rel.SetOperation union when union.kind() == Rel.SetKind.UNION_ALL ->
@@ -294,6 +379,12 @@ public final class SpellOutOrder {
     }
     left = withoutTies(left);
     return Optional.of(left.then(Rels.rejoin(join, left.rel, right.rel), right.keys, right.total));
+  }
+
+  private static boolean isGenerated(Rel rel) {
+    return rel instanceof Rel.Compute compute
+        ? isGenerated(compute.input())
+        : rel instanceof Rel.Generate;
   }
 
   private Optional<Ordered> ofUnion(Rel.SetOperation union) {

@@ -8,9 +8,11 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -22,7 +24,8 @@ public final class StagedRows {
 
   /** Runs the query. Returns one that reads its rows in their order, and calls no model. */
   public static Query of(StatementScope scope, Query query) {
-    List<Ordering> order = orderOf(query.rel());
+    Optional<Rel.Sort> sorted = SpellOutOrder.ofSorted(query.rel());
+    List<Ordering> order = sorted.map(Rel.Sort::orderBy).orElse(List.of());
     List<Term> values = new ArrayList<>(query.outputs());
     for (Ordering key : order) {
       if (!values.contains(key.value())) {
@@ -33,7 +36,7 @@ public final class StagedRows {
         values.stream().map(value -> new Variable("staged", value.type())).toList();
     Rel rows =
         new Rel.Scan(
-            store(scope, new Query(query.rel(), values)),
+            store(scope, new Query(sorted.map(Rel.Sort::input).orElse(query.rel()), values)),
             stored,
             IntStream.range(0, stored.size()).boxed().toList());
     List<Ordering> storedOrder =
@@ -49,14 +52,5 @@ public final class StagedRows {
       var _ = scratch.append(scope, table, query);
       return scratch.current(table).source();
     }
-  }
-
-  private static List<Ordering> orderOf(Rel rel) {
-    return switch (rel) {
-      case Rel.Sort sort -> sort.orderBy();
-      case Rel.Compute _, Rel.Filter _, Rel.Generate _, Rel.Limit _, Rel.Barrier _ ->
-          orderOf(((Rel.Unary) rel).input());
-      default -> List.of();
-    };
   }
 }

@@ -136,12 +136,21 @@ class MovedCallsTest {
     anAnswerThatASubqueryUsesIsComputedOnce(query);
   }
 
-  /** Outside a job's pieces, nothing else makes its two runs agree once two workers are lost. */
+  /** It runs twice. A row that passed only the second time would have a count of 0. */
   @Test
-  @KnownBug("Z571")
-  void aPredicateIsComputedOnceWhereItsSubqueryDropsRows() throws Exception {
-    anAnswerThatASubqueryUsesIsComputedOnce(
-        "SELECT id FROM tickets t WHERE ai_filter(body, 'Is it?') AND " + FALLIBLE_COUNT + " = 0");
+  void aPredicateHasOneOutcomeWhereItsSubqueryDropsRows() throws Exception {
+    CLUSTER.gateway().configure(Map.of("true_percent", 50, "share_noise", 1));
+    try {
+      assertThat(
+              sql.rows(
+                  "SELECT id FROM tickets t WHERE ai_filter(body || id, 'Is it?') AND (SELECT count(*) FROM teams WHERE 9000000 / id > t.id) = 0"))
+          .isEmpty();
+      assertThat(calls())
+          .isPositive()
+          .isLessThanOrEqualTo((long) sql.number("SELECT count(*) FROM tickets"));
+    } finally {
+      CLUSTER.gateway().configure(Map.of("share_noise", 0));
+    }
   }
 
   @Test
@@ -539,12 +548,37 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z1320")
   void aNegativeCountFailsThoughItsSubqueryHasNoRows() {
     String query =
         "SELECT n FROM (VALUES (-1), (1)) c (n), LATERAL (SELECT FROM many WHERE id = n LIMIT n) s";
 
     assertThatThrownBy(() -> sql.rows(query)).hasFieldOrPropertyWithValue("SQLState", "2201W");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM %s, LATERAL (%s) s WHERE n > 0",
+        "SELECT n FROM %s JOIN teams ON n = teams.id, LATERAL (%s) s",
+        "SELECT n FROM %s, LATERAL (%s) s WHERE n IN (SELECT id FROM teams)",
+        "SELECT n FROM teams, %s, LATERAL (%s) s WHERE n = teams.id",
+        "SELECT n FROM %s, LATERAL (%s) s, teams WHERE n = teams.id",
+        "SELECT max(CASE WHEN n > 0 THEN (%2$s) END) FROM %1$s"
+      })
+  void aNegativeCountDoesNoHarmInARowThatIsLeftOut(String query) throws Exception {
+    assertThat(
+            sql.rows(
+                query.formatted(
+                    "(VALUES (-1), (1)) c (n)", "SELECT id FROM many WHERE id = n LIMIT n")))
+        .containsExactly(List.of("1"));
+  }
+
+  @Test
+  @KnownBug("Z3220")
+  void aNegativeCountThatIsLookedUpFailsThoughThereAreNoRows() {
+    assertThatThrownBy(
+            () -> sql.rows("SELECT FROM many WHERE id < 0 LIMIT (SELECT -min(id) FROM teams)"))
+        .hasFieldOrPropertyWithValue("SQLState", "2201W");
   }
 
   @Test

@@ -1,0 +1,73 @@
+package dev.lanternfish.planner.subquery;
+
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Tests the LIMIT and OFFSET of a correlated subquery on the outer rows, so that a negative one
+ * fails even where the subquery has no row.
+ *
+ * <pre>
+ * Join lateral                   Join lateral
+ *   customers                      Filter checked(n) IS NOT NULL
+ *   Filter number &lt;= checked(n)      customers
+ *     ...                          Filter number &lt;= checked(n)
+ * </pre>
+ *
+ * It leaves alone outer rows that a model, a condition or a LIMIT may yet spare the subquery.
+ */
+public final class CheckRowCounts {
+  private CheckRowCounts() {}
+
+  public static Rel apply(Rel rel) {
+    return switch (rel) {
+      case Rel.Join join -> ofJoin(join);
+      case Rel.Compute _, Rel.Sort _, Rel.Aggregate _, Rel.Window _, Rel.SetOperation _ ->
+          Rels.mapInputs(rel, CheckRowCounts::apply);
+      default -> rel;
+    };
+  }
+
+  private static Rel ofJoin(Rel.Join join) {
+    Rel node = join.right();
+    while (node instanceof Rel.Unary unary && !(unary.input() instanceof Rel.Cutoff)) {
+      node = unary.input();
+    }
+    if (!(node instanceof Rel.Filter(Rel.Cutoff(Rel.Compute counts, _, _, _), Term within))) {
+      return join;
+    }
+    Set<Variable> outer = Rels.variables(join.left());
+    if (Terms.uses(join.condition(), outer) || Rels.hasCalls(join.left())) {
+      return join;
+    }
+    List<Term> tests =
+        checks(within)
+            .distinct()
+            .map(check -> Terms.substitute(check, Terms.definitions(counts.assignments())))
+            .filter(check -> Terms.uses(check, outer) && !Terms.hasCalls(check))
+            .filter(check -> outer.containsAll(Terms.variables(check)))
+            .map(check -> Logic.not(Logic.isNull(check)))
+            .toList();
+    return tests.isEmpty()
+        ? join
+        : Rels.rejoin(join, Rels.filter(join.left(), tests), join.right());
+  }
+
+  /** The smallest parts of a condition that decide whether to raise an error. */
+  private static Stream<Term> checks(Term term) {
+    if (!Terms.isAnchored(term)) {
+      return Stream.empty();
+    }
+    return term.arguments().stream()
+            .anyMatch(part -> Terms.isAnchored(part) && Terms.variables(part).isEmpty())
+        ? Stream.of(term)
+        : term.arguments().stream().flatMap(CheckRowCounts::checks);
+  }
+}

@@ -1,0 +1,153 @@
+package dev.lanternfish.acceptance.planning;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The order of a list, a recursion or a sorted query reaches whatever shows it. */
+class ListOrderTest {
+  private static final int ROWS = 120;
+
+  /** The first row that passes is answered last. */
+  private static final String TEXT = "CASE n WHEN 3 THEN 'SLOWROW' ELSE 'row ' END || n";
+
+  private static final String PASSES = "n > 2 AND ai_filter(" + TEXT + ", 'Is it?')";
+
+  /** Each has the numbers from 1 in order. */
+  private static final List<String> LISTS =
+      List.of(
+          "SELECT generate_series(1, %d)".formatted(ROWS),
+          "VALUES (%s)".formatted(numbers(1, ROWS, "), (")),
+          "SELECT * FROM unnest(ARRAY[%s]) LIMIT 500".formatted(numbers(1, ROWS, ",")),
+          "SELECT row_number() OVER () FROM generate_series(1, %d)".formatted(ROWS),
+          "SELECT 1 UNION ALL SELECT n + 1 FROM list WHERE n < " + ROWS,
+          "SELECT generate_series(1, 3) UNION ALL SELECT generate_series(4, %d)".formatted(ROWS),
+          "SELECT id FROM ids ORDER BY id LIMIT " + ROWS);
+
+  @AutoClose
+  private static final TestCluster CLUSTER = TestCluster.startCheckingPasses(2).withModels(10_000);
+
+  @AutoClose private static Sql sql;
+
+  @BeforeAll
+  static void createTables() throws Exception {
+    CLUSTER
+        .gateway()
+        .configure(Map.of("true_percent", 100, "tail_min", "100ms", "tail_max", "150ms"));
+    sql = CLUSTER.connect();
+    sql.run(
+        "CREATE TABLE ids AS SELECT id, md5(id::text) AS hash FROM generate_series(1, 300000) id");
+    sql.run("SET model_cache = 'off'; SET model_hedging = 'off'; SET statement_timeout = '60s'");
+  }
+
+  private static String numbers(int first, int last, String between) {
+    return IntStream.rangeClosed(first, last).mapToObj(String::valueOf).collect(joining(between));
+  }
+
+  static Stream<String> queries() {
+    return LISTS.stream()
+        .map(list -> "WITH RECURSIVE list (n) AS (" + list + ") SELECT (%s)")
+        .flatMap(once -> Stream.of(once, once + ", (SELECT count(*) FROM list)"));
+  }
+
+  private static void assertGives(String query, String reader, int first, int last)
+      throws Exception {
+    assertThat(sql.rows(query.formatted(reader)).getFirst().getFirst())
+        .as(reader)
+        .isEqualTo("{" + numbers(first, last, ",") + "}");
+  }
+
+  @ParameterizedTest
+  @MethodSource("queries")
+  void aListKeepsItsOrderHoweverOftenItIsRead(String query) throws Exception {
+    assertGives(query, "SELECT array_agg(n) FROM list WHERE " + PASSES, 3, ROWS);
+    assertGives(query, "ARRAY(SELECT n FROM list WHERE " + PASSES + ")", 3, ROWS);
+    assertGives(
+        query,
+        "SELECT array_agg(n ORDER BY place) FROM (SELECT n, row_number() OVER () AS place FROM list WHERE %s) s"
+            .formatted(PASSES),
+        3,
+        ROWS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("queries")
+  void aLimitKeepsTheFirstRowsThatPass(String query) throws Exception {
+    String rows = "SELECT array_agg(n ORDER BY n) FROM (SELECT n FROM list WHERE %s) s";
+    assertGives(query, rows.formatted(PASSES + " LIMIT 3"), 3, 5);
+    assertGives(query, rows.formatted(PASSES + " LIMIT 3 OFFSET 1"), 4, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n IN (SELECT id + 2 FROM ids) LIMIT 3",
+        "n > 2 AND EXISTS (SELECT FROM ids WHERE id = n AND ai_filter("
+            + TEXT
+            + " || hash, 'Is it?')) LIMIT 3",
+        "n < 6 AND ai_filter(CASE n WHEN 1 THEN 'SLOWROW' ELSE 'row ' END || n, 'Is it?') OFFSET 2"
+      })
+  void soItDoesBehindASubqueryOrWithNoCount(String rest) throws Exception {
+    assertGives(
+        "%s",
+        "SELECT array_agg(n ORDER BY n) FROM (SELECT n FROM generate_series(1, 200000) n WHERE %s) s"
+            .formatted(rest),
+        3,
+        5);
+  }
+
+  @Test
+  @KnownBug(value = "Z3222", intermittent = true)
+  void soItDoesForARecursionBehindASubquery() throws Exception {
+    assertGives(
+        "WITH RECURSIVE list (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM list WHERE n < 50) %s",
+        "SELECT array_agg(n ORDER BY n) FROM (SELECT n FROM list WHERE EXISTS (SELECT FROM ids WHERE id = n AND ai_filter(%s || hash, 'Is it?')) LIMIT 3) s"
+            .formatted(TEXT),
+        1,
+        3);
+  }
+
+  @Test
+  void soItDoesInAJob() throws Exception {
+    sql.run(
+        "SUBMIT JOB firsts AS CREATE TABLE firsts AS SELECT n FROM generate_series(1, 50000) n WHERE %s LIMIT 3"
+            .formatted(PASSES));
+    sql.run("WAIT FOR JOB firsts");
+
+    assertGives("%s", "SELECT array_agg(n ORDER BY n) FROM firsts", 3, 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH sorted AS (SELECT * FROM ids ORDER BY hash) SELECT id FROM sorted",
+        "WITH a AS (SELECT * FROM ids ORDER BY hash DESC), b AS (SELECT id FROM a WHERE id > 5) TABLE b",
+        "SELECT id, generate_series(1, 40) FROM ids WHERE id < 9000 ORDER BY hash"
+      })
+  void anExportJobWritesWhatItsStatementWrites(String query) throws Exception {
+    Path direct = CLUSTER.dir().resolve("direct.csv");
+    Path staged = CLUSTER.dir().resolve("staged.csv");
+    String export = "COPY (%s) TO %s (FORMAT csv)";
+    sql.run(export.formatted(query, Sql.literal(direct)));
+    sql.run("SUBMIT JOB export AS " + export.formatted(query, Sql.literal(staged)));
+    sql.run("WAIT FOR JOB export");
+    sql.run("DROP JOB export");
+
+    assertThat(Files.mismatch(direct, staged)).isEqualTo(-1);
+  }
+}
