@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.batch;
 
+import static java.util.Objects.requireNonNull;
+import dev.lanternfish.gateway.batch.BatchException.Kind;
+import dev.lanternfish.gateway.batch.RemoteBatch;
 import dev.lanternfish.calls.request.Overlap;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.ScratchFile;
@@ -73,25 +76,46 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
     }
   }
 
-  /** Once it has all the result lines. Blocks. */
-  BatchTask.Report deliver(ObjectStore store) {
-    String loss = null;
+  /** Delivers all that it can read, and reports a fault unless that is all there is. Blocks. */
+  BatchTask.Report collect(BatchApi api, ObjectStore store) {
+    RemoteBatch remote = requireNonNull(task.remote());
+    BatchException fault = download(api, remote);
     try {
       BatchLines.read(store, task.file(), this::match);
     } catch (SqlException e) {
       if (!BatchLines.isLost(e)) {
         throw e;
       }
-      loss = e.getMessage();
+      fault = new BatchException(Kind.MISSING, String.valueOf(e.getMessage()));
       chargeUnmatched();
     }
     flush();
     sink.finish();
-    return new BatchTask.Report(
-        null,
-        new BatchTask.Receipt(bill, answers),
-        loss == null ? null : BatchException.Kind.MISSING,
-        loss);
+    int unread = remote.succeeded() == null && remote.wasCutShort() ? 0 : lacking(remote);
+    var receipt = new BatchTask.Receipt(bill, answers, 0).withUnread(unread, task.file(), model);
+    return fault == null
+        ? new BatchTask.Report(null, receipt, null, null)
+        : new BatchTask.Report(null, receipt, fault.kind(), fault.getMessage());
+  }
+
+  /** Why some replies are lacking, if any are. A file that holds none of them does not matter. */
+  private @Nullable BatchException download(BatchApi api, RemoteBatch remote) {
+    try {
+      api.results(task.tag(), remote.id(), this);
+    } catch (BatchException e) {
+      return lacking(remote) == 0 ? null : e;
+    }
+    int lacking = lacking(remote);
+    return lacking == 0 ? null : new BatchException(Kind.MISSING, "its results lack " + lacking + " lines");
+  }
+
+  /** By the provider's count of replies. Without one, every request should have a line. */
+  private int lacking(RemoteBatch remote) {
+    if (remote.succeeded() instanceof Integer succeeded) {
+      long read = Arrays.stream(lengths).filter(length -> length > 0).count();
+      return (int) Math.max(0, Math.min(succeeded, lengths.length) - read);
+    }
+    return (int) Arrays.stream(copies).filter(lines -> lines == 0).count();
   }
 
   /** A reply whose request is lost answers nothing, but the provider has billed it. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.batch;
 
+import dev.lanternfish.calls.batch.BatchTask.Receipt;
+import dev.lanternfish.calls.batch.BatchTask.Step;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.batch.BatchTask.Report;
@@ -30,6 +32,11 @@ public record BatchSteps(
     try (BatchApi api = apis.apply(task.gateway())) {
       return run(task, api, maySend);
     } catch (BatchException e) {
+      if (e.kind() == Kind.MISSING && (task.step() == Step.POLL || task.step() == Step.CANCEL)) {
+        BatchFile file = task.file();
+        Receipt most = Receipt.EMPTY.withUnread(file.requests(), file, task.purchase().model());
+        return new Report(null, most, e.kind(), e.getMessage());
+      }
       return Report.failed(e.kind(), e.getMessage());
     } catch (SqlException e) {
       if (BatchLines.isLost(e)) {
@@ -41,7 +48,7 @@ public record BatchSteps(
 
   private Report run(BatchTask task, BatchApi api, BooleanSupplier maySend) {
     BatchFile file = task.file();
-    String id = task.providerId();
+    String id = task.remote() instanceof RemoteBatch remote ? remote.id() : null;
     return switch (task.step()) {
       case SEND ->
           Report.of(
@@ -59,14 +66,13 @@ public record BatchSteps(
       case POLL -> Report.of(api.get(requireNonNull(id)));
       case CANCEL -> {
         if (api.get(requireNonNull(id)).stage() == RemoteBatch.Stage.RUNNING) {
-          api.cancel(id);
+          cancel(api, id);
         }
         yield Report.of(api.get(id));
       }
       case COLLECT -> {
         try (var collector = new BatchCollector(task, sinks.get(), scratch)) {
-          api.results(task.tag(), requireNonNull(id), collector);
-          yield collector.deliver(store);
+          yield collector.collect(api, store);
         }
       }
       case DELETE -> {
@@ -78,5 +84,14 @@ public record BatchSteps(
         yield Report.of(null);
       }
     };
+  }
+
+  /** A batch that was just seen is not missing, though the gateway may lack a way to cancel it. */
+  private static void cancel(BatchApi api, String id) {
+    try {
+      api.cancel(id);
+    } catch (BatchException e) {
+      throw e.kind() == Kind.MISSING ? new BatchException(Kind.TRANSIENT, "its cancel got " + e.getMessage()) : e;
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.batch;
 
+import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag names this try at creating the batch
  * @param triedAt when that try began
+ * @param remote the batch as it was last seen
  * @param knownIds for FIND, the provider's ids of the cluster's other batches
  * @param keepAnswers false once the model's answers have been cleared
  */
@@ -27,7 +30,7 @@ public record BatchTask(
     BatchFile file,
     String tag,
     Instant triedAt,
-    @Nullable String providerId,
+    @Nullable RemoteBatch remote,
     Set<String> knownIds,
     boolean keepAnswers) {
   public static final Method<BatchTask, Report> RUN =
@@ -57,12 +60,27 @@ public record BatchTask(
 
   /**
    * @param answers how many inputs have an outcome
+   * @param unread how many inputs are in the bill by an estimate, since their results never came
    */
-  public record Receipt(CallStats bill, int answers) {}
+  public record Receipt(CallStats bill, int answers, int unread) {
+    static final Receipt EMPTY = new Receipt(CallStats.ZERO, 0, 0);
+
+    /** Each costs the mean of the requests that were read, or else its prompt and whole cap. */
+    Receipt withUnread(int requests, BatchFile file, Model model) {
+      long known = bill.calls() > 0 ? bill.calls() : file.requests();
+      long input = requests * (bill.calls() > 0 ? bill.inputTokens() : file.inputTokens()) / known;
+      long output = requests * (bill.calls() > 0 ? bill.outputTokens() : file.outputCaps()) / known;
+      double cost = new TokenUsage(input, 0, output, false).in(Tier.BATCH).cost(model);
+      return new Receipt(
+          bill.plus(new CallStats(requests, 0, 0, 0, 0, input, output, cost)),
+          answers,
+          (int) ((long) requests * file.inputs() / file.requests()));
+    }
+  }
 
   /**
-   * How a step has ended. It has a fault and a cause, or else whatever the step gives. A COLLECT
-   * whose file of requests is lost has both a fault and a receipt.
+   * How a step has ended. It has a fault and a cause, or else whatever the step gives. A step that
+   * misses a batch or some of its results also has the receipt that holds if they stay missing.
    */
   public record Report(
       @Nullable RemoteBatch batch,

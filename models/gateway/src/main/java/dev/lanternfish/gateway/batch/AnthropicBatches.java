@@ -125,6 +125,9 @@ record AnthropicBatches(BatchHttp http) implements BatchApi {
           case "canceling" -> Stage.CANCELLING;
           default -> Stage.RUNNING;
         };
-    return new RemoteBatch(BatchHttp.id(batch), state, stage);
+    JsonNode counts = batch.path("request_counts");
+    boolean counted = stage == Stage.ENDED && counts.path("processing").asInt() == 0
+            && counts.valueStream().anyMatch(count -> count.asInt() > 0);
+    return new RemoteBatch(BatchHttp.id(batch), state, stage, counted ? counts.path("succeeded").asInt() : null);
   }
 }

@@ -48,6 +48,10 @@ record BatchHttp(Path scratch, BlockingClient client) {
             : Transport.reason(cause));
   }
 
+  static boolean saysQueueIsFull(String error) {
+    return error.contains("token_limit_exceeded") || error.contains("request_limit_exceeded");
+  }
+
   static String escape(String id) {
     return URLEncoder.encode(id, UTF_8);
   }
@@ -186,6 +190,9 @@ record BatchHttp(Path scratch, BlockingClient client) {
     try {
       HttpResponse<byte[]> response =
           client.send(path, request, HttpResponse.BodyHandlers.ofByteArray(), timeout);
+      if (response.statusCode() == 400 && saysQueueIsFull(new String(response.body(), UTF_8))) {
+        throw new BatchException(Kind.TRANSIENT, "its queue is full");
+      }
       check(response.statusCode(), ifLost.get());
       return Json.MAPPER.readTree(response.body());
     } catch (SqlException noCredentials) {

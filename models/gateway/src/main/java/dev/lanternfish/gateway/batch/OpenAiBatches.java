@@ -149,14 +149,19 @@ record OpenAiBatches(BatchHttp http) implements BatchApi {
           case "failed" -> failure(batch);
           default -> Stage.RUNNING;
         };
-    return new RemoteBatch(BatchHttp.id(batch), state, stage);
+    JsonNode counts = batch.path("request_counts");
+    int total = counts.path("total").asInt();
+    int succeeded = counts.path("completed").asInt();
+    boolean counted = stage == Stage.ENDED && total > 0
+            && (!state.equals("completed") || succeeded + counts.path("failed").asInt() >= total);
+    return new RemoteBatch(BatchHttp.id(batch), state, stage, counted ? succeeded : null);
   }
 
   private static Stage failure(JsonNode batch) {
     if (!batch.path("output_file_id").asText("").isEmpty()) {
       return Stage.ENDED;
     }
-    return batch.path("errors").findValuesAsText("code").contains("token_limit_exceeded")
+    return BatchHttp.saysQueueIsFull(batch.path("errors").toString())
         ? Stage.QUEUE_FULL
         : Stage.INVALID;
   }

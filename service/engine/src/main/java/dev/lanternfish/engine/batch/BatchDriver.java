@@ -181,7 +181,7 @@ public final class BatchDriver {
         file,
         batch.tag(),
         batch.attempt().began(),
-        batch.attempt().remote() instanceof RemoteBatch remote ? remote.id() : null,
+        batch.attempt().remote(),
         step == Step.FIND ? knownIds(view) : Set.of(),
         order.keepsAnswers(view, file));
   }

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.batch;
 
+import static java.util.Objects.requireNonNull;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.calls.batch.BatchFile;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Where one batch stands.
  *
  * @param refusal why it will not be answered
- * @param receipt null until it has been collected
+ * @param receipt null until it has been collected or written off
  */
 public record BatchEntry(
     String queryId,
@@ -30,6 +32,9 @@ public record BatchEntry(
     @Nullable String refusal,
     @Nullable Receipt receipt) {
   static final Keyspace<BatchEntry> KEYSPACE = Keyspace.of("batch", BatchEntry.class);
+
+  /** So long after it went missing, a batch that gave no result is no longer looked for. */
+  private static final Duration LONGEST_SEARCH = Duration.ofDays(1);
 
   /** What its job wants of it. This only moves forward. */
   public enum Demand {
@@ -61,6 +66,7 @@ public record BatchEntry(
    *
    * @param since when the phase began
    * @param trouble why the last step failed, if it did
+   * @param absence null unless the steps of this phase have missed the batch or some results
    */
   public record Attempt(
       int number,
@@ -68,10 +74,25 @@ public record BatchEntry(
       Phase phase,
       Instant since,
       @Nullable RemoteBatch remote,
-      @Nullable String trouble) {}
+      @Nullable String trouble,
+      @Nullable Absence absence) {}
+
+  /** The looks that have missed something since it was last seen. */
+  public record Absence(Instant since, int looks) {
+    private static final int LEAST_LOOKS = 3;
+
+    /** It stops counting once there are enough, so that further looks need no commit. */
+    Absence again() {
+      return new Absence(since, Math.min(looks + 1, LEAST_LOOKS));
+    }
+
+    boolean hasLasted(Duration time, Instant lookedAt) {
+      return looks >= LEAST_LOOKS && !lookedAt.isBefore(since.plus(time));
+    }
+  }
 
   static BatchEntry waiting(String queryId, String round, String gateway, BatchFile file) {
-    var none = new Attempt(0, Instant.EPOCH, Phase.WAITING, Instant.EPOCH, null, null);
+    var none = new Attempt(0, Instant.EPOCH, Phase.WAITING, Instant.EPOCH, null, null, null);
     return new BatchEntry(queryId, round, gateway, file, Demand.WANTED, none, null, null);
   }
 
@@ -102,9 +123,9 @@ public record BatchEntry(
         && (phase() != Phase.DELETING || attempt.trouble == null);
   }
 
-  /** How many of its inputs it answered after the job had given up on them. */
+  /** How many of its inputs were billed, though the job had to go on without their answers. */
   public int paidTwice() {
-    return demand == Demand.ABANDONED && receipt != null ? receipt.answers() : 0;
+    return receipt == null ? 0 : receipt.unread() + (demand == Demand.ABANDONED ? receipt.answers() : 0);
   }
 
   public BatchEntry withDemand(Demand less) {
@@ -126,11 +147,11 @@ public record BatchEntry(
   }
 
   boolean mayBeQueued() {
-    return phase() == Phase.SENDING || phase() == Phase.IN_DOUBT || phase() == Phase.OPEN;
+    return receipt == null && (phase() == Phase.SENDING || phase() == Phase.IN_DOUBT || phase() == Phase.OPEN);
   }
 
   boolean mayYetBeBilled() {
-    return mayBeQueued() || phase() == Phase.COLLECTING;
+    return mayBeQueued() || (receipt == null && phase() == Phase.COLLECTING);
   }
 
   /** Whether its last try came to nothing, and its gateway has failed it since or had no room. */
@@ -157,34 +178,26 @@ public record BatchEntry(
   }
 
   BatchEntry sending(Instant now) {
-    return with(new Attempt(attempt.number + 1, now, Phase.SENDING, now, null, null));
+    return with(new Attempt(attempt.number + 1, now, Phase.SENDING, now, null, null, null));
   }
 
   BatchEntry in(Phase next, Instant now) {
     return next == phase()
         ? this
         : with(
-            new Attempt(attempt.number, attempt.began, next, now, attempt.remote, attempt.trouble));
+            new Attempt(attempt.number, attempt.began, next, now, attempt.remote, attempt.trouble, null));
   }
 
   /**
    * What follows from the step of its present phase.
    *
-   * @param mayLag whether the provider may just not have shown it yet, if it is missing
+   * @param lag for how long the provider may just not be showing what is missing
    */
-  BatchEntry after(Report report, boolean mayLag, Instant now) {
+  BatchEntry after(Report report, Instant stepBegan, Duration lag, Instant now) {
     if (report.batch() instanceof RemoteBatch remote) {
       return seen(remote, now);
     }
     Kind fault = report.fault();
-    boolean gone = fault == Kind.MISSING && !mayLag;
-    BatchEntry judged = gone ? refused("its results are gone: " + report.cause()) : this;
-    if (report.receipt() instanceof Receipt paid && (fault == null || gone)) {
-      return new BatchEntry(
-              queryId, round, gateway, file, judged.demand, attempt, judged.refusal, paid)
-          .troubledBy(null)
-          .in(Phase.DELETING, now);
-    }
     BatchEntry noted = fault == null ? this : troubledBy(report.cause());
     boolean lasting = fault == Kind.REFUSED || fault == Kind.MISSING;
     return switch (phase()) {
@@ -192,8 +205,12 @@ public record BatchEntry(
           fault == Kind.IN_DOUBT
               ? noted.in(Phase.IN_DOUBT, now)
               : (lasting ? refused(report.cause()) : noted).in(Phase.DISCARDING, now);
-      case IN_DOUBT -> gone ? noted.in(Phase.DISCARDING, now) : noted;
-      case OPEN, COLLECTING -> gone ? judged.in(Phase.DELETING, now) : noted;
+      case IN_DOUBT, OPEN, COLLECTING -> {
+        if (fault == null) {
+          yield billed(requireNonNull(report.receipt())).closed(now);
+        }
+        yield fault == Kind.MISSING ? noted.missed(report, stepBegan, lag, now) : noted;
+      }
       case DISCARDING -> fault == null || lasting ? in(Phase.WAITING, now) : noted;
       case DELETING ->
           fault == null || fault == Kind.MISSING ? troubledBy(null).in(Phase.ENDED, now) : noted;
@@ -201,9 +218,38 @@ public record BatchEntry(
     };
   }
 
+  /**
+   * What has been missing for a whole lag is written off: it is billed by an estimate, and its job
+   * goes on. If that is the whole batch, it is still looked for, and nothing of it is deleted.
+   */
+  private BatchEntry missed(Report report, Instant lookedAt, Duration lag, Instant now) {
+    Absence absence = attempt.absence == null ? new Absence(now, 1) : attempt.absence.again();
+    BatchEntry noted =
+        with(new Attempt(attempt.number, attempt.began, phase(), attempt.since, attempt.remote, attempt.trouble, absence));
+    if (!absence.hasLasted(lag, lookedAt)) {
+      return noted;
+    }
+    if (phase() == Phase.IN_DOUBT) {
+      return noted.in(Phase.DISCARDING, now);
+    }
+    Receipt estimate = requireNonNull(report.receipt());
+    BatchEntry lost = noted.refused("its results are gone: " + report.cause());
+    return estimate.unread() < file.inputs() || absence.hasLasted(LONGEST_SEARCH, lookedAt)
+        ? lost.billed(estimate).closed(now)
+        : lost.withDemand(Demand.ABANDONED).billed(estimate);
+  }
+
+  private BatchEntry billed(Receipt latest) {
+    return new BatchEntry(queryId, round, gateway, file, demand, attempt, refusal, latest);
+  }
+
+  private BatchEntry closed(Instant now) {
+    return troubledBy(null).in(Phase.DELETING, now);
+  }
+
   private BatchEntry seen(RemoteBatch remote, Instant now) {
     BatchEntry known =
-        with(new Attempt(attempt.number, attempt.began, phase(), attempt.since, remote, null));
+        with(new Attempt(attempt.number, attempt.began, phase(), attempt.since, remote, null, null));
     return switch (remote.stage()) {
       case RUNNING, CANCELLING -> known.in(Phase.OPEN, now);
       case ENDED -> known.in(Phase.COLLECTING, now);
@@ -219,7 +265,7 @@ public record BatchEntry(
 
   private BatchEntry troubledBy(@Nullable String cause) {
     return with(
-        new Attempt(attempt.number, attempt.began, phase(), attempt.since, attempt.remote, cause));
+        new Attempt(attempt.number, attempt.began, phase(), attempt.since, attempt.remote, cause, attempt.absence));
   }
 
   private BatchEntry with(Attempt next) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.batch;
 
+import dev.lanternfish.core.model.CallStats;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -86,7 +87,7 @@ final class BatchReview {
         Duration lag = Comparators.max(LEAST_LAG, poll(batch).multipliedBy(LAG_POLLS));
         set(
             batch.after(
-                news.report(), news.began().isBefore(batch.attempt().since().plus(lag)), now));
+                news.report(), news.began(), lag, now));
       }
     }
   }
@@ -214,10 +215,11 @@ final class BatchReview {
     for (BatchEntry batch : changed) {
       BatchOrder order = batch.order(catalog);
       jobs.put(batch.queryId(), order);
-      BatchEntry was = before.put(batch.key(), batch);
-      if (batch.receipt() instanceof BatchTask.Receipt receipt
-          && requireNonNull(was).receipt() == null) {
-        buyers.bill(catalog, order, order.model(batch).name(), receipt.bill());
+      BatchTask.Receipt earlier = before.put(batch.key(), batch) instanceof BatchEntry was ? was.receipt() : null;
+      if (batch.receipt() instanceof BatchTask.Receipt receipt && !receipt.equals(earlier)) {
+        // The results of a batch that was written off take the place of its estimate.
+        CallStats bill = earlier == null ? receipt.bill() : receipt.bill().minus(earlier.bill());
+        buyers.bill(catalog, order, order.model(batch).name(), bill);
       }
     }
     changed.forEach(batch -> batch.put(catalog));

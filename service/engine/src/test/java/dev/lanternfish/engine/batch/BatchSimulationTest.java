@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.batch;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +73,68 @@ class BatchSimulationTest {
       }
     }
     assertThat(answers).isGreaterThan(seeds * INPUTS);
+  }
+
+  @Test
+  void spoiledRepliesLoseNoAnswerAndChangeNoBill() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 20); seed++) {
+      var world = new World(seed);
+      world.provider.spoilsPoll = () -> world.oneIn(5);
+      world.provider.spoilsDownload = () -> world.oneIn(5);
+      world.provider.linesLeft = all -> world.random.nextInt(all + 1);
+      assertThatCode(world::run).as("seed " + seed).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void aMissingErrorFileCostsNoAnswer() {
+    var world = new World(0);
+    world.provider.lacksErrorFile = true;
+    assertThat(world.run()).isPositive();
+  }
+
+  @Test
+  void withoutCountsAnEmptyDownloadIsRepeated() {
+    World world = calmWorld();
+    var downloads = new AtomicInteger();
+    world.provider.givesCounts = false;
+    world.provider.spoilsDownload = () -> downloads.incrementAndGet() <= 3;
+    world.pass(200);
+    assertThat(world.stored).hasSameSizeAs(world.provider.billed(1)).isNotEmpty();
+  }
+
+  @Test
+  void linesThatNeverComeAreBilledAndReported() {
+    World world = calmWorld();
+    world.provider.spoilsDownload = () -> true;
+    world.provider.linesLeft = all -> all - 2;
+    world.pass(200);
+    int sold = world.provider.billed(2).size();
+    assertThat(world.view().require(Job.KEYSPACE, "first").billed()).isEqualTo(sold);
+    assertThat(BatchEntry.all(world.view()).stream().mapToInt(BatchEntry::paidTwice).sum())
+        .isBetween(1, sold - world.stored.size());
+    assertThat(world.stored).isNotEmpty();
+  }
+
+  @Test
+  void aBatchThatWasWrittenOffIsCollectedIfItComesBack() {
+    World world = calmWorld();
+    world.provider.spoilsPoll = () -> true;
+    world.pass(200);
+    assertThat(BatchEntry.all(world.view())).noneMatch(BatchEntry::isAwaited);
+    assertThat(world.view().require(Job.KEYSPACE, "first").billed()).isEqualTo(world.provider.sent().size());
+
+    world.provider.spoilsPoll = () -> false;
+    world.pass(200);
+    assertThat(world.stored).hasSameSizeAs(world.provider.billed(1)).isNotEmpty();
+    assertThat(world.view().require(Job.KEYSPACE, "first").billed()).isEqualTo(world.provider.billed(2).size());
+    assertThat(world.provider.files).isEmpty();
+  }
+
+  private World calmWorld() { var world = new World(0); world.provider.stalls = false;
+    world.provider.faulty = false;
+    world.order("first", world.defineModel());
+    return world;
   }
 
   @Test
@@ -220,6 +284,12 @@ class BatchSimulationTest {
             && oneIn(2)) {
           steps.remove(step);
         }
+      }
+    }
+
+    private void pass(int seconds) {
+      for (int second = 0; second < seconds; second++) {
+        tick();
       }
     }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.batch;
 
+import java.util.function.IntUnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +34,7 @@ final class SimulatedProvider implements BatchApi {
     final List<byte[]> bodies;
     final Instant listed = soon(MOST_LAG_SECONDS);
     final int[] copies;
-    Instant end = random.nextInt(5) == 0 ? Instant.MAX : soon(30);
+    Instant end = random.nextInt(5) == 0 && stalls ? Instant.MAX : soon(30);
     int finished;
     boolean cancelled;
 
@@ -54,6 +55,17 @@ final class SimulatedProvider implements BatchApi {
 
   long maxQueuedTokens;
   boolean faulty = true;
+  boolean stalls = true;
+ boolean givesCounts = true;
+ boolean lacksErrorFile;
+
+  /** Is asked at each poll and download whether that is to be spoiled. */
+  BooleanSupplier spoilsPoll = () -> false;
+
+  BooleanSupplier spoilsDownload = () -> false;
+
+  /** How many requests' lines a spoiled download has. */
+  IntUnaryOperator linesLeft = _ -> 0;
 
   private final Random random;
   private final InstantSource clock;
@@ -115,7 +127,7 @@ final class SimulatedProvider implements BatchApi {
             .sum();
     maxQueuedTokens = Math.max(maxQueuedTokens, queued);
     mayFail(Kind.IN_DOUBT);
-    return new RemoteBatch(tag, "running", Stage.RUNNING);
+    return new RemoteBatch(tag, "running", Stage.RUNNING, null);
   }
 
   @Override
@@ -130,10 +142,13 @@ final class SimulatedProvider implements BatchApi {
   public RemoteBatch get(String id) {
     mayFail(Kind.TRANSIENT);
     Batch batch = batches.get(id);
-    return new RemoteBatch(
-        id,
-        "any",
-        batch.hasEnded() ? Stage.ENDED : batch.cancelled ? Stage.CANCELLING : Stage.RUNNING);
+    if (spoilsPoll.getAsBoolean()) {
+      throw new BatchException(Kind.MISSING, "HTTP 404");
+    }
+    int succeeded = (int) IntStream.range(0, batch.finished).filter(i -> batch.copies[i] > 0).count();
+    return new RemoteBatch(id, "any",
+        batch.hasEnded() ? Stage.ENDED : batch.cancelled ? Stage.CANCELLING : Stage.RUNNING,
+        batch.hasEnded() && givesCounts ? succeeded : null);
   }
 
   @Override
@@ -151,10 +166,12 @@ final class SimulatedProvider implements BatchApi {
       throw new BatchException(Kind.MISSING, "deleted");
     }
     Batch batch = batches.get(id);
-    for (int i = batch.finished - 1; i >= 0; i--) {
+    int given = spoilsDownload.getAsBoolean() ? linesLeft.applyAsInt(batch.finished) : batch.finished;
+    for (int i = given - 1; i >= 0; i--) {
       for (int copy = 0; copy < batch.copies[i]; copy++) {
-        results.accept(i, answer(batch.bodies.get(i)));
-      }
+        results.accept(i, answer(batch.bodies.get(i))); } }
+    if (lacksErrorFile) {
+      throw new BatchException(Kind.MISSING, "HTTP 404");
     }
     mayFail(Kind.TRANSIENT);
   }
