@@ -1,5 +1,9 @@
 package dev.lanternfish.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.core.model.AnswerLifetime;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.catalog.settings.Options;
@@ -15,6 +19,7 @@ import java.util.Map;
  * @param defaultOfKind whether it serves the calls that name no model
  * @param added the gateways from ADD GATEWAY, beside those that the options name
  * @param poolRevision see {@link Pool#revision}
+ * @param lifetime null until its cache_ttl is changed
  */
 public record ModelEntry(
     String name,
@@ -24,7 +29,8 @@ public record ModelEntry(
     Model.Origin origin,
     Access access,
     List<AddedGateway> added,
-    long poolRevision) {
+    long poolRevision,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerLifetime lifetime) {
   /**
    * @param options the name and prices that differ from the model's there
    */
@@ -38,7 +44,7 @@ public record ModelEntry(
   public static ModelEntry ofNew(
       String name, Map<String, String> options, long generation, Access access) {
     return new ModelEntry(
-        name, options, false, generation, Model.Origin.ofNew(generation), access, List.of(), 0);
+        name, options, false, generation, Model.Origin.ofNew(generation), access, List.of(), 0, null);
   }
 
   /** The pools that have or have had more than one gateway, which all nodes must know. */
@@ -63,27 +69,40 @@ public record ModelEntry(
 
   public ModelEntry withOptions(Map<String, String> changed) {
     return new ModelEntry(
-        name, changed, defaultOfKind, cacheGeneration, origin, access, added, poolRevision);
+        name, changed, defaultOfKind, cacheGeneration, origin, access, added, poolRevision, lifetime);
   }
 
   public ModelEntry withDefault(boolean isDefault) {
     return new ModelEntry(
-        name, options, isDefault, cacheGeneration, origin, access, added, poolRevision);
+        name, options, isDefault, cacheGeneration, origin, access, added, poolRevision, lifetime);
   }
 
   public ModelEntry withCacheGeneration(long generation) {
     return new ModelEntry(
-        name, options, defaultOfKind, generation, origin, access, added, poolRevision);
+        name, options, defaultOfKind, generation, origin, access, added, poolRevision, lifetime);
   }
 
   public ModelEntry withAccess(Access changed) {
     return new ModelEntry(
-        name, options, defaultOfKind, cacheGeneration, origin, changed, added, poolRevision);
+        name, options, defaultOfKind, cacheGeneration, origin, changed, added, poolRevision, lifetime);
   }
 
   /** The next revision of its pool. */
   public ModelEntry withPool(List<AddedGateway> changed) {
     return new ModelEntry(
-        name, options, defaultOfKind, cacheGeneration, origin, access, changed, poolRevision + 1);
+        name, options, defaultOfKind, cacheGeneration, origin, access, changed, poolRevision + 1, lifetime);
+  }
+
+  public AnswerLifetime answerLifetime(CatalogView catalog) {
+    return lifetime != null ? lifetime : AnswerLifetime.of(resolve(catalog).cacheTtl());
+  }
+
+  /** Notes what its cache_ttl was in the definition that it replaces. */
+  public ModelEntry succeeding(ModelEntry old, CatalogView catalog, long nowMillis) {
+    Duration ttl = resolve(catalog).cacheTtl();
+    AnswerLifetime before = old.answerLifetime(catalog);
+    return ttl.toMillis() == before.ttlMillis()
+        ? this
+        : new ModelEntry(name, options, defaultOfKind, cacheGeneration, origin, access, added, poolRevision, before.changedTo(ttl, nowMillis));
   }
 }

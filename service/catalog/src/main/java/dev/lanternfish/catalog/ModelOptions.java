@@ -1,5 +1,6 @@
 package dev.lanternfish.catalog;
 
+import dev.lanternfish.core.model.AnswerLifetime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -93,7 +94,7 @@ final class ModelOptions {
                 .orElse(DEFAULT_CACHE_TTL),
             entry.cacheGeneration(),
             null,
-            entry.origin());
+            entry.origin(), entry.lifetime() instanceof AnswerLifetime changed ? changed.usableSinceMillis() : 0);
     given.rejectUnknown();
     for (String option : CHAT_ONLY) {
       if (kind != Model.Kind.CHAT && entry.options().containsKey(option)) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.catalog.Bootstrap;
@@ -144,6 +145,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             new BatchWorkers(rpc, cluster.membership()),
             InstantSource.system());
     coordinators.answer(BatchTask.MAY_SEND, batches::maySend);
+ coordinators.answer(Lifetimes.GET, _ -> Erasures.lifetimes(new CatalogView(catalog.snapshot())));
     jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
     revocations = new Revocations(services, sessions);

@@ -1,5 +1,6 @@
 package dev.lanternfish.core.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     answer
  * @param cacheGeneration part of every request's key; CLEAR MODEL CACHE changes it
  * @param common the model's own cache, if a materialized view has put another in its place
+ * @param answersSinceMillis see {@link AnswerLifetime#usableSinceMillis}; not for a view's cache
  */
 public record Model(
     String name,
@@ -37,8 +39,9 @@ public record Model(
     Duration cacheTtl,
     long cacheGeneration,
     @Nullable Cache common,
-    Origin origin) {
-  public static final String NO_PARAMETERS = "{}";
+    Origin origin,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) long answersSinceMillis) {
+ public static final String NO_PARAMETERS = "{}";
 
   public enum Kind {
     CHAT,
@@ -108,8 +111,7 @@ public record Model(
         Sharing.ALL,
         cacheTtl,
         cacheGeneration,
-        null,
-        Origin.NONE);
+        null, Origin.NONE, 0);
   }
 
   /** The same model, with the same answers, as a request on that route sees it. */
@@ -175,8 +177,7 @@ public record Model(
         sharing,
         own.ttl(),
         own.generation(),
-        other,
-        origin);
+        other, origin, answersSinceMillis);
   }
 
   /** Whether a job with a deadline may ask for the flex tier on this route. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.stream.Stream;
+import java.time.Duration;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import dev.lanternfish.store.ObjectStore;
@@ -24,9 +26,26 @@ public final class AnswerFiles {
 
   /** Enters every file in its manifest. Only for a restored store, where no series still grows. */
   public static void recordAll(ObjectStore store) {
-    FOLDERS.stream()
-        .flatMap(folder -> SegmentListing.list(store, folder).stream())
-        .map(each -> each.file().key())
+    record(store, FOLDERS.stream().flatMap(folder -> SegmentListing.list(store, folder).stream()));
+  }
+
+  /**
+   * Enters the segments of earlier releases. It leaves out young series of several parts, which an
+   * old worker that is still stopping would merge.
+   */
+  public static void recordEarlierFormats(ObjectStore store) {
+    long settled = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+    record(store,
+        SegmentListing.list(store, CacheNamespace.ROOT).stream()
+            .filter(each -> each.name().isOfEarlierFormat())
+            .collect(Collectors.groupingBy(each -> each.name().series()))
+            .values().stream()
+            .filter(parts -> parts.size() == 1 || parts.getLast().name().createdAtMillis() < settled)
+            .flatMap(List::stream));
+  }
+
+  private static void record(ObjectStore store, Stream<SegmentListing.Listed> found) {
+    found.map(each -> each.file().key())
         .collect(Collectors.groupingBy(CacheNamespace::ofFile))
         .forEach(
             (namespace, files) ->

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.core.model.AnswerLifetime;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
@@ -54,12 +55,20 @@ final class AnswerIndex implements AutoCloseable {
     }
   }
 
-  synchronized void put(long namespace, List<Entry> entries, List<Place> places) {
+  /** Returns the positions of the entries that it left out, since it knows newer ones. */
+  synchronized BitSet put(long namespace, List<Entry> entries, List<Place> places) {
+    BitSet outdated = new BitSet();
     if (change(namespace, old -> old.withRoomFor(entries.size())) instanceof PlaceTable table) {
       for (int i = 0; i < entries.size(); i++) {
-        table.put(Fingerprint.bitsOf(entries.get(i).key()), places.get(i));
+        long bits = Fingerprint.bitsOf(entries.get(i).key());
+        if (table.get(bits) instanceof Place known && known.storedAtMillis() > places.get(i).storedAtMillis()) {
+          outdated.set(i);
+        } else {
+          table.put(bits, places.get(i));
+        }
       }
     }
+    return outdated;
   }
 
   /**
@@ -112,15 +121,11 @@ final class AnswerIndex implements AutoCloseable {
     change(namespace, table -> table.retaining(place -> !series.contains(place.series())));
   }
 
-  synchronized void expire(long nowMillis) {
-    taken
-        .columnKeySet()
-        .removeAll(
-            taken.columnKeySet().stream()
-                .filter(segment -> segment.expiresAtMillis() <= nowMillis)
-                .collect(Collectors.toSet()));
+  synchronized void expire(Lifetimes lifetimes, long nowMillis) {
+    taken.cellSet().removeIf(cell -> cell.getColumnKey().expiry(lifetimes.of(cell.getRowKey())) <= nowMillis);
     for (long namespace : namespaces()) {
-      change(namespace, table -> table.retaining(place -> place.expiresAtMillis() > nowMillis));
+      AnswerLifetime lifetime = lifetimes.of(namespace);
+      change(namespace, table -> table.retaining(place -> lifetime.expiry(place.storedAtMillis(), place.expiresAtMillis()) > nowMillis));
     }
   }
 

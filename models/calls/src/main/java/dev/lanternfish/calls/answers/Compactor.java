@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.core.model.AnswerLifetime;
+import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Striped;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.cluster.Member;
@@ -37,7 +39,8 @@ final class Compactor {
 
   final ManifestWriter manifests;
   private final ObjectStore store;
-  private final Membership membership;
+  private final AnswerStore.Node node;
+ private final Membership membership;
   private final LocalAnswers local;
   private final Retirements retirements;
   private final CompactionPolicy policy = CompactionPolicy.DEFAULT;
@@ -68,7 +71,8 @@ final class Compactor {
 
   Compactor(ObjectStore store, AnswerStore.Node node, LocalAnswers local, Retirements retirements) {
     this.store = store;
-    this.membership = node.membership();
+    this.node = node;
+ this.membership = node.membership();
     this.local = local;
     this.retirements = retirements;
     manifests = new ManifestWriter(node.rpc(), membership, this::writeManifest);
@@ -142,16 +146,17 @@ final class Compactor {
     // A worker whose clock is ahead of the store's must not drop answers early.
     long storeMillis =
         files.stream().mapToLong(file -> file.file().modified().toEpochMilli()).max().orElseThrow();
-    merge(id, inputs, assignment::owner, Math.min(now, storeMillis));
+    AnswerLifetime lifetime = Lifetimes.fetch(node).map(all -> all.of(id)).orElse(null);
+ merge(id, inputs, assignment::owner, lifetime, Math.min(now, storeMillis));
     each.dueAtMillis.set(0);
     each.loader.load(owned);
     return true;
   }
 
-  private void merge(long namespace, List<Listed> inputs, IntFunction<?> owners, long nowMillis) {
+  private void merge(long namespace, List<Listed> inputs, IntFunction<?> owners, @Nullable AnswerLifetime lifetime, long nowMillis) {
     var compaction =
         new RunMerge(
-            store, namespace, inputs, nowMillis, () -> closed || retirements.isRetired(namespace));
+            store, namespace, inputs, nowMillis, lifetime, () -> closed || retirements.isRetired(namespace));
     try {
       write(merging, namespace, () -> compaction.run(owners, manifests::update));
     } catch (SqlException e) {
@@ -167,12 +172,13 @@ final class Compactor {
   }
 
   /** Enters finished segments or runs in their namespace's manifest. */
-  void enter(long namespace, List<String> files) {
-    var change = new ManifestWriter.Change(namespace, files, List.of());
+  void enter(long namespace, List<String> files) { record(new ManifestWriter.Change(namespace, files, List.of())); }
+
+ void record(ManifestWriter.Change change) {
     if (closed) {
       // A worker that is stopping has no network any more.
       writeManifest(change);
-    } else if (!retirements.isRetired(namespace)) {
+    } else if (!retirements.isRetired(change.namespace())) {
       manifests.update(change);
     }
   }
@@ -201,7 +207,7 @@ final class Compactor {
   }
 
   /** Rewrites this worker's share of the runs, of any namespace, that have overdue answers. */
-  void purge(long nowMillis) {
+  void purge(Lifetimes lifetimes, long nowMillis) {
     long overdue = nowMillis - OVERDUE.toMillis();
     store.discardUploads(
         CacheNamespace.RUNS,
@@ -215,7 +221,8 @@ final class Compactor {
                 .owner(ShardAssignment.shardOf(run.name().series()))
                 .equals(membership.self().peer())
             && RunDirectory.read(store, run.file()).firstExpiryMillis < overdue) {
-          merge(CacheNamespace.ofFile(run.file().key()), List.of(run), _ -> 0, nowMillis);
+          long namespace = CacheNamespace.ofFile(run.file().key());
+ merge(namespace, List.of(run), _ -> 0, lifetimes.of(namespace), nowMillis);
         }
       } catch (RuntimeException e) {
         LOG.debug("expired answers stay in {} for now", run.file().key(), e);

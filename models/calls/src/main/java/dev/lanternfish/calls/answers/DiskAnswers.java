@@ -157,7 +157,7 @@ public final class DiskAnswers implements AnswerDisk {
 
   /** Looks among the segments' answers and then in the runs, which is the way that answers move. */
   private List<Found> findHere(long namespace, List<CallKey> keys, int generation) {
-    List<Found> found = local.get(namespace, keys, System.currentTimeMillis());
+    List<Found> found = local.get(namespace, keys);
     boolean complete = local.index.isSound(generation);
     Runs compacted = runs.of(namespace);
     for (int i = 0; i < keys.size(); i++) {
@@ -258,10 +258,7 @@ public final class DiskAnswers implements AnswerDisk {
       return loader.segmentsLeft();
     }
 
-    @Override
-    public boolean followsUpgrade() {
-      return local.upgraded;
-    }
+    
 
     @Override
     public Optional<SqlException> unreadReplacement(int shard, Stored stored) {

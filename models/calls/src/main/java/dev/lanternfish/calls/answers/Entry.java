@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.core.model.AnswerLifetime;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.wire.CallKey;
 import java.lang.invoke.MethodHandles;
@@ -112,6 +113,15 @@ record Entry(byte[] bytes) {
 
   long expiresAtMillis() {
     return longAt(EXPIRES_AT) & ~REPLACES;
+  }
+
+  Entry keptFor(AnswerLifetime lifetime) {
+    long expiry = lifetime.expiry(storedAtMillis(), expiresAtMillis());
+    if (expiry == expiresAtMillis()) {
+      return this;
+    }
+    Stored old = stored();
+    return of(key(), new Stored(old.storedAtMillis(), expiry, old.writer(), old.value(), old.replaces()));
   }
 
   boolean replaces() {

@@ -43,8 +43,7 @@ final class LocalAnswers implements AutoCloseable {
   final AnswerIndex index;
   final ValueFiles values;
 
-  /** Whether the directory had an earlier release's index when this node started. */
-  final boolean upgraded;
+  
 
   private final RecentAnswers recent;
   private final long diskBytes;
@@ -58,13 +57,13 @@ final class LocalAnswers implements AutoCloseable {
     long fileBytes = Math.min(LARGEST_FILE, diskBytes / 16);
     values = new ValueFiles(directory.resolve("values"), fileBytes, diskBytes);
     values.evictIf(_ -> true);
-    upgraded = OldIndex.migrate(directory, values);
+    OldIndex.migrate(directory, values);
     index = new AnswerIndex(directory.resolve("index"));
     recent = new RecentAnswers(memoryBytes * 2 / 3);
     indexSpools();
   }
 
-  synchronized List<Found> get(long namespace, List<CallKey> keys, long nowMillis) {
+  synchronized List<Found> get(long namespace, List<CallKey> keys) {
     List<Found> found = new ArrayList<>(keys.size());
     byte[][] recentKeys = prefetch(namespace, keys);
     for (int i = 0; i < recentKeys.length; i++) {
@@ -75,7 +74,7 @@ final class LocalAnswers implements AutoCloseable {
       entry = place == null ? entry : values.read(place);
       if (entry != null && entry.key().equals(key)) {
         found.add(new Found.Here(entry.stored()));
-      } else if (place != null && place.expiresAtMillis() > nowMillis) {
+      } else if (place != null ) {
         found.add(new Found.InStore(place.series()));
       } else {
         found.add(NOWHERE);
@@ -196,12 +195,9 @@ final class LocalAnswers implements AutoCloseable {
     List<Place> places = new ArrayList<>(entries.size());
     int offset = start.offset();
     byte[][] recentKeys = prefetch(namespace, Lists.transform(entries, Entry::key));
-    for (int i = 0; i < recentKeys.length; i++) {
-      Entry entry = entries.get(i);
+    for (Entry entry : entries) {
       int length = entry.bytes().length;
-      if (!closed) {
-        recent.put(recentKeys[i], entry.bytes());
-      }
+      
       places.add(
           new Place(
               entry.storedAtMillis(),
@@ -212,7 +208,12 @@ final class LocalAnswers implements AutoCloseable {
               entry.expiresAtMillis()));
       offset += length;
     }
-    index.put(namespace, entries, places);
+    BitSet outdated = index.put(namespace, entries, places);
+    for (int i = 0; i < recentKeys.length && !closed; i++) {
+      if (!outdated.get(i)) {
+        recent.put(recentKeys[i], entries.get(i).bytes());
+      }
+    }
   }
 
   /** The index loses its latest places in a crash, and the store cannot give back these. */
@@ -246,9 +247,9 @@ final class LocalAnswers implements AutoCloseable {
     values.limitTo(Math.max(diskBytes / 4, diskBytes - index.diskBytes() - ofRuns));
   }
 
-  synchronized void expire(long nowMillis) {
+  synchronized void expire(Lifetimes lifetimes, long nowMillis) {
     values.completeAll();
-    index.expire(nowMillis);
+    index.expire(lifetimes, nowMillis);
     forgetRecent();
     evictUnindexed();
   }

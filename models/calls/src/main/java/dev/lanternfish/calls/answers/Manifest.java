@@ -50,7 +50,7 @@ record Manifest(List<String> files, List<Long> removed) {
       if (last == null) {
         continue;
       }
-      Manifest next = last.with(last.stillToAdd(added, keys), removed, nowMillis);
+      Manifest next = last.with(last.stillToAdd(store, namespace, added, keys), removed, nowMillis);
       if (next.equals(last)) {
         versions.reversed().stream().skip(1).forEach(store::delete);
         return;
@@ -129,11 +129,16 @@ record Manifest(List<String> files, List<Long> removed) {
     }
   }
 
-  /** Once removals are being forgotten, only the listing can tell that a run was merged away. */
-  private List<String> stillToAdd(List<String> added, List<String> listed) {
-    return removed.size() < MOST_REMOVED
-        ? added
-        : added.stream().filter(key -> !CacheNamespace.isRun(key) || listed.contains(key)).toList();
+  /** Once removals are being forgotten, only a listing can tell that a file was merged away. */
+  private List<String> stillToAdd(ObjectStore store, long namespace, List<String> added, List<String> runs) {
+    if (removed.size() < MOST_REMOVED || Set.copyOf(files).containsAll(added)) {
+      return added;
+    }
+    Set<String> listed = new LinkedHashSet<>(runs);
+    if (!added.stream().allMatch(CacheNamespace::isRun)) {
+      store.list(CacheNamespace.prefix(namespace)).forEach(file -> listed.add(file.key()));
+    }
+    return added.stream().filter(listed::contains).toList();
   }
 
   private Manifest with(List<String> added, List<String> gone, long nowMillis) {

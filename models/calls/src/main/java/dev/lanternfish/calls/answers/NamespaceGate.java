@@ -20,10 +20,8 @@ import org.jspecify.annotations.Nullable;
  * that this node owns stays loaded. Another node may be adding to any other, so each look-up there
  * waits for a load that starts after it came.
  *
- * <p>If a load is slow, the shard's last owner is asked instead. Without one, a large statement
- * waits while the load makes progress, since loading is many times faster than paying again. A
- * small one waits only for a short load, since its misses cost little and someone is watching it,
- * unless it needs certainty, or the load is the first after an upgrade. A look-up that goes on
+ * <p>If a load is slow, the shard's last owner is asked instead. Without one, a statement waits
+ * while the load makes progress, since paying again would replace a stored answer. A look-up that goes on
  * without the load cannot tell a miss, nor whether what it finds has been replaced while this node
  * was away.
  *
@@ -34,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class NamespaceGate {
   static final Duration ROUND = Duration.ofMillis(250);
-  static final int SEGMENTS_IN_A_SHORT_LOAD = 32;
-  static final int MOST_ROUNDS_IF_SMALL = 12;
   static final int MOST_ROUNDS_WITHOUT_PROGRESS = 40;
   private static final int NOTABLE_ROUNDS = 4;
   private static final int MOST_ROUNDS = 1200;
@@ -60,10 +56,7 @@ final class NamespaceGate {
     /** How many the load in progress has listed and not yet read. */
     int segmentsLeft();
 
-    /** Whether this node had an index, which an upgrade has dropped. */
-    default boolean followsUpgrade() {
-      return false;
-    }
+    
 
     /** An error that names a file which it could not read, and which may replace this answer. */
     default Optional<SqlException> unreadReplacement(int shard, Stored stored) {
@@ -101,7 +94,6 @@ final class NamespaceGate {
     int rounds;
     int roundsWithoutProgress;
     int segmentsLeft;
-    boolean smallOnesPass;
     boolean hopeless;
     volatile boolean lacksOnlyUnreadable;
 
@@ -117,7 +109,7 @@ final class NamespaceGate {
         boolean waits = lookup.isOneOfMany() && !lastLoadFailed && rounds < MOST_ROUNDS;
         return hasAllThatIsReadable(lookup) || (hopeless && !waits);
       }
-      return hopeless || (smallOnesPass && !lookup.isOneOfMany() && !lookup.needsCertainty());
+      return hopeless;
     }
 
     boolean hasAllThatIsReadable(Lookup lookup) {
@@ -146,8 +138,7 @@ final class NamespaceGate {
   /** For want of the store, and not just of some files. */
   private boolean lastLoadFailed;
 
-  /** Until the first load after an upgrade ends. No other node has an index to lend meanwhile. */
-  private boolean rebuilding;
+  
 
   NamespaceGate(
       Loop loop,
@@ -162,7 +153,6 @@ final class NamespaceGate {
     this.loader = loader;
     this.lenders = lenders;
     this.next = next;
-    rebuilding = loader.followsUpgrade();
   }
 
   void pass(Lookup lookup) {
@@ -244,8 +234,6 @@ final class NamespaceGate {
     current.roundsWithoutProgress =
         left == current.segmentsLeft ? current.roundsWithoutProgress + 1 : 0;
     current.segmentsLeft = left;
-    current.smallOnesPass |=
-        !rebuilding && (left > SEGMENTS_IN_A_SHORT_LOAD || current.rounds >= MOST_ROUNDS_IF_SMALL);
     if (current.done.isDone()) {
       finish(current);
       return;
@@ -270,7 +258,6 @@ final class NamespaceGate {
 
   private void finish(Load current) {
     load = null;
-    rebuilding = false;
     lastLoadFailed = current.done.isCompletedExceptionally() && !current.lacksOnlyUnreadable;
     if (current.done.isCompletedExceptionally()) {
       current.hopeless = true;

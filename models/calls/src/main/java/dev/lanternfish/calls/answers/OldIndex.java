@@ -29,22 +29,21 @@ final class OldIndex {
 
   private OldIndex() {}
 
-  /** Spools its answers, and then deletes it. Says whether there was one. */
-  static boolean migrate(Path directory, ValueFiles values) throws IOException {
+  /** Spools its answers, and then deletes it. */
+ static void migrate(Path directory, ValueFiles values) throws IOException {
     Path database = directory.resolve("v1");
     if (!Files.isDirectory(database)) {
-      return false;
+      return;
     }
     try {
       NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
       RocksDB.loadLibrary();
       spool(database, values);
     } catch (RocksDBException | IOException | UnsatisfiedLinkError e) {
-      LOG.warn("{} is left as it is until the next start: {}", database, e.getMessage());
-      return true;
+      LOG.warn("{} is left as it is until the next start: {}", database, e.getMessage()); return;
     }
     MoreFiles.deleteRecursively(database, RecursiveDeleteOption.ALLOW_INSECURE);
-    return true;
+    
   }
 
   private static void spool(Path database, ValueFiles values) throws IOException, RocksDBException {

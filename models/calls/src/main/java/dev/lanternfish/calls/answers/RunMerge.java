@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.core.model.AnswerLifetime;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
@@ -33,16 +35,20 @@ final class RunMerge {
   private final long namespace;
   private final List<Listed> inputs;
   private final long nowMillis;
-  private final BooleanSupplier stopped;
+  private final @Nullable AnswerLifetime lifetime;
+ private final BooleanSupplier stopped;
   private final List<SortedAnswers> sources = new CopyOnWriteArrayList<>();
   private final List<String> outputs = new ArrayList<>();
 
-  RunMerge(
-      ObjectStore store,
+  /**
+ * @param lifetime null if it is unknown, and then no answer is dropped for its age
+ */
+ RunMerge( ObjectStore store,
       long namespace,
       List<Listed> inputs,
       long nowMillis,
-      BooleanSupplier stopped) {
+      @Nullable AnswerLifetime lifetime, BooleanSupplier stopped) {
+ this.lifetime = lifetime;
     this.store = store;
     this.namespace = namespace;
     this.inputs = inputs;
@@ -131,14 +137,15 @@ final class RunMerge {
               }
               return entry;
             });
-    return Iterators.filter(newest, entry -> entry.expiresAtMillis() > nowMillis);
+    if (!(lifetime instanceof AnswerLifetime known)) { return newest; }
+ return Iterators.filter(Iterators.transform(newest, entry -> entry.keptFor(known)), entry -> entry.expiresAtMillis() > nowMillis);
   }
 
   private Segment.Name name(BitSet shards) {
     BitSet bits = (BitSet) shards.clone();
     bits.set(ShardAssignment.SHARDS);
-    long expiresAt =
-        inputs.stream().mapToLong(input -> input.name().expiresAtMillis()).max().orElseThrow();
+    AnswerLifetime known = Objects.requireNonNullElse(lifetime, AnswerLifetime.AS_WRITTEN);
+ long expiresAt = inputs.stream().mapToLong(input -> input.name().expiry(known)).max().orElseThrow();
     return new Segment.Name(nowMillis, expiresAt, Segment.newSeries(), bits);
   }
 

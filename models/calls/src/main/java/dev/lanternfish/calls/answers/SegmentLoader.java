@@ -121,10 +121,7 @@ final class SegmentLoader implements NamespaceGate.Loader {
 
   private boolean loadListed(BitSet shards, Runnable ifSomeAreUnreadable) {
     int generation = index.generation();
-    long now = System.currentTimeMillis();
-    try {
-      List<Listed> listed =
-          refresh().stream().filter(each -> each.name().expiresAtMillis() > now).toList();
+    try { List<Listed> listed = refresh();
       List<Listed> unread = listed.stream().filter(each -> isUnread(each, shards)).toList();
       segmentsLeft.set(unread.size());
       unreadReplacements.keySet().retainAll(Lists.transform(unread, Listed::name));

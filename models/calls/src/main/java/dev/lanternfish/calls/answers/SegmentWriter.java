@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.function.Consumer;
 import dev.lanternfish.calls.answers.ValueFiles.Spool;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
@@ -56,7 +57,7 @@ final class SegmentWriter {
   private final Queue<Unspooled> unspooled = new ConcurrentLinkedQueue<>();
   private final BlockingQueue<Part> replacedParts = new LinkedBlockingQueue<>();
   private final Object deleting = new Object();
-  private final Map<String, Long> finished = new ConcurrentHashMap<>();
+  private final Map<String, Long> unrecorded = new ConcurrentHashMap<>();
   private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong segments = new AtomicLong();
   private volatile long uploadedAtNanos = System.nanoTime();
@@ -100,17 +101,18 @@ final class SegmentWriter {
   }
 
   /**
-   * Hands over, by namespace, the keys of segments that it will not replace, each until that works.
+   * Hands over, by namespace, the keys of segments whose loss must be noticed, each until that
+ * works: those that it will not merge, and all that replace answers.
    */
-  void reportFinished(BiConsumer<Long, List<String>> listener) {
+  void reportLasting(BiConsumer<Long, List<String>> listener) {
     Map<Long, List<String>> byNamespace = new HashMap<>();
-    finished.forEach(
+    unrecorded.forEach(
         (key, namespace) ->
             byNamespace.computeIfAbsent(namespace, _ -> new ArrayList<>()).add(key));
     byNamespace.forEach(
         (namespace, keys) -> {
           listener.accept(namespace, keys);
-          keys.forEach(finished::remove);
+          keys.forEach(unrecorded::remove);
         });
   }
 
@@ -174,7 +176,7 @@ final class SegmentWriter {
     }
     if (spool.complete()) {
       so.parts.forEach(
-          part -> finished.put(CacheNamespace.prefix(spool.namespace()) + part, spool.namespace()));
+          part -> unrecorded.put(CacheNamespace.prefix(spool.namespace()) + part, spool.namespace()));
       uploaded.remove(spool.file());
       local.values.release(spool);
     }
@@ -207,16 +209,24 @@ final class SegmentWriter {
       onUpload.accept(namespace);
     }
     local.index.noteTaken(namespace, name, Segment.allShards(), generation);
-    segments.incrementAndGet();
+    if (name.replaces()) { unrecorded.put(CacheNamespace.prefix(namespace) + name, namespace); }
+ segments.incrementAndGet();
     return name;
   }
 
   /** Apart from the uploads, which must not wait for it. A failure leaves parts to a compaction. */
-  void deleteReplaced() {
+  void deleteReplaced(Consumer<ManifestWriter.Change> manifest) {
     synchronized (deleting) {
       List<Part> due = new ArrayList<>();
       replacedParts.drainTo(due);
       try {
+        due.stream()
+            .filter(part -> part.name().replaces())
+            .collect(Collectors.groupingBy(Part::namespace, Collectors.mapping(Part::key, Collectors.toList())))
+            .forEach((namespace, keys) -> {
+                  keys.forEach(unrecorded::remove);
+                  manifest.accept(new ManifestWriter.Change(namespace, List.of(), keys));
+                });
         if (!due.isEmpty()) {
           store.deleteAll(due.stream().map(Part::key).toList());
         }

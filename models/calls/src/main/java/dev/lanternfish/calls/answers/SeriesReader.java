@@ -61,7 +61,7 @@ final class SeriesReader implements ReadThrough.Source {
 
   /** Only the answer that the index knows is restored, and a later segment may have that one. */
   private boolean areNewest(Set<CallKey> keys) {
-    return local.get(namespace, List.copyOf(keys), System.currentTimeMillis()).stream()
+    return local.get(namespace, List.copyOf(keys)).stream()
         .allMatch(LocalAnswers.Found.Here.class::isInstance);
   }
 

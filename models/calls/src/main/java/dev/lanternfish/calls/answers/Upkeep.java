@@ -31,7 +31,8 @@ final class Upkeep implements AutoCloseable {
 
   final SegmentWriter writer;
   final Compactor compactor;
-  private final RunCache runs;
+  private final AnswerStore.Node node;
+ private final RunCache runs;
   private final ObjectStore store;
   private final LocalAnswers local;
   private final Retirements retirements;
@@ -48,7 +49,7 @@ final class Upkeep implements AutoCloseable {
       LocalAnswers local,
       RunCache runs,
       Runnable onIndexLost) {
-    this.runs = runs;
+    this.node = node; this.runs = runs;
     this.store = store;
     this.local = local;
     this.onIndexLost = onIndexLost;
@@ -65,8 +66,7 @@ final class Upkeep implements AutoCloseable {
     mayHaveMissedNews();
     every(Duration.ZERO, UPLOADS, writer::upload);
     every(Duration.ZERO, UPLOADS, () -> local.keepUnderCap(runs));
-    every(UPLOADS, UPLOADS, writer::deleteReplaced);
-    every(CHECKS, CHECKS, this::enterFinished);
+    every(UPLOADS, UPLOADS, this::recordSegments);
     every(CHECKS, CHECKS, compactor::compact);
     every(CHECKS, CHECKS, runs::lookForMissingFiles);
     every(LONGEST_SERIES, LONGEST_SERIES, local.values::completeAll);
@@ -85,12 +85,13 @@ final class Upkeep implements AutoCloseable {
     namespaces.forEach(compactor::review);
   }
 
-  private void enterFinished() {
-    writer.reportFinished(
+  private synchronized void recordSegments() {
+    writer.reportLasting(
         (namespace, segments) -> {
           compactor.review(namespace);
           compactor.enter(namespace, segments);
         });
+    writer.deleteReplaced(compactor::record);
   }
 
   /**
@@ -130,15 +131,13 @@ final class Upkeep implements AutoCloseable {
   private void expire() {
     long now = System.currentTimeMillis();
     mayHaveMissedNews();
-    local.expire(now);
-    deleteExpired(store, now);
-    compactor.purge(now);
+    Lifetimes.fetch(node).ifPresent(lifetimes -> { local.expire(lifetimes, now); deleteExpired(store, lifetimes, now); compactor.purge(lifetimes, now); });
   }
 
-  static void deleteExpired(ObjectStore store, long nowMillis) {
+  static void deleteExpired(ObjectStore store, Lifetimes lifetimes, long nowMillis) {
     AnswerFiles.FOLDERS.stream()
         .flatMap(folder -> SegmentListing.list(store, folder).stream())
-        .filter(segment -> segment.name().expiresAtMillis() <= nowMillis)
+        .filter(segment -> segment.name().expiry(lifetimes.of(CacheNamespace.ofFile(segment.file().key()))) <= nowMillis)
         .forEach(segment -> store.delete(segment.file().key()));
   }
 
@@ -167,8 +166,7 @@ final class Upkeep implements AutoCloseable {
             guarded(
                 () -> {
                   if (writer.upload()) {
-                    writer.deleteReplaced();
-                    enterFinished();
+                    recordSegments();
                   }
                 }));
     for (long before = -1; last.isAlive() && writer.segments() > before; ) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import static dev.lanternfish.core.model.AnswerLifetime.GRACE_MILLIS;
 import dev.lanternfish.calls.answers.AnswerPage;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Lookup;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement's use of one namespace: which answers it may take, and how it stores its own. */
 final class NamespaceAccess {
-  /** How long after its cache_ttl an answer is kept, for the statements that began in time. */
-  private static final long GRACE_MILLIS = TimeUnit.DAYS.toMillis(1);
+  
 
   final CacheNamespace namespace;
   final Model model;
@@ -34,6 +34,7 @@ final class NamespaceAccess {
 
   private final long startedAtMillis;
   private @Nullable CompletableFuture<VectorSpace> vectorSpace;
+ private @Nullable CompletableFuture<VectorSpace> namedVectorSpace;
 
   NamespaceAccess(
       AnswerServices services, StatementContext statement, Room.Share share, Model model) {
@@ -72,7 +73,12 @@ final class NamespaceAccess {
   }
 
   private boolean isUnexpired(Stored stored) {
-    return Math.max(0, startedAtMillis - stored.storedAtMillis()) < model.cacheTtl().toMillis();
+    return Math.max(0, startedAtMillis - stored.storedAtMillis()) < model.cacheTtl().toMillis()
+ && (model.common() != null || stored.storedAtMillis() >= usableSinceMillis());
+ }
+
+ /** A clock that was far ahead at ALTER MODEL must not rule out the newest answers. */
+ private long usableSinceMillis() { return Math.min(model.answersSinceMillis(), startedAtMillis - GRACE_MILLIS);
   }
 
   void lookUp(Lookup lookup) {
@@ -87,8 +93,8 @@ final class NamespaceAccess {
     Stored old = replaced.on(namespace);
     // The newest answer wins everywhere, whatever the clock of the old one's worker said.
     long stamp = Math.max(atMillis, old == null ? 0 : old.storedAtMillis() + 1);
-    var stored =
-        new Stored(stamp, expiry(), writer, value.bytes(), old != null && isUnexpired(old));
+    long expiry = Math.max(expiry(), old == null ? 0 : old.expiresAtMillis());
+ var stored = new Stored(stamp, expiry, writer, value.bytes(), old != null);
     services.storage().put(namespace, key, stored);
     replaced.note(namespace, stored);
   }
@@ -130,13 +136,21 @@ final class NamespaceAccess {
    */
   CompletableFuture<VectorSpace> vectorSpace(VectorSpace offered) {
     if (vectorSpace == null) {
-      vectorSpace =
-          services
-              .vectorSpaces()
-              .fix(VectorSpace.key(model), offered)
-              .whenCompleteAsync((_, _) -> {}, services.loop());
+      vectorSpace = fix(VectorSpace.key(model), offered);
     }
-    return vectorSpace;
+    return vectorSpace.thenCompose(first -> {
+          if (!first.servedBy().isEmpty() || offered.servedBy().isEmpty() || !first.admits(offered)) {
+            return CompletableFuture.completedFuture(first);
+          }
+          if (namedVectorSpace == null) {
+            namedVectorSpace = fix(VectorSpace.keyOfName(model), offered);
+          }
+          return namedVectorSpace;
+        });
+  }
+
+  private CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
+    return services.vectorSpaces().fix(key, offered).whenCompleteAsync((_, _) -> {}, services.loop());
   }
 
   private long expiry() {

@@ -157,8 +157,7 @@ final class Search implements Lookup {
               SqlState.IO_ERROR,
               "could not read the stored answers of model \"%s\", which model_cache = 'only' needs: the store does not answer in time"
                   .formatted(answers.model.name())));
-    } else {
-      goOn(false);
+    } else { reader.replaced().note(place.namespace, Stored.UNKNOWN); goOn(false);
     }
   }
 

@@ -43,6 +43,11 @@ public record VectorSpace(String servedBy, int dimensions) {
     return prefix(CacheNamespace.of(model)) + Hashing.sha256().hashBytes(identity);
   }
 
+  /** Where the first reply that names a model is recorded, if the very first named none. */
+  static String keyOfName(Model model) {
+    return prefix(CacheNamespace.of(model)) + Hashing.sha256().hashUnencodedChars(key(model));
+  }
+
   /** Deletes the records for a namespace whose answers are erased. */
   public static void erase(ObjectStore store, CacheNamespace namespace) {
     store.list(prefix(namespace)).forEach(each -> store.delete(each.key()));

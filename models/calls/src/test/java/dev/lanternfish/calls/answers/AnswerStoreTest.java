@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.core.model.AnswerLifetime;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -250,7 +251,7 @@ class AnswerStoreTest {
 
   private List<Entry> inARun(List<Entry> entries) {
     store.addSegment(entries);
-    new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, () -> false)
+    new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, AnswerLifetime.AS_WRITTEN, () -> false)
         .run(_ -> 0);
     return entries;
   }

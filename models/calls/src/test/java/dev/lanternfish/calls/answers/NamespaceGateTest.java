@@ -52,16 +52,10 @@ class NamespaceGateTest {
   private final AtomicInteger round = new AtomicInteger();
 
   @Test
-  void onlyALargeStatementWaitsForALongLoadAndOnlyWhileItMoves() {
+  void anyStatementWaitsForALoadForAsLongAsItMoves() {
     holdBehind(at -> Math.max(900, 1001 - at));
-    assertThat(passedInRound)
-        .isEqualTo(Map.of(SMALL, 1, LARGE, 101 + NamespaceGate.MOST_ROUNDS_WITHOUT_PROGRESS));
-  }
-
-  @Test
-  void aSmallStatementWaitsALittleForAShortLoad() {
-    holdBehind(_ -> NamespaceGate.SEGMENTS_IN_A_SHORT_LOAD);
-    assertThat(passedInRound).containsEntry(SMALL, NamespaceGate.MOST_ROUNDS_IF_SMALL);
+    int standstill = 101 + NamespaceGate.MOST_ROUNDS_WITHOUT_PROGRESS;
+    assertThat(passedInRound).isEqualTo(Map.of(SMALL, standstill, LARGE, standstill));
   }
 
   /** Its owner went on storing answers after the first look-up, and has now died. */

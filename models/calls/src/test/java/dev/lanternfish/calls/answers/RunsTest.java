@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.core.model.AnswerLifetime;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static java.util.stream.Collectors.toSet;
@@ -114,7 +115,7 @@ class RunsTest {
         int owners = 1 + random.nextInt(3);
         List<Listed> inputs = policy.choose(files(), Segment.allShards(), NOW);
         steps.addAll(
-            new RunMerge(store, NAMESPACE, inputs, NOW, () -> false)
+            new RunMerge(store, NAMESPACE, inputs, NOW, AnswerLifetime.AS_WRITTEN, () -> false)
                 .steps(shard -> shard % owners));
       } else {
         step(steps, choice == 4);
@@ -197,13 +198,13 @@ class RunsTest {
     compactAll(NOW);
     try (Worker worker = new Worker(folder.resolve("worker"), store, 1 << 30);
         LocalAnswers local = new LocalAnswers(folder.resolve("local"), 1 << 20, 1 << 30)) {
-      new Compactor(store, worker.answers.node, local, new Retirements(store)).purge(NOW + 3 * DAY);
+      new Compactor(store, worker.answers.node, local, new Retirements(store)).purge(Lifetimes.AS_WRITTEN, NOW + 3 * DAY);
     }
     try (RunCache cache = cache(0)) {
       assertThat(found(cache.of(NAMESPACE), sooner)).isEmpty();
       assertThat(found(cache.of(NAMESPACE), later)).isEqualTo(later);
     }
-    Upkeep.deleteExpired(store, NOW + 5 * DAY);
+    Upkeep.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + 5 * DAY);
     assertThat(files()).isEmpty();
     Manifest.verify(store, store.list("").getFirst().key(), NOW + 5 * DAY);
   }
@@ -243,7 +244,7 @@ class RunsTest {
   void aRunThatIsErasedOrExpiredByAFastClockIsNotMissing() {
     upload(samples.entries(10, 9, NOW + DAY / 4));
     compactAll(NOW);
-    Upkeep.deleteExpired(store, NOW + DAY / 4);
+    Upkeep.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + DAY / 4);
     assertThat(RunListing.list(store, NAMESPACE)).isEmpty();
 
     upload(samples.entries(10, 9));
@@ -313,7 +314,7 @@ class RunsTest {
   }
 
   private void compact(List<Listed> inputs, long nowMillis) {
-    new RunMerge(store, NAMESPACE, inputs, nowMillis, () -> false).run(_ -> 0);
+    new RunMerge(store, NAMESPACE, inputs, nowMillis, AnswerLifetime.AS_WRITTEN, () -> false).run(_ -> 0);
   }
 
   private RunCache cache(long diskBytes) {

@@ -83,7 +83,7 @@ class SegmentTest {
         .read(series, Set.of(entries.getFirst().key()));
 
     assertThat(store.reads).hasValue(2);
-    assertThat(second.get(NAMESPACE, entries.stream().map(Entry::key).toList(), NOW))
+    assertThat(second.get(NAMESPACE, entries.stream().map(Entry::key).toList()))
         .hasOnlyElementsOfType(LocalAnswers.Found.Here.class);
   }
 
@@ -165,14 +165,14 @@ class SegmentTest {
     first.values.completeAll();
     List<Entry> later = upload(samples.entries(10, 2000, NOW + 2 * DAY));
 
-    first.expire(NOW + DAY);
-    Upkeep.deleteExpired(store, NOW + DAY);
+    first.expire(Lifetimes.AS_WRITTEN, NOW + DAY);
+    Upkeep.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + DAY);
 
     assertThat(known(first, sooner)).isEmpty();
     assertThat(known(first, later)).isEqualTo(later);
     assertThat(store.list(CacheNamespace.ROOT)).hasSize(1);
     writer.upload();
-    first.expire(NOW + 2 * DAY);
+    first.expire(Lifetimes.AS_WRITTEN, NOW + 2 * DAY);
     assertThat(first.namespaces()).isEmpty();
   }
 
@@ -281,12 +281,12 @@ class SegmentTest {
   private List<Entry> upload(List<Entry> entries) {
     writer.add(NAMESPACE, entries);
     assertThat(writer.upload()).isTrue();
-    writer.deleteReplaced();
+    writer.deleteReplaced(_ -> {});
     return entries;
   }
 
   private static List<Entry> known(LocalAnswers local, List<Entry> entries) {
-    var found = local.get(NAMESPACE, entries.stream().map(Entry::key).toList(), NOW).iterator();
+    var found = local.get(NAMESPACE, entries.stream().map(Entry::key).toList()).iterator();
     return entries.stream().filter(_ -> !(found.next() instanceof Found.Nowhere)).toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.core.model.AnswerLifetime;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -127,7 +128,7 @@ public final class SimulatedDisk implements AnswerDisk {
     var inputs = EAGER.choose(SegmentListing.list(store.files, ""), Segment.allShards(), now);
     if (!inputs.isEmpty()) {
       compaction.addAll(
-          new RunMerge(store.files, 0, inputs, now, () -> false)
+          new RunMerge(store.files, 0, inputs, now, AnswerLifetime.AS_WRITTEN, () -> false)
               .steps(shard -> shard * 2 / ShardAssignment.SHARDS));
     }
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.core.model.AnswerLifetime;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,7 +101,7 @@ class StoreRequestsTest {
   private void addRun() {
     store.addSegment(samples.entries(1, 10));
     List<Listed> inputs = SegmentListing.list(store, CacheNamespace.ROOT);
-    new RunMerge(store, NAMESPACE.id(), inputs, NOW, () -> false).run(_ -> 0);
+    new RunMerge(store, NAMESPACE.id(), inputs, NOW, AnswerLifetime.AS_WRITTEN, () -> false).run(_ -> 0);
   }
 
   private List<String> segments() {

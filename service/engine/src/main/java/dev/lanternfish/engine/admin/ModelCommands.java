@@ -216,13 +216,14 @@ public final class ModelCommands {
 
   private String alterModel(String name, BiFunction<ModelEntry, CatalogView, ModelEntry> edit) {
     Model before = model(name);
+ long now = System.currentTimeMillis();
     scope.change(
         catalog ->
             catalog.update(
                 Keyspace.MODELS,
                 name,
                 old -> {
-                  ModelEntry changed = edit.apply(old, catalog);
+                  ModelEntry changed = edit.apply(old, catalog).succeeding(old, catalog, now);
                   return changed.resolve(catalog).kind() == old.resolve(catalog).kind()
                       ? changed
                       : defaultIfFirst(changed, catalog);

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import java.util.stream.Collectors;
+import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
@@ -40,6 +42,12 @@ public final class Erasures {
                     Stream.of(model.resolve(catalog)),
                     ViewFiles.keptByViews(model, catalog).stream()))
         .map(CacheNamespace::of);
+  }
+
+  /** When the answers of the models in use may be deleted for their age. */
+  public static Lifetimes lifetimes(CatalogView catalog) {
+    return new Lifetimes(catalog.list(Keyspace.MODELS).stream()
+            .collect(Collectors.toMap(model -> CacheNamespace.of(model.resolve(catalog)).id(), model -> model.answerLifetime(catalog))));
   }
 
   public static List<CacheNamespace> pending(CatalogView catalog) {

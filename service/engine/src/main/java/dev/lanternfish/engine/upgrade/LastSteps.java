@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.upgrade;
 
+import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.store.catalog.Change;
@@ -31,7 +32,8 @@ public final class LastSteps {
     done &= OldJobs.noteTheirDrops(services);
     done &= OldDefinitions.complete(services);
     done &= services.tables().listOldColumns();
-    if (done) {
+    AnswerFiles.recordEarlierFormats(services.storage().store());
+ if (done) {
       services.catalog().commit(_ -> Change.NONE.delete(Upgrade.UNFINISHED));
     }
   }

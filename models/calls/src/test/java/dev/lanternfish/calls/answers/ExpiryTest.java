@@ -1,0 +1,76 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.core.model.AnswerLifetime;
+import static dev.lanternfish.calls.answers.Samples.DAY;
+import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
+import static dev.lanternfish.calls.answers.Samples.NOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExpiryTest {
+  private final WatchedStore store = new WatchedStore();
+  @TempDir private Path folder;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRaisedTtlKeepsEarlierAnswers(boolean merged) {
+    long bought = NOW - 40 * DAY;
+    List<Entry> entries =
+        new Samples().entries(50, 9).stream()
+            .map(each -> Entry.of(each.key(), new Stored(bought, bought + 31 * DAY, 1, new byte[9])))
+            .toList();
+    store.put(CacheNamespace.prefix(NAMESPACE.id()) + Segment.Name.of(bought, 1, entries), Segment.encode(entries));
+    AnswerLifetime raised = AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(365), bought + DAY);
+    var lifetimes = new Lifetimes(Map.of(NAMESPACE.id(), raised));
+    if (merged) {
+      new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, raised, () -> false).run(_ -> 0);
+      entries = entries.stream().map(each -> each.keptFor(raised)).toList();
+    }
+
+    Upkeep.deleteExpired(store, lifetimes, NOW);
+    try (var worker = new Worker(folder.resolve("worker"), store, 1 << 30)) {
+      assertThat(worker.find(entries)).hasSize(50);
+    }
+    Upkeep.deleteExpired(store, lifetimes, bought + 366 * DAY);
+    assertThat(SegmentListing.list(store, "")).isEmpty();
+  }
+
+  /** One input is asked about again and again, and each answer is deleted at any time once due. */
+  @Test
+  void underAnySettingsNoAnswerIsLostEarlyOrUsedAfterItsReplacement() {
+    for (int seed = 0; seed < 2000; seed++) {
+      var random = new Random(seed);
+      AnswerLifetime lifetime = AnswerLifetime.of(Duration.ofDays(30));
+      List<Stored> kept = new ArrayList<>();
+      long newest = 0;
+      for (long now = NOW; now < NOW + 200 * DAY; now += random.nextLong(1, 8 * DAY)) {
+        if (random.nextInt(3) == 0) {
+          lifetime = lifetime.changedTo(Duration.ofHours(1L << random.nextInt(12)), now);
+        } else if (random.nextInt(4) == 0) {
+          kept.add(new Stored(now, now + lifetime.ttlMillis() + DAY, 1, new byte[0]));
+          newest = now;
+        }
+        for (Stored each : List.copyOf(kept)) {
+          if (lifetime.expiry(each.storedAtMillis(), each.expiresAtMillis()) <= now && random.nextInt(4) == 0) {
+            assertThat(now - each.storedAtMillis()).as("seed " + seed).isGreaterThan(lifetime.ttlMillis());
+            kept.remove(each);
+          }
+        }
+        long found = kept.isEmpty() ? 0 : kept.getLast().storedAtMillis();
+        if (now - found < lifetime.ttlMillis() && found >= lifetime.usableSinceMillis()) {
+          assertThat(found).as("seed " + seed).isEqualTo(newest);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.lanternfish.calls.answers;
+
+import static dev.lanternfish.calls.answers.Samples.DAY;
+import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
+import static dev.lanternfish.calls.answers.Samples.NOW;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplacementsTest {
+  private final WatchedStore store = new WatchedStore();
+  private final List<Entry> first = new Samples().entries(50, 9);
+  @TempDir private Path folder;
+
+  @Test
+  void theNewestAnswerWinsInAnyOrderOfArrival() {
+    List<Entry> all = new ArrayList<>();
+    for (int version = 1; version <= 5; version++) {
+      all.addAll(replacements(version));
+    }
+    Collections.shuffle(all, new Random(1));
+    try (Worker worker = worker()) {
+      worker.put(all);
+      assertThat(worker.find(replacements(5))).hasSameSizeAs(first);
+    }
+  }
+
+  @Test
+  void aMissingFileOfAnEarlierReleaseIsNamed() {
+    uploadUnmarked(first, 1);
+    String lost = uploadUnmarked(replacements(1), 2);
+    AnswerFiles.recordEarlierFormats(store);
+    store.delete(lost);
+    try (Worker worker = worker()) {
+      assertThatThrownBy(() -> worker.find(first)).hasMessageContaining(lost);
+    }
+  }
+
+  @Test
+  void replacementsAreRecordedWhileTheirSeriesGrowsAndAfterItIsMerged() {
+    try (Worker worker = worker()) {
+      for (int version : List.of(1, 2)) {
+        worker.put(replacements(version));
+        await().atMost(Duration.ofMinutes(1)).until(() -> recorded().size() == version);
+      }
+    }
+    assertThat(recorded()).isNotEmpty();
+    assertThat(Manifest.missingFiles(store, NAMESPACE.id())).isEmpty();
+  }
+
+  private List<String> recorded() {
+    return Manifest.expectedFiles(store, store.list("").stream().map(file -> file.key()).toList()).orElse(List.of());
+  }
+
+  private List<Entry> replacements(int version) {
+    var stored = new Stored(NOW + version, NOW + DAY, version, new byte[version], true);
+    return first.stream().map(each -> Entry.of(each.key(), stored)).toList();
+  }
+
+  private String uploadUnmarked(List<Entry> entries, int series) {
+    BitSet bits = Segment.allShards();
+    bits.set(bits.length());
+    String key = CacheNamespace.prefix(NAMESPACE.id()) + new Segment.Name(NOW + series, NOW + DAY, series, bits);
+    store.put(key, Segment.encode(entries));
+    return key;
+  }
+
+  private Worker worker() {
+    return new Worker(folder.resolve("worker"), store, 1 << 30);
+  }
+}
