@@ -1,5 +1,6 @@
 package dev.lanternfish.core.model;
 
+import java.util.Arrays;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNull;
 
@@ -178,6 +179,13 @@ public record Model(
         own.ttl(),
         own.generation(),
         other, origin, answersSinceMillis);
+  }
+
+  /** Whether the answers of another definition of this model apply to this one. */
+  public boolean sharesAnswersWith(Model other) {
+    Question any = ModelFunction.COMPLETE.question(List.of());
+    return Arrays.equals(AnswerIdentity.of(this, any), AnswerIdentity.of(other, any))
+        && kind == other.kind && reuseAnswers == other.reuseAnswers && sharing == other.sharing;
   }
 
   /** Whether a job with a deadline may ask for the flex tier on this route. */

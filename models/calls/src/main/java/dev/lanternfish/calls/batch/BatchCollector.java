@@ -157,7 +157,9 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
     if (copies[request] == 1
         && task.keepAnswers()
         && outcome instanceof Outcome.Answered answered) {
-      take(line, answered, Arrays.equals(again.post().body(), line.bodyFor(model)));
+      // A line that ran out while reasoning has just raised the cap that a live call would get.
+      boolean hadRoom = line.cap() >= BatchLine.fullCap(prompt, line.texts());
+      take(line, answered, hadRoom && Arrays.equals(again.post().body(), line.bodyFor(model)));
     }
   }
 
@@ -209,11 +211,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
         .suspects();
   }
 
-  /**
-   * Failures without a value among them may be the question's fault, which live calls must judge.
-   */
-  private void flush() {
-    if (pending != null && pending.items().stream().anyMatch(item -> item.value() != null)) {
+  private void flush() { if (pending != null && !pending.items().isEmpty()) {
       sink.add(pending);
       answers += pending.items().size();
     }

@@ -32,7 +32,7 @@ record BatchLine(
     String remoteName,
     Slice body) {
   static BatchLine of(Prompt prompt, List<CallKey> keys, List<byte[]> texts) {
-    int cap = prompt.fullCap(keys.size(), texts.stream().mapToLong(text -> text.length).sum());
+    int cap = fullCap(prompt, texts);
     Post post = prompt.encode(texts, cap, Tier.BATCH).post();
     return new BatchLine(
         prompt.question(),
@@ -44,7 +44,9 @@ record BatchLine(
         Slices.wrappedBuffer(post.body()));
   }
 
-  /** The request for its other inputs, if it has any. */
+  static int fullCap(Prompt prompt, List<byte[]> texts) { return prompt.fullCap(texts.size(), texts.stream().mapToLong(text -> text.length).sum()); }
+
+ /** The request for its other inputs, if it has any. */
   Optional<BatchLine> without(Set<CallKey> unwanted, Prompt prompt) {
     List<Integer> kept =
         IntStream.range(0, keys.size())

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import static java.util.Objects.requireNonNull;
 import dev.lanternfish.calls.answers.AnswerPage;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeKey;
@@ -149,7 +150,7 @@ final class AskPage implements Flusher.Flushable {
       } else if (!hasHit) {
         hasHit = true;
         site.precedent().found();
-        site.queue().foundValue(question);
+        site.queue().foundValue(question, requireNonNull(site.answers().own.sourceOf(stored)));
       }
     }
   }

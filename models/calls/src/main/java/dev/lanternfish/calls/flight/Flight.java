@@ -435,7 +435,7 @@ final class Flight implements Pursuit {
 
     @Override
     protected void failed(Result.Failure failure) {
-      site.answers().store(key, prompt().question(), failure);
+      site.answers().note(key, prompt().question(), new RunNote.Settled(failure));
       for (Interest interest : List.copyOf(interests)) {
         if (interest.site.share() == site.share()
             && interest.prompt().question().equals(prompt().question())) {

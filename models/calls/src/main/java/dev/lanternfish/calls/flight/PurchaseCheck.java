@@ -62,7 +62,7 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
   public void found(Result result, Frame.Source source) {
     if (call.state() == Call.State.NEW) {
       if (result instanceof Result.Value) {
-        site.queue().foundValue(call.prompt().question());
+        site.queue().foundValue(call.prompt().question(), source);
       }
       call.deliver(result, source);
       flight.moveOn();
@@ -76,7 +76,7 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
   }
 
   @Override
-  public void missed() {
+  public void missed(RunNote.@Nullable Unjudged failed) {
     if (call.state() != Call.State.NEW) {
       return;
     }
@@ -89,7 +89,11 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
       lookUp(0);
     } else if (awaitedBuyer() instanceof Flight buyer) {
       lookAgainAfter(buyer);
-    } else if (!defers(text)) {
+    } else if (failed != null) {
+ flight.submit(inCommon());
+ site.queue().submitFailed(call, failed.gateway(), failed.failure(), flight.loop.nanos());
+ call.tellDeparted();
+ } else if (!defers(text)) {
       twin = null;
       flight.submit(inCommon());
       long now = flight.loop.nanos();
@@ -111,7 +115,7 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
         case BUY -> {
           return false;
         }
-        case WAIT -> flight.loop.schedule(this::missed, LOOK_AGAIN_NANOS);
+        case WAIT -> flight.loop.schedule(() -> missed(null), LOOK_AGAIN_NANOS);
         case SET_ASIDE -> found(SiteSurvey.SET_ASIDE, Frame.Source.PAID);
       }
     } catch (SqlException diskFailed) {

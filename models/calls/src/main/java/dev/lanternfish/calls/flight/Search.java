@@ -35,7 +35,10 @@ final class Search implements Lookup {
 
     void found(Result result, Frame.Source source);
 
-    void missed();
+    /**
+ * @param failed null unless a batch has failed the call
+ */
+ void missed(RunNote.@Nullable Unjudged failed);
 
     /** The statement must fail, since the store cannot tell what its answer is. */
     void unreadable(SqlException error);
@@ -136,7 +139,7 @@ final class Search implements Lookup {
     if (stored != null && sourceOf(stored) instanceof Frame.Source source) {
       if (mayHaveFailed && answers.mayFollowOwnFailure(stored)) {
         answers.findFailure(
-            key, question, paid -> paid.ifPresentOrElse(this::share, () -> take(stored, source)));
+            key, question, note -> { if (note.orElse(null) instanceof RunNote.Settled(Result paid)) { share(paid); } else { take(stored, source); } });
       } else {
         take(stored, source);
       }
@@ -224,9 +227,11 @@ final class Search implements Lookup {
 
   private void findFailure(boolean storeAnswers) {
     if (storeAnswers && mayHaveFailed) {
-      answers.findFailure(key, question, paid -> paid.ifPresentOrElse(this::share, this::miss));
-    } else {
-      miss();
+      answers.findFailure(key, question, note -> { switch (note.orElse(null)) {
+ case RunNote.Settled(Result paid) -> share(paid);
+ case RunNote.Unjudged failed -> miss(failed);
+ case null -> miss(null);
+ } }); } else { miss(null);
     }
   }
 
@@ -234,9 +239,9 @@ final class Search implements Lookup {
     end(earlier, Frame.Source.SHARED);
   }
 
-  private void miss() {
+  private void miss(RunNote.@Nullable Unjudged failed) {
     answers.searches.ended(outdatedBytes);
-    reader.missed();
+    reader.missed(failed);
   }
 
   private void end(Result result, Frame.Source source) {

@@ -124,9 +124,7 @@ final class StatementAnswers {
     return access == own ? key : access.namespace.turn(own.namespace.turn(key, salt), salt);
   }
 
-  void store(CallKey key, Question question, Result.Failure failure) {
-    own.putNote(failureKey(key, question), Json.write(failure));
-  }
+  void note(CallKey key, Question question, RunNote note) { own.putNote(failureKey(key, question), note.encode()); }
 
   /**
    * Whether another statement may have bought this after the call had failed for this one. A replay
@@ -137,23 +135,27 @@ final class StatementAnswers {
         && stored.storedAtMillis() > statement.now().toEpochMilli() - CLOCK_SKEW_MILLIS;
   }
 
-  void findFailure(CallKey key, Question question, Consumer<Optional<Result>> listener) {
+  void findFailure(CallKey key, Question question, Consumer<Optional<RunNote>> listener) {
     own.findNote(
         failureKey(key, question),
         note ->
             listener.accept(
                 Optional.ofNullable(note)
-                    .map(found -> Json.read(found.value(), Result.Failure.class))));
+                    .map(found -> RunNote.decode(found.value()))));
   }
 
   void findFailureMark(
       CallKey key, Question question, Supplier<byte[]> text, Consumer<Call.FailureMark> listener) {
     CallKey mark = failureMarks.next(key, question, text);
-    own.findNote(
-        mark,
-        found ->
-            listener.accept(
-                new Call.FailureMark(found != null, () -> own.putNote(mark, QuestionMarks.MARK))));
+    Runnable leave = () -> own.putNote(mark, QuestionMarks.MARK);
+    if (!(common instanceof NamespaceAccess shared)) {
+      own.findNote(mark, found -> listener.accept(new Call.FailureMark(found != null, leave)));
+      return;
+    }
+    // Whoever shares the answers must know of the failures too, or would meet nothing but those.
+    CallKey commonMark = failureMarks.next(keyOn(shared, key), question, text);
+    Runnable leaveBoth = () -> { leave.run(); shared.putNote(commonMark, QuestionMarks.MARK); };
+    own.findNote(mark, here -> shared.findNote(commonMark, there -> listener.accept(new Call.FailureMark(here != null || there != null, leaveBoth))));
   }
 
   CallKey failureKey(CallKey key, Question question) {

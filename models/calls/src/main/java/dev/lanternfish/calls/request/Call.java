@@ -53,6 +53,11 @@ public abstract class Call extends Chain.Element<Call> {
   /** The routes that have passed it on, since they cannot take a text so long. */
   Set<Way> tooLongFor = Set.of();
 
+  BilledFailures.@Nullable Unconfirmed unconfirmed;
+
+  /** How often the flex tier may yet fail it, before it is asked at the standard tier. */
+  int flexTriesLeft = FlexBackoff.TRIES_OF_A_CALL;
+
   State state = State.NEW;
 
   /** Whether its latest request asked for that tier, where being slow is no reason to hedge. */
@@ -107,6 +112,10 @@ public abstract class Call extends Chain.Element<Call> {
   /** With its attachments, since gateways limit the size of a request. */
   final int textBytes() {
     return attached == null ? keptBytes() : attached.textBytes() + attached.attachedBytes();
+  }
+
+  final boolean failedAt(String gateway) {
+    return unconfirmed != null && unconfirmed.gateway().equals(gateway);
   }
 
   /** The length of {@link #text}. */

@@ -69,8 +69,8 @@ final class ProbeTiming<R extends ProbeTiming.Route> {
 
   private boolean isDueForBilledFailures(long now) {
     return route.isInUse()
-        && (billedFailures.needsProbe(habits.usualNanos(), now)
-            || (!billedFailures.failsProbes() && siblings.anyAwaitsSecondOpinion()))
+        && (billedFailures.needsProbe()
+            || (!billedFailures.failsProbes() && siblings.doubtsProbes()))
         && now - lastProbeAt > proofPatience()
         && monitor.breaker.mayProbe(now);
   }

@@ -23,7 +23,9 @@ final class Replies {
     /** This worker seems unable to use the gateway at all. */
     void standDown();
 
-    void billedFailure(Call call, Result.Failure failure, long sentAt);
+    void billedFailure(Call call, Result.Failure failure);
+
+ void gotValue(Call call);
 
     void probed(CallGroup probe, boolean gotValue);
   }
@@ -84,7 +86,8 @@ final class Replies {
       case Outcome.Reworded _ -> {}
       case Outcome.Throttled refusal when group.isFlex() ->
           attribution.delay(calls, refusal.retryAfter());
-      case Outcome.Throttled(Duration retryAfter, String detail) -> {
+      case Outcome _ when group.isFlex() -> failedInFlexTier(group, outcome, now);
+ case Outcome.Throttled(Duration retryAfter, String detail) -> {
         monitor.throttled(group, detail, now);
         turnedAway(group, "HTTP 429", retryAfter, now);
       }
@@ -130,6 +133,17 @@ final class Replies {
     monitor.faulted(group, cause, "", now);
     group.calls.forEach(call -> call.lostConnections++);
     turnedAway(group, cause, Duration.ZERO, now);
+  }
+
+  /** Probes go at the standard tier, so only a failure there can count against a row. */
+  private void failedInFlexTier(CallGroup group, Outcome outcome, long now) {
+    if (outcome instanceof Outcome.Transient fault) {
+      monitor.faulted(group, fault.cause(), fault.detail(), now);
+      group.calls.forEach(call -> call.flexTriesLeft = Math.max(0, call.flexTriesLeft - 1));
+      attribution.delay(group.calls, fault.retryAfter());
+    } else {
+      group.calls.forEach(call -> call.flexTriesLeft = 0);
+    }
   }
 
   /** Only a text that is then asked about in parts is failed on the gateway's word alone. */
@@ -262,13 +276,13 @@ final class Replies {
       switch (answered.results().get(i)) {
         case Result.Value value -> {
           standing.gotValue(requireNonNull(call.askedIn));
-          failedRows.valueBought();
+          failedRows.valueBought(); route.gotValue(call);
           if (call.split != null) {
             call.split.answered();
           }
           call.answered(value, answered.servedBy(group.prompt().model()));
         }
-        case Result.Failure failure -> route.billedFailure(call, failure, group.sentAt);
+        case Result.Failure failure -> route.billedFailure(call, failure);
       }
     }
   }

@@ -157,6 +157,7 @@ final class RouteChoice implements Siblings<RouteQueue> {
   /** A call that has straggled twice on one route tries another, if one has room. */
   @Override
   public boolean mayHedge(RouteQueue route, Call call, long now) {
+ if (call.unconfirmed != null) { return !call.failedAt(route.gateway()); }
     return call.hedges > 0
             && routes.stream()
                 .anyMatch(other -> other != call.route && other.inUse && !other.isFull(now))
@@ -170,24 +171,29 @@ final class RouteChoice implements Siblings<RouteQueue> {
   }
 
   @Override
-  public boolean anotherMayAnswer(RouteQueue route, long now) {
+  public List<RouteQueue> secondOpinions(String gateway) {
+    // A fallback is there for the time that the others are down, so it does not wait for them.
+    boolean waits = !(through(gateway) instanceof RouteQueue own && own.role == Role.FALLBACK);
     return routes.stream()
-        .filter(other -> other != route && !other.billedFailures.failsProbes())
-        .anyMatch(other -> other.inUse && other.works(now));
+        .filter(other -> !other.gateway().equals(gateway) && !other.failsEveryRow())
+        .filter(other -> other.role == Role.MAIN ? waits || other.isAvailable() : other.inUse)
+        .sorted(Comparator.comparingDouble(other -> other.price))
+        .toList();
   }
 
   @Override
-  public boolean isPool() {
-    return routes.size() > 1;
+  public boolean isDiscredited(String gateway) { return through(gateway) instanceof RouteQueue route && route.isPassedOverForFailingEveryRow(); }
+
+ @Override
+ public void overturned(BilledFailures.Unconfirmed failure) {
+    if (through(failure.gateway()) instanceof RouteQueue route) {
+      route.billedFailures.overturned(failure);
+    }
   }
 
-  @Override
-  public BilledFailures.Others othersThan(RouteQueue route) {
-    return (first, last) ->
-        routes.stream()
-            .filter(other -> other != route)
-            .map(other -> other.billedFailures.share.between(first, last))
-            .reduce(FailureShare.Counts.NONE, FailureShare.Counts::plus);
+  /** Whether failed rows wait for a second gateway. */
+  boolean anyHeld() {
+    return routes.stream().anyMatch(route -> !route.billedFailures.isEmpty());
   }
 
   @Override
@@ -196,9 +202,9 @@ final class RouteChoice implements Siblings<RouteQueue> {
   }
 
   @Override
-  public boolean anyAwaitsSecondOpinion() {
+  public boolean doubtsProbes() {
     for (RouteQueue route : routes) {
-      if (route.billedFailures.failsProbes() && !route.billedFailures.isEmpty()) {
+      if (route.billedFailures.failsProbes() ) {
         return !anyHasAnsweredProbe();
       }
     }
@@ -229,7 +235,7 @@ final class RouteChoice implements Siblings<RouteQueue> {
 
   @Override
   public boolean anyRowsWait() {
-    return routes.stream().anyMatch(RouteQueue::rowsWait);
+    return anyHeld() || routes.stream().anyMatch(RouteQueue::rowsWait);
   }
 
   /** Why rows wait. Where every route has trouble, the lightest counts, since that may pass. */
@@ -237,7 +243,7 @@ final class RouteChoice implements Siblings<RouteQueue> {
     List<RouteQueue> eligible = withoutThoseThatFailEveryRow(eligible(now));
     List<Health.Trouble> troubles =
         eligible.stream().flatMap(route -> Stream.ofNullable(route.trouble(now))).toList();
-    return (troubles.size() == eligible.size()
+    return (troubles.size() == eligible.size() || (anyHeld() && !troubles.isEmpty())
             ? troubles.stream()
             : eligible.stream().flatMap(route -> Stream.ofNullable(route.troubleOfWaitingRow(now))))
         .min(Comparator.comparing(Health.Trouble::kind))

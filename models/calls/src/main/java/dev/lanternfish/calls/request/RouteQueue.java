@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableList;
@@ -47,7 +48,7 @@ final class RouteQueue
   final Model model;
   final Calls calls = new Calls();
   final Probes probes;
-  final BilledFailures billedFailures;
+  final BilledFailures billedFailures = new BilledFailures();
 
   // RouteChoice sets these three.
   Role role = Role.MAIN;
@@ -99,7 +100,6 @@ final class RouteQueue
     packer =
         new Packer(model, remote, tokens, packs, site.account(), sender, site.attachments(), this);
     probes = new Probes(model, remote, packer, site.loop().random());
-    billedFailures = new BilledFailures(site.failedRows());
     probeTiming =
         new ProbeTiming<>(
             this, siblings, open, monitor, attribution, billedFailures, habits, site.standing());
@@ -239,29 +239,65 @@ final class RouteQueue
   }
 
   @Override
-  public void billedFailure(Call call, Result.Failure failure, long sentAt) {
-    long now = site.loop().nanos();
-    if (!(isPassedOverForFailingEveryRow() || siblings.anotherMayAnswer(this, now))) {
+  public void billedFailure(Call call, Result.Failure failure) {
+    judge(call, gateway(), failure);
+  }
+
+  /** In a pool, a billed failure counts once a second gateway has had one too. */
+  void judge(Call call, String gateway, Result.Failure failure) {
+    if (call.state == Call.State.FAILED || call.state == Call.State.DONE) {
+      return;
+    }
+    boolean confirms = call.unconfirmed != null && !call.failedAt(gateway);
+    if (confirms || siblings.secondOpinions(gateway).isEmpty()) {
       site.failedRows().fail(call, failure);
-    } else if (call.state == Call.State.SENT) {
-      adopt(call);
-      site.stragglers().due.remove(call);
-      site.calls().move(call, Call.State.FAILED);
-      billedFailures.hold(call, failure, sentAt, now);
+    } else {
+      call.unconfirmed = new BilledFailures.Unconfirmed(gateway, failure, site.loop().nanos());
+      hold(call);
     }
   }
 
-  private boolean isPassedOverForFailingEveryRow() {
+  private void hold(Call call) {
+    adopt(call);
+    site.stragglers().due.remove(call);
+    site.calls().move(call, Call.State.FAILED);
+    billedFailures.hold(call);
+  }
+
+  @Override
+  public void gotValue(Call call) {
+    if (call.unconfirmed != null) {
+      siblings.overturned(call.unconfirmed);
+    }
+    if (call.flexTriesLeft == 0) {
+      flexBackoff.standardDidBetter(site.loop().nanos());
+    }
+  }
+
+  boolean isAvailable() {
+    return inUse && works(site.loop().nanos());
+  }
+
+  boolean isPassedOverForFailingEveryRow() {
     return !inUse && failsEveryRow();
   }
 
-  private void settleBilledFailures(long now) {
-    billedFailures.decide(siblings.othersThan(this), site.calls(), now);
-    if (isPassedOverForFailingEveryRow()) {
-      billedFailures.retryIn(site.calls());
-    } else if (!inUse || !siblings.anotherMayAnswer(this, now)) {
-      billedFailures.failAll(site.calls());
-    }
+  private void seekSecondOpinion(Call call) {
+    BilledFailures.Unconfirmed first = requireNonNull(call.unconfirmed);
+    List<RouteQueue> others = siblings.secondOpinions(first.gateway());
+    if (!call.isWanted()) {
+      call.abandoned();
+    } else if (siblings.isDiscredited(first.gateway())) {
+ billedFailures.forget(call); call.unconfirmed = null; requeue(call); } else if (others.isEmpty()) {
+      billedFailures.forget(call);
+      site.failedRows().count(call, first.failure());
+    } else if (others.stream().filter(RouteQueue::isAvailable).findFirst().orElse(null) instanceof RouteQueue other) {
+      requeue(call); other.take(call); } }
+
+  /** A held call counts as under way, and so would not be queued as it is. */
+  private void requeue(Call call) {
+    site.calls().move(call, Call.State.SENT);
+    site.calls().retry(call);
   }
 
   /** The replies of a route that rows avoid must not hide an outage of the others. */
@@ -374,10 +410,10 @@ final class RouteQueue
     }
     boolean paused =
         !inUse || monitor.breaker.isOpen() || tally().isInDoubt() || !site.host().mayBuy();
-    boolean flex = usesFlex();
+    boolean flex = usesFlex() && !flexBackoff.isGivenUp(now);
     CallGroup group = paused || (flex && flexBackoff.holds(now)) ? null : rows.next(now, heaviest);
     if (group != null) {
-      group.flex = flex;
+      group.flex = flex && group.calls.stream().allMatch(call -> call.flexTriesLeft > 0);
     }
     return group;
   }
@@ -397,7 +433,7 @@ final class RouteQueue
       open.stream().filter(CallGroup::isFlex).toList().forEach(CallGroup::abort);
     }
     if (!billedFailures.isEmpty()) {
-      settleBilledFailures(now);
+      billedFailures.held().forEach(this::seekSecondOpinion);
     }
     attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
     if (!inUse) {
@@ -405,8 +441,7 @@ final class RouteQueue
           ImmutableList.copyOf(Iterables.concat(calls.queued, calls.resting)).reverse()) {
         if (role != Role.MAIN || !attribution.holdsForLength(call)) {
           forget(call);
-          call.suspect = null;
-          site.calls().retry(call);
+          call.suspect = null; if (call.unconfirmed == null) { site.calls().retry(call); } else { hold(call); }
         }
       }
     }
@@ -435,9 +470,6 @@ final class RouteQueue
     silence.sent(now);
     attribution.sent(group, now);
     probeTiming.sent(group, now);
-    if (siblings.isPool() && !group.isProbe()) {
-      billedFailures.share.sent(group, now);
-    }
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
       site.attachments().release(call);
@@ -505,9 +537,6 @@ final class RouteQueue
     open.unlink(group);
     group.silence().ended(group.sentAt, answered);
     probeTiming.ended(group);
-    if (!answered || group.isInherited()) {
-      billedFailures.share.unanswered(group);
-    }
     if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {
       tally().hedgeEnded(won);
     }

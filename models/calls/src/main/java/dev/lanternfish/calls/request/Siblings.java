@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import java.util.List;
 /**
  * All the routes of a site, as one of them sees them.
  *
@@ -15,17 +16,19 @@ interface Siblings<R> {
 
   boolean anotherWorks(R route, long now);
 
-  /** Whether another works, and is not known to fail probes in the replies that it bills. */
-  boolean anotherMayAnswer(R route, long now);
+  /** The routes that may confirm or overturn a gateway's billed failure, now or once they work. */
+  List<R> secondOpinions(String gateway);
 
-  boolean isPool();
+  /** Whether the gateway has turned out to fail every row, so that its failures say nothing. */
+ boolean isDiscredited(String gateway);
 
-  BilledFailures.Others othersThan(R route);
+ /** A row that the gateway failed has a value from another. */
+  void overturned(BilledFailures.Unconfirmed failure);
 
   boolean anyHasAnsweredProbe();
 
-  /** Whether rows wait to learn if any route can answer the probe that theirs has failed. */
-  boolean anyAwaitsSecondOpinion();
+  /** Whether a route has failed a probe, and none has shown that a probe can be answered. */
+  boolean doubtsProbes();
 
   /** Gives a call that is too long for a route to one that has yet to try it, if there is any. */
   boolean passOn(Call call, R from);

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.calls.wire.Frame;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
@@ -126,8 +127,8 @@ public final class SiteQueue {
   }
 
   /** A call had a stored answer. */
-  public void foundValue(Question asked) {
-    failedRows.valueFound();
+  public void foundValue(Question asked, Frame.Source source) {
+ if (source == Frame.Source.CACHED) { failedRows.valueFound(); } else { failedRows.valueBought(); }
     for (RouteQueue route : routes.all()) {
       route.probes.hasAnswer(asked);
     }
@@ -153,7 +154,7 @@ public final class SiteQueue {
     checkState(call.state == Call.State.NEW && !closed, "a call was submitted out of turn");
     if (call.lookingAgain) {
       call.lookingAgain = false;
-      calls.retry(call);
+ if (call.unconfirmed instanceof BilledFailures.Unconfirmed first) { routes.all().getFirst().judge(call, first.gateway(), first.failure()); } else { calls.retry(call); }
       routes.all().forEach(RouteQueue::wake);
       return;
     }
@@ -175,6 +176,12 @@ public final class SiteQueue {
         route.wake();
       }
     }
+  }
+
+  /** Takes a call that a batch has failed, and billed. It is judged as a live failure is. */
+  public void submitFailed(Call call, String gateway, Result.Failure failure, long now) {
+    site.noteAsked(call, now);
+    routes.all().getFirst().judge(call, gateway, failure);
   }
 
   private void failUnsent(Call call, Result.Failure failure, long now) {
@@ -303,7 +310,7 @@ public final class SiteQueue {
   }
 
   private Health health() {
-    boolean waiting = allCalls().anyMatch(Calls::anyWaiting) || standing.awaitsValue();
+    boolean waiting = allCalls().anyMatch(Calls::anyWaiting) || routes.anyHeld() || standing.awaitsValue();
     Health health =
         waiting
             ? standing.health(failedRows, routes.pace(), routes.trouble(loop.nanos()))

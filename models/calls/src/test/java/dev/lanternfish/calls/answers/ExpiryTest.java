@@ -41,7 +41,7 @@ class ExpiryTest {
     try (var worker = new Worker(folder.resolve("worker"), store, 1 << 30)) {
       assertThat(worker.find(entries)).hasSize(50);
     }
-    Upkeep.deleteExpired(store, lifetimes, bought + 366 * DAY);
+    Upkeep.deleteExpired(store, lifetimes, NOW + 367 * DAY);
     assertThat(SegmentListing.list(store, "")).isEmpty();
   }
 

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.simulation;
 
+import java.util.Set;
+import java.util.Random;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -128,8 +130,9 @@ class PoolTest extends Simulated {
 
     job.finish().assertRight();
 
-    assertThat(job.stats().gatewaysDown()).containsExactly("spare");
-    assertThat(spare.arrivals).hasSizeLessThan(300 * (from + 6));
+    // One row has its answer from the other gateway before any probe is sent.
+ assertThat(job.stats().gatewaysDown()).isEqualTo(rows > 1 ? Set.of("spare") : Set.of());
+ assertThat(spare.arrivals).hasSizeLessThan(300 * (from + 6));
   }
 
   @ParameterizedTest
@@ -145,7 +148,6 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z1431")
   void aShortSpellFailsNoRowThoughNoOtherGatewayHasRowsToCompare() {
     Run job = pooled(world.job(rows("row", 60))).with(run -> run.sparePrice = 0.5).start();
     spare.refuses = arrival -> arrival.at < spare.arrivals.getFirst().at + Timeline.nanos(0.1);
@@ -153,22 +155,63 @@ class PoolTest extends Simulated {
     job.finish().assertRight();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void oneGatewayThatRefusesAtRandomChangesNoRow(int seed) {
+    var random = new Random(seed);
+    double share = random.nextDouble();
+    long from = world.time.now() + Timeline.nanos(random.nextDouble(0.5));
+    long until = from + Timeline.nanos(random.nextDouble(3));
+    (random.nextBoolean() ? gateway : spare).refuses = each -> each.at > from && each.at < until && random.nextDouble() < share;
+    List<String> texts = IntStream.range(0, 1500).mapToObj(i -> (i % 50 == 0 ? "REFUSED " : "row ") + i).toList();
+    Run twin = pooled(world.job(texts)).start();
+    pooled(world.job(texts)).with(run -> run.hedging = seed % 2 == 0).finish().assertRight();
+    twin.finish().assertRight();
+  }
+
   @Test
-  void longRunsOfRefusedRowsAreBoughtOnce() {
+  void aGatewayThatRefusesAndThenGoesDownFailsNoRow() {
+    spare.refusesAll = true;
+    spare.rule = _ -> spare.arrivals.size() > 3 ? 503 : 200;
+    pooled(world.job(rows("row", 500))).with(run -> run.sparePrice = 0.5).finish().assertRight();
+  }
+
+  @Test
+  void aRefusedRowWaitsForTheSecondGatewayAndSaysSo() {
+    fail(spare, 500);
+    Run job = pooled(world.job(with(rows("row", 50), "REFUSED"))).start();
+    world.time.run(90);
+    assertThat(job.ledger.waitingFor().orElseThrow()).contains("spare");
+    spare.failShare = 0;
+    job.finish().assertRight();
+  }
+
+  @Test
+  void aRefusedRowFailsOnceTheGatewayThatItWaitsForIsDropped() {
+    spare.unreachable = true;
+    Run job = pooled(world.job(with(rows("row", 50), "REFUSED"))).start();
+    world.time.run(20);
+    assertThat(job.ledger.waitingFor().orElseThrow()).contains("spare");
+    job.setGateways("main");
+    job.finish().assertRight();
+    assertThat(gateway.requestsFor("REFUSED")).isOne();
+  }
+
+  @Test
+  void longRunsOfRefusedRowsAreBoughtOnceAtEachGateway() {
     gateway.spread = 0;
     spare.spread = 0;
     List<String> texts =
         IntStream.range(0, 12_000)
             .mapToObj(i -> (i / 600 % 3 == 1 ? "REFUSED " : "row ") + i)
             .toList();
-
     pooled(world.job(texts)).finish().assertRight();
 
     assertThat(
             Stream.concat(gateway.arrivals.stream(), spare.arrivals.stream())
                 .filter(each -> !each.isProbe())
                 .count())
-        .isEqualTo(texts.size());
+        .isEqualTo(texts.size() + texts.stream().filter(text -> text.startsWith("REFUSED")).count());
   }
 
   @ParameterizedTest
@@ -184,7 +227,7 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  void refusedRowsAmongGoodOnesAreBoughtOnceAndCostFewProbes() {
+  void refusedRowsAmongGoodOnesAreBoughtTwiceAndCostFewProbes() {
     gateway.spread = 0;
     spare.spread = 0;
     List<String> texts =
@@ -194,7 +237,7 @@ class PoolTest extends Simulated {
 
     var arrivals = Stream.concat(gateway.arrivals.stream(), spare.arrivals.stream()).toList();
     long probes = arrivals.stream().filter(Service.Arrival::isProbe).count();
-    assertThat(arrivals.size() - probes).isEqualTo(texts.size());
+    assertThat(arrivals.size() - probes).isEqualTo(texts.size() + texts.size() / 20);
     assertThat(probes).as("two for each worker and gateway").isLessThanOrEqualTo(12);
   }
 
@@ -223,13 +266,13 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  void aQuestionThatEveryGatewayRefusesIsPaidForOnceARow() {
+  void aQuestionThatEveryGatewayRefusesIsPaidForOnceARowAtEach() {
     gateway.refusesAll = true;
     spare.refusesAll = true;
     List<String> texts = rows("row", 500);
 
     assertThat(pooled(world.job(texts)).finish().error).hasMessageContaining("in a row failed");
-    assertThat(texts).allMatch(text -> gateway.requestsFor(text) + spare.requestsFor(text) <= 1);
+    assertThat(texts).allMatch(text -> gateway.requestsFor(text) <= 1 && spare.requestsFor(text) <= 1);
   }
 
   @ParameterizedTest
@@ -257,7 +300,7 @@ class PoolTest extends Simulated {
         .finish()
         .assertRight();
 
-    assertThat(gateway.requestsFor("REFUSED") + spare.requestsFor("REFUSED")).isOne();
+    assertThat(List.of(gateway, spare)).allMatch(each -> each.requestsFor("REFUSED") == 1);
   }
 
   @ParameterizedTest
@@ -337,14 +380,8 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  void aRefusedRowCostsOneProbe() {
-    pooled(world.query(List.of("REFUSED"))).finish().assertRight();
-
-    assertThat(
-            Stream.concat(gateway.arrivals.stream(), spare.arrivals.stream())
-                .filter(Service.Arrival::isProbe)
-                .count())
-        .isOne();
+  void aRefusedRowCostsOneRequestAtEachGateway() { pooled(world.query(List.of("REFUSED"))).finish().assertRight();
+ assertThat(List.of(gateway, spare)).allMatch(each -> each.arrivals.size() == 1);
   }
 
   private static Run pooled(Run run) {

@@ -233,19 +233,13 @@ public final class ModelCommands {
       scope.transaction().afterCommit(this::awaitQuotas);
     }
     notice(
-        sharesAnswers(before, after)
+        before.sharesAnswersWith(after)
             ? "stored answers are kept"
             : "the model starts afresh: its stored answers no longer apply");
     return "ALTER MODEL";
   }
 
-  private static boolean sharesAnswers(Model before, Model after) {
-    Question any = ModelFunction.COMPLETE.question(List.of());
-    return Arrays.equals(AnswerIdentity.of(before, any), AnswerIdentity.of(after, any))
-        && before.kind() == after.kind()
-        && before.reuseAnswers() == after.reuseAnswers()
-        && before.sharing() == after.sharing();
-  }
+  
 
   private String setDefault(SetDefaultModel set) {
     scope.change(

@@ -241,10 +241,10 @@ public final class Rounds {
                   Fragment.Placement.SINGLE,
                   Partitioning.GATHER));
     }
-    var calls =
-        new ModelCall(
-            cut.node.input(),
-            cut.node.steps().subList(0, cut.steps),
+    // The last step's condition would see NULL for each call that is set aside.
+    List<ModelCall.Step> steps = new ArrayList<>(cut.node.steps().subList(0, cut.steps));
+    steps.add(new ModelCall.Step(steps.removeLast().asks(), null));
+    var calls = new ModelCall(cut.node.input(), steps,
             List.of(),
             false,
             Limit.ALL,

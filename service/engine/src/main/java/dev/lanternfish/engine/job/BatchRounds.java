@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.calls.batch.BatchTask;
 import static dev.lanternfish.engine.batch.DeadlinePlan.LIVE_TIME_MARGIN;
 import static java.util.Objects.requireNonNull;
 
@@ -79,7 +81,7 @@ final class BatchRounds {
   }
 
   /** See {@link AdvancePurchase#buy}. */
-  Deferral buy() {
+  Deferral buy() { withdrawOutdated();
     plan.obstacle()
         .ifPresent(reason -> remark("did not send its calls in batches, since " + reason));
     if (plan.hasNoDiscount()) {
@@ -113,17 +115,58 @@ final class BatchRounds {
               0,
               false);
       if (isWorthWaiting(plan.liveSeconds(round), BatchWait.secondsUntil(due))) {
-        place(round, key, due);
+        place(round, key, due, pilotCalls(round));
       } else {
         remark("did not send its calls in batches, since its deadline left no time to wait");
       }
     }
-    stragglerSeconds =
-        order(key)
-            .map(
-                order ->
-                    wait.await(order::batches, order.due(), order.passSeconds(), order.rescuable()))
+    stragglerSeconds = order(key).map(order -> awaitOrRepeat(round, order))
             .orElseGet(() -> stragglerSeconds + plan.liveSeconds(round));
+  }
+
+  /**
+   * If nearly all lines failed unbilled, the model may want its requests in another form. Each
+   * worker then learns that from a live call, and the round is sent once more.
+   */
+  private double awaitOrRepeat(Round round, BatchOrder first) {
+    double liveSeconds = await(first);
+    String key = first.round() + "-again";
+    if (order(key).isEmpty()
+        && nearlyAllFailed(first.batches(new CatalogView(services.catalog().cached())))
+        && isWorthWaiting(liveSeconds, BatchWait.secondsUntil(first.due()))) {
+      place(round, key, first.due(), Math.max(1, pilotCalls(round)));
+    }
+    return order(key).map(this::await).orElse(liveSeconds);
+  }
+
+  private double await(BatchOrder order) {
+    return wait.await(order::batches, order.due(), order.passSeconds(), order.rescuable());
+  }
+
+  private static boolean nearlyAllFailed(List<BatchEntry> batches) {
+    long sent = 0;
+    long billed = 0;
+    for (BatchEntry batch : batches) {
+      if (batch.demand() == BatchEntry.Demand.WANTED && batch.receipt() instanceof BatchTask.Receipt receipt) {
+        sent += batch.file().requests();
+        billed += receipt.bill().calls();
+      }
+    }
+    return billed < sent / 10;
+  }
+
+  /** An earlier run may have ordered answers of a model that has changed since. */
+  private void withdrawOutdated() {
+    commit(catalog -> BatchEntry.ofJob(catalog, job.queryId()).stream()
+                .filter(batch -> batch.isAwaited() && batch.demand() == BatchEntry.Demand.WANTED)
+                .filter(batch -> isOutdated(batch.order(catalog).model(batch.file())))
+                .forEach(batch -> batch.withDemand(BatchEntry.Demand.WITHDRAWN).put(catalog)));
+  }
+
+  private boolean isOutdated(Model ordered) {
+    return plan.estimates().stream()
+        .map(each -> each.site().model())
+        .anyMatch(now -> now.name().equals(ordered.name()) && !now.unpacked().sharesAnswersWith(ordered.unpacked()));
   }
 
   /** Each round gets the time that it needs live, and an equal part of what is over. */
@@ -141,9 +184,9 @@ final class BatchRounds {
         || (liveSeconds > BatchWait.secondsUntil(deadline.at()) && wait.isSafe(0, seconds));
   }
 
-  private void place(Round round, String key, Instant roundEnd) {
+  private void place(Round round, String key, Instant roundEnd, int pilotCalls) {
     Instant began = Instant.now();
-    List<BatchFile> files = survey(round, in(BatchWait.secondsUntil(roundEnd) / 4));
+    List<BatchFile> files = survey(round, in(BatchWait.secondsUntil(roundEnd) / 4), pilotCalls);
     double pass = SURVEYS_PER_PASS * -BatchWait.secondsUntil(began);
     var order =
         new BatchOrder(
@@ -167,14 +210,13 @@ final class BatchRounds {
   /**
    * A lost worker takes its part of the list with it. After a few tries, that part is bought live.
    */
-  private List<BatchFile> survey(Round round, Instant flexUntil) {
+  private List<BatchFile> survey(Round round, Instant flexUntil, int pilotCalls) {
     for (int tries = 1; ; tries++) {
       var survey =
           new Deferral.Survey(
               UUID.randomUUID().toString(),
               JobFiles.folder(job) + "batch-",
-              round.routes(),
-              pilotCalls(round),
+              round.routes(), pilotCalls,
               Math.ceilDiv(MOST_BATCHES, writers(round)),
               batchBudget());
       Set<Peer> workers = new HashSet<>(workers());

@@ -397,6 +397,79 @@ class DeadlinesTest {
   }
 
   @Test
+  void aNightThatOnlyRetriesFailedRowsBuysEachOnceAndCommits() throws SQLException {
+    String query = "SELECT ai_summarize(id || CASE WHEN id % 4 = 0 THEN ' REFUSEDROW' ELSE '' END) FROM tickets";
+    sql.run("SET model_error_policy = 'null'");
+    run("1 hour", query);
+    sql.run("DROP JOB %1$s".formatted(job));
+    sql.run("DROP TABLE %1$s".formatted(job));
+    provider.client().reset();
+
+    run("1 hour", query);
+    assertThat(stats().batches.billedLines).isEqualTo(150);
+    assertThat(stats().arrivals).isZero();
+    sql.run("CREATE MATERIALIZED VIEW retried AS " + query);
+    sql.run("DROP MATERIALIZED VIEW retried");
+  }
+
+  @Test
+  void aPoolsGatewayThatFailsLinesAtRandomChangesNoRow() throws SQLException {
+    configure(Map.of("share_cut_off", 0.7));
+    try (FakeModel sound = FakeModel.start(Map.of("median", "2ms", "tail_share", 0))) {
+      sql.run("CREATE GATEWAY %s_sound WITH (url = '%s', requests_per_second = 10000, http = '2')".formatted(job, sound.url()));
+      sql.run("ALTER MODEL small ADD GATEWAY %s_sound".formatted(job));
+      run("1 hour", SUMMARIES);
+      assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+      assertThat(sound.client().stats().arrivals).isPositive();
+      assertLiveRows(SUMMARIES);
+    }
+  }
+
+  @Test
+  void aModelWithoutTheFlexTierIsAskedAtTheStandardOne() throws SQLException {
+    configure(Map.of("no_flex", true));
+    alter("batch = 'off', flex = 'on'");
+    run("1 hour", SUMMARIES);
+    assertLiveRows(SUMMARIES);
+  }
+
+  @Test
+  void aModelThatRefusesTheFormOfTheFirstBatchesGetsOthers() throws SQLException {
+    configure(Map.of("reject_parameter", "max_tokens"));
+    run("1 hour", SUMMARIES);
+    assertThat(stats().batches.billedLines).isGreaterThan(DISTINCT_TEXTS - 10);
+    assertLiveRows(SUMMARIES);
+  }
+
+  @Test
+  void aConditionIsNotTestedOnAnswersThatHaveYetToCome() throws SQLException {
+    String query = "SELECT id FROM tickets WHERE 1000 / coalesce(length(ai_summarize(body)), 0) > 0";
+    run("1 hour", query);
+    assertLiveRows(query);
+  }
+
+  @Test
+  void withTheCacheOffAJobUsesItsBatchesThoughOthersAskMeanwhile() throws Exception {
+    configure(Map.of("batch_median", "3s", "batch_sigma", 0));
+    sql.run("SET model_cache = 'off'");
+    submitAndAwaitBatches();
+    sql.rows(SUMMARIES);
+    sql.run("WAIT FOR JOB " + job);
+    assertThat(column("calls")).isEqualTo("400");
+  }
+
+  @Test
+  void aNewRunSendsNoBatchesOfTheModelsFormerName() throws Exception {
+    configure(Map.of("batch_stall_every", 1, "share_done_at_cancel", 0));
+    submitAndAwaitBatches();
+    configure(Map.of("batch_stall_every", 0));
+    sql.run("ALTER MODEL small SET (name = 'quill-2')");
+    RESTART
+    sql.run("WAIT FOR JOB " + job);
+    assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+  }
+
+  @Test
   void packsGoInBatchesOnceTheirTrialHasPassed() throws SQLException {
     sql.run("ALTER MODEL small SET (pack_rows = 10)");
     String query =
