@@ -225,6 +225,12 @@ public final class Behavior {
       description = "A pattern for the MIME types of attachments to refuse, such as image/.+")
   String rejectMedia = "";
 
+  @Option(names = "--drop-media", arity = "0..1", description = "Answer about the text alone.")
+  boolean dropMedia;
+
+  @Option(names = "--free-media", arity = "0..1", description = "Count no attachment's tokens.")
+  boolean freeMedia;
+
   @Option(names = "--api-key", description = "The bearer token to insist on.")
   String apiKey = "";
 
@@ -283,6 +289,9 @@ public final class Behavior {
 
   @Option(names = "--no-batches", arity = "0..1", description = "Serve neither batch API.")
   boolean noBatches;
+
+  @Option(names = "--no-flex", arity = "0..1", description = "Refuse the flex tier with a 400.")
+  boolean noFlex;
 
   @Option(
       names = "--batch-median",

@@ -109,6 +109,6 @@ public record Media(MediaType type, byte[] content) {
           case PDF -> DOCUMENT_TOKENS;
           case WAV, MP3 -> Math.ceilDiv(content.length, AUDIO_BYTES_PER_TOKEN);
         };
-    return (long) Math.ceil(tokens * behavior.promptDensity);
+    return behavior.freeMedia ? 0 : (long) Math.ceil(tokens * behavior.promptDensity);
   }
 }

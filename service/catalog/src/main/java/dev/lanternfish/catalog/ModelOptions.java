@@ -150,10 +150,9 @@ final class ModelOptions {
       JsonNode fields =
           Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(value);
       checkArgument(fields.isObject(), "expected a JSON object");
-      return Json.MAPPER
-          .writer()
-          .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
-          .writeValueAsString(fields);
+      String sorted = Json.MAPPER.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED).writeValueAsString(fields);
+ // No request can hold half of a surrogate pair.
+ return new String(sorted.getBytes(UTF_8), UTF_8);
     } catch (JsonProcessingException _) {
       throw new IllegalArgumentException("expected a JSON object");
     }

@@ -334,7 +334,7 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private void driveBatches() {
     if (services.coordinators().isLeader()) {
-      batches.advance();
+      batches.advance(); if (batches.hasFinishedAJob()) { jobs.deleteUnusedFilesSoon(); }
     }
   }
 

@@ -63,6 +63,9 @@ public sealed interface AnswerShape {
     /** Says that the markers were found in the request too. No text has this character. */
     private static final String CHECKED = "\0";
 
+ /** The stored form of an answer that is rightly empty. */
+ public static byte[] empty() { return CHECKED.getBytes(UTF_8); }
+
     @Override
     public ObjectNode schema() {
       return Schemas.ofType("string");
@@ -197,7 +200,7 @@ public sealed interface AnswerShape {
         if (value.isContainerNode()) {
           return null;
         }
-        fields.set(name, value.isNull() ? value : TextNode.valueOf(value.asText()));
+        fields.set(name, value.isNull() ? value : TextNode.valueOf(SchemaCheck.textOf(value)));
       }
       return answer.isEmpty() ? null : Jsonb.print(fields).getBytes(UTF_8);
     }

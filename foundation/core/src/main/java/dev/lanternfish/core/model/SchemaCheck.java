@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * one.
  */
 final class SchemaCheck {
+ private static final int MOST_PLAIN_ZEROS = 100;
   /** Our own keyword, which is never sent: the size that a number of a SQL type stays below. */
   static final String MAGNITUDE = "x-magnitude";
 
@@ -148,7 +149,7 @@ final class SchemaCheck {
     if (value.isTextual() && NUMBER.matcher(value.textValue()).matches()) {
       return ofType(schema, NODES.numberNode(new BigDecimal(value.textValue())));
     }
-    return value.isNumber() && admits(schema, "string") ? NODES.textNode(value.asText()) : null;
+    return value.isNumber() && admits(schema, "string") ? NODES.textNode(textOf(value)) : null;
   }
 
   private static @Nullable JsonNode content(JsonNode schema, JsonNode value) {
@@ -235,6 +236,11 @@ final class SchemaCheck {
     } catch (DateTimeException _) {
       return false;
     }
+  }
+
+  /** A bare value that stands for a text. A number gets no exponent unless it needs one. */
+  static String textOf(JsonNode value) {
+    return value.isBigDecimal() && Math.abs((long) value.decimalValue().scale()) <= MOST_PLAIN_ZEROS ? value.decimalValue().toPlainString() : value.asText();
   }
 
   private static boolean isGoodNumber(JsonNode schema, BigDecimal number) {

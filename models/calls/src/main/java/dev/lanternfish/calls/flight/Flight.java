@@ -429,7 +429,10 @@ final class Flight implements Pursuit {
     }
 
     @Override
-    protected void findFailureMark(Consumer<FailureMark> found) {
+    protected Runnable retraction() { return site.answers().retraction(key, replaced); }
+
+ @Override
+ protected void findFailureMark(Consumer<FailureMark> found) {
       site.answers().findFailureMark(key, prompt().question(), this::text, found);
     }
 

@@ -159,8 +159,8 @@ final class InboundLane implements AskPage.Lane {
       giveBack(askId, true);
       return;
     }
-    if (flight == null) {
-      flight = new Flight(flights, loop, key, own.share());
+    if (prompt == null) { prompt = own.queue().prompt(requireNonNull(question)); }
+ if (flight == null) { flight = new Flight(flights, loop, key, own.share());
     }
     try {
       if (needed != null) {
@@ -170,9 +170,6 @@ final class InboundLane implements AskPage.Lane {
       // The ask comes again, and is kept in memory once there is room.
       giveBack(askId, true);
       return;
-    }
-    if (prompt == null) {
-      prompt = own.queue().prompt(requireNonNull(question));
     }
     outcomes(own);
     Ask ask = new Ask(askId, own.share(), OutcomeKey.of(key, prompt.question().size()));

@@ -67,9 +67,9 @@ final class NamespaceAccess {
         : null;
   }
 
-  /** Also null for what is no answer to the question. */
+  /** Also null for what is no answer to the question, or has been retracted. */
   Frame.@Nullable Source sourceOf(Stored stored, Question question) {
-    return question.shape().isAnswer(stored.value()) ? sourceOf(stored) : null;
+    return stored.value().length > 0 && question.shape().isAnswer(stored.value()) ? sourceOf(stored) : null;
   }
 
   private boolean isUnexpired(Stored stored) {

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.core.SqlException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.batch.Delivery;
@@ -32,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's owning side. It takes asks for any shard, up to a bound in bytes. */
 public final class Owner {
-  private static final int REMEMBERED_MODELS = 1000;
+  private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
+ private static final int REMEMBERED_MODELS = 1000;
 
   private final Loop loop;
   private final Flusher flusher;
@@ -159,11 +163,20 @@ public final class Owner {
   }
 
   private void ask(InboundLane lane, int id, CallKey key, @Nullable Slice text) {
-    if (lane.site() == null) {
-      statements.computeIfAbsent(lane.statement, this::admit).attach(lane);
-    }
-    if (lane.site() instanceof OwnedSite site) {
-      lane.ask(site, id, key, text);
+    try {
+      if (lane.site() == null) {
+        statements.computeIfAbsent(lane.statement, this::admit).attach(lane);
+      }
+      if (lane.site() instanceof OwnedSite site) {
+        lane.ask(site, id, key, text);
+      }
+    } catch (RuntimeException e) {
+      // The link carries other statements too, and must stay open.
+      if (!(statements.get(lane.statement) instanceof OwnedStatement statement)) {
+        throw e;
+      }
+      LOG.warn("A call of query {} could not be taken", lane.statement.id(), e);
+      statement.fail(SqlException.from(e));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
 import java.util.HashMap;
@@ -26,6 +27,12 @@ final class Replaced {
         namespace.id(),
         stored,
         (one, other) -> one.storedAtMillis() > other.storedAtMillis() ? one : other);
+  }
+
+  Replaced withoutValues() {
+    var dates = new Replaced();
+    dates.byNamespace = Map.copyOf(Maps.transformValues(byNamespace, each -> new Stored(each.storedAtMillis(), each.expiresAtMillis(), 0, new byte[0])));
+    return dates;
   }
 
   long bytes() {

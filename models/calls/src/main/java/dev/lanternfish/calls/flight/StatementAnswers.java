@@ -111,6 +111,16 @@ final class StatementAnswers {
     }
   }
 
+  /** Replaces the answer that was just stored by none. A later answer still wins. */
+  Runnable retraction(CallKey key, Replaced stored) {
+    Replaced dates = stored.withoutValues();
+    return () -> {
+      for (NamespaceAccess each : common == null ? List.of(own) : List.of(own, common)) {
+        each.putAnswer(keyOn(each, key), new Result.Value(new byte[0]), 0, dates);
+      }
+    };
+  }
+
   /** Gives a view an answer from the common namespace. */
   void copy(
       CallKey key, Question question, Precedent precedent, Result.Value value, Replaced replaced) {

@@ -42,10 +42,17 @@ public final class ProbeMedia {
   /** Of the same family as that type, and at least so long. */
   public static Attachment like(MediaType type, int bytes) {
     return switch (type) {
-      case PNG, JPEG, GIF, WEBP -> new Attachment(MediaType.PNG, png(bytes));
-      case PDF -> new Attachment(MediaType.PDF, pdf(bytes));
+      case PNG, JPEG, GIF, WEBP -> new Attachment(MediaType.PNG, png(bytes, false));
+      case PDF -> new Attachment(MediaType.PDF, pdf(bytes, ""));
       case WAV, MP3 -> new Attachment(MediaType.WAV, wav(seconds(bytes)));
     };
+  }
+
+  /** One of two pictures or pages that any model which gets them tells apart. */
+  public static Attachment oneOfTwo(MediaType type, boolean second) {
+    return type == MediaType.PDF
+        ? new Attachment(MediaType.PDF, pdf(0, second ? "RIVER" : "APPLE"))
+        : new Attachment(MediaType.PNG, png(0, second));
   }
 
   public static MediaTokens tokens(MediaType type, int bytes) {
@@ -56,11 +63,14 @@ public final class ProbeMedia {
     return Math.max(1, Math.ceilDiv(bytes, WAV_BYTES_PER_SECOND));
   }
 
-  /** Black, in 8-bit grey. Readers skip a chunk whose name starts in lower case. */
-  private static byte[] png(int padding) {
+  /** Black or white, in 8-bit grey. Readers skip a chunk whose name starts in lower case. */
+  private static byte[] png(int padding, boolean white) {
+ byte[] rows = new byte[PIXELS * (1 + PIXELS)];
+ // Each row starts with the number of its filter.
+ for (int at = 0; white && at < rows.length; at += 1 + PIXELS) { Arrays.fill(rows, at + 1, at + 1 + PIXELS, (byte) 0xFF); }
     byte[] pixels = new byte[256];
     try (Deflater deflater = new Deflater()) {
-      deflater.setInput(new byte[PIXELS * (1 + PIXELS)]);
+      deflater.setInput(rows);
       deflater.finish();
       pixels = Arrays.copyOf(pixels, deflater.deflate(pixels));
     }
@@ -83,19 +93,22 @@ public final class ProbeMedia {
     return out.putInt((int) check.getValue()).array();
   }
 
-  private static byte[] pdf(int padding) {
+  private static byte[] pdf(int padding, String word) {
+    String text = "BT /F 40 Tf 20 90 Td (" + word + ") Tj ET";
     List<String> objects =
         List.of(
-            "/Type/Catalog/Pages 2 0 R",
-            "/Type/Pages/Kids[3 0 R]/Count 1",
-            "/Type/Page/Parent 2 0 R/MediaBox[0 0 200 200]/Resources<<>>");
+            "<</Type/Catalog/Pages 2 0 R>>",
+            "<</Type/Pages/Kids[3 0 R]/Count 1>>",
+            "<</Type/Page/Parent 2 0 R/MediaBox[0 0 200 200]/Contents 4 0 R"
+                + "/Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>>",
+            "<</Length " + text.length() + ">>\nstream\n" + text + "\nendstream");
     StringBuilder file = new StringBuilder("%PDF-1.4\n").repeat('\n', padding);
-    StringBuilder index = new StringBuilder("xref\n0 4\n0000000000 65535 f \n");
+    StringBuilder index = new StringBuilder("xref\n0 5\n0000000000 65535 f \n");
     for (int i = 0; i < objects.size(); i++) {
       index.append(String.format(Locale.ROOT, "%010d 00000 n \n", file.length()));
-      file.append(i + 1).append(" 0 obj\n<<").append(objects.get(i)).append(">>\nendobj\n");
+      file.append(i + 1).append(" 0 obj\n").append(objects.get(i)).append("\nendobj\n");
     }
-    String end = "trailer\n<</Size 4/Root 1 0 R>>\nstartxref\n" + file.length() + "\n%%EOF\n";
+    String end = "trailer\n<</Size 5/Root 1 0 R>>\nstartxref\n" + file.length() + "\n%%EOF\n";
     return file.append(index).append(end).toString().getBytes(ISO_8859_1);
   }
 

@@ -39,7 +39,7 @@ public abstract class Call extends Chain.Element<Call> {
     SENT,
     /** It waits to be sent again. */
     RESTING,
-    /** Its failure waits until the ledger has heard of it. */
+    /** Its reply is held until it is confirmed, or until the ledger has heard of its failure. */
     FAILED,
     DONE
   }
@@ -150,7 +150,10 @@ public abstract class Call extends Chain.Element<Call> {
   /** Even a call that is done passes its answer on, since it was paid for. */
   protected abstract void answered(Result.Value value, String servedBy);
 
-  protected abstract void findFailureMark(Consumer<FailureMark> found);
+  /** Follows {@link #answered}. Running it keeps later statements from using that answer. */
+ protected abstract Runnable retraction();
+
+ protected abstract void findFailureMark(Consumer<FailureMark> found);
 
   protected abstract void failed(Result.Failure failure);
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import java.util.function.LongFunction;
 import dev.lanternfish.calls.input.Input;
 import dev.lanternfish.calls.input.ProbeMedia;
 import dev.lanternfish.calls.send.Sender;
@@ -58,7 +59,8 @@ final class Packer {
    */
   CallGroup probe(Prompt prompt, int bytes, boolean atFullCap) {
     if (attachments.probeType() instanceof MediaType type) {
-      return probe(prompt, bytes, atFullCap, type);
+      int padding = Math.max(0, bytes - ProbeText.USUAL_BYTES);
+ return probe(prompt, new Input.Size(ProbeText.USUAL_BYTES, padding, ProbeMedia.tokens(type, padding), type), atFullCap, nonce -> new CallGroup.Content(ProbeText.of(nonce, ProbeText.USUAL_BYTES), List.of(ProbeMedia.like(type, padding))));
     }
     int length = Math.max(bytes, ProbeText.USUAL_BYTES);
     int fullCap = prompt.fullCap(1, length);
@@ -70,30 +72,19 @@ final class Packer {
         List.of(), length, prompt, load, fullCap, SiteTally.Purpose.RETRY, listener);
   }
 
-  /** The same, with an attachment like those of that type. It makes up the length. */
-  private CallGroup probe(Prompt prompt, int bytes, boolean atFullCap, MediaType type) {
-    int padding = Math.max(0, bytes - ProbeText.USUAL_BYTES);
-    var size =
-        new Input.Size(ProbeText.USUAL_BYTES, padding, ProbeMedia.tokens(type, padding), type);
-    TokenLoad full = tokens.load(prompt, size);
+  /** One with an attachment, whose content may depend on its nonce. */
+ CallGroup probe(Prompt prompt, Input.Size size, boolean atFullCap, LongFunction<CallGroup.Content> content) { TokenLoad full = tokens.load(prompt, size);
     TokenLoad load = atFullCap ? full : full.cappedAt(prompt.leastCap(size.asTextBytes()));
     var probe =
         new CallGroup(
             List.of(),
-            ProbeText.USUAL_BYTES + (long) padding,
+            size.textBytes() + (long) size.attachedBytes(),
             prompt,
             load,
             full.cap(),
             SiteTally.Purpose.RETRY,
             listener);
-    probe.attached =
-        new CallGroup.Attached(
-            size,
-            () ->
-                new CallGroup.Content(
-                    ProbeText.of(probe.nonce, ProbeText.USUAL_BYTES),
-                    List.of(ProbeMedia.like(type, padding))));
-    return probe;
+    probe.attached = new CallGroup.Attached(size, () -> content.apply(probe.nonce)); return probe;
   }
 
   /** A call with attachments goes alone. */

@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.request;
 
+import com.google.common.collect.EvictingQueue;
+import java.util.Queue;
+import java.util.EnumMap;
+import dev.lanternfish.core.attachment.MediaType;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
@@ -13,12 +17,21 @@ import java.util.Map;
 
 /** What this owner has learned about one model behind one gateway. It outlives statements. */
 public final class RemoteModel {
+ /** At least 40 spot checks fall among so many. */
+ private static final int RETRACTABLE_ANSWERS = 20_000;
   private static final int REMEMBERED_QUESTIONS = 100;
   private static final double NEWEST = 1.0 / 16;
   private static final int SPLITS_TO_LEARN = 3;
 
   final RefusalRun refusals = new RefusalRun();
   final Silence silence = new Silence();
+
+ private record PackedAnswer(PackCheck check, Runnable retraction) {}
+
+ private final Queue<PackedAnswer> latestPacked = EvictingQueue.create(RETRACTABLE_ANSWERS);
+
+ /** Until when it is known to get attachments of a family, by its {@link SightCheck}. */
+ final Map<MediaType, Long> seesUntil = new EnumMap<>(MediaType.class);
   private final Provider provider = Providers.create();
   private final Map<List<Object>, Habits> habits = new HashMap<>();
   private final Map<List<Object>, PackCheck> packChecks =
@@ -99,5 +112,16 @@ public final class RemoteModel {
   void refusedInputs(int count, int stated) {
     embeddingInputs =
         Math.clamp(stated > 0 && stated < count ? stated : count / 2, 1, embeddingInputs);
+  }
+
+  void usedPacked(PackCheck check, Runnable retraction) {
+    latestPacked.add(new PackedAnswer(check, retraction));
+  }
+
+  /** Takes back the stored answers that came from packs which have since failed their check. */
+  void retractRejected() {
+    List<PackedAnswer> bad = latestPacked.stream().filter(each -> each.check().isRejected()).toList();
+    latestPacked.removeIf(each -> each.check().isRejected());
+    bad.forEach(each -> each.retraction().run());
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.gateway.provider.TokenUsage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -25,7 +26,10 @@ final class Replies {
 
     void billedFailure(Call call, Result.Failure failure);
 
- void gotValue(Call call);
+ /**
+ * @param accept gives the call its value
+ */
+ void gotValue(Call call, CallGroup group, TokenUsage usage, Runnable accept);
 
     void probed(CallGroup probe, boolean gotValue);
   }
@@ -276,11 +280,13 @@ final class Replies {
       switch (answered.results().get(i)) {
         case Result.Value value -> {
           standing.gotValue(requireNonNull(call.askedIn));
-          failedRows.valueBought(); route.gotValue(call);
+          failedRows.valueBought(); 
           if (call.split != null) {
             call.split.answered();
           }
-          call.answered(value, answered.servedBy(group.prompt().model()));
+          String servedBy = answered.servedBy(group.prompt().model());
+ route.gotValue(call, group, answered.usage(), () -> call.answered(value, servedBy));
+ if (group.check != null) { remote.usedPacked(group.check, call.retraction()); }
         }
         case Result.Failure failure -> route.billedFailure(call, failure);
       }

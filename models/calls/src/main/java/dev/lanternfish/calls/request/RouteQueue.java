@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.gateway.provider.TokenUsage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -67,6 +68,7 @@ final class RouteQueue
   private final FailureAttribution attribution;
   private final CheckedPacks packs;
   private final Packer packer;
+ private final SightCheck sight;
   private final ProbeTiming<RouteQueue> probeTiming;
   private final RowChoice<RouteQueue> rows;
   private final Replies replies;
@@ -99,7 +101,8 @@ final class RouteQueue
     packs = new CheckedPacks(site.callSite(), remote, site.account(), site.loop().random());
     packer =
         new Packer(model, remote, tokens, packs, site.account(), sender, site.attachments(), this);
-    probes = new Probes(model, remote, packer, site.loop().random());
+    sight = new SightCheck(model, remote, packer, site);
+ probes = new Probes(model, remote, packer, site.loop().random());
     probeTiming =
         new ProbeTiming<>(
             this, siblings, open, monitor, attribution, billedFailures, habits, site.standing());
@@ -174,7 +177,7 @@ final class RouteQueue
   }
 
   boolean isIdle() {
-    return open.isEmpty() && !calls.anyWaiting() && billedFailures.isEmpty();
+    return open.isEmpty() && !calls.anyWaiting() && billedFailures.isEmpty() && sight.isEmpty();
   }
 
   /** The open requests that are worth hanging up on, since others wait for their slots. */
@@ -192,7 +195,7 @@ final class RouteQueue
 
   @Override
   public void forget(Call call) {
-    attribution.forget(call);
+    attribution.forget(call); sight.forget(call);
     billedFailures.forget(call);
   }
 
@@ -257,21 +260,22 @@ final class RouteQueue
     }
   }
 
-  private void hold(Call call) {
+  private void hold(Call call) { setAside(call); billedFailures.hold(call); }
+
+  private void setAside(Call call) {
     adopt(call);
     site.stragglers().due.remove(call);
     site.calls().move(call, Call.State.FAILED);
-    billedFailures.hold(call);
   }
 
   @Override
-  public void gotValue(Call call) {
+  public void gotValue(Call call, CallGroup group, TokenUsage usage, Runnable accept) {
     if (call.unconfirmed != null) {
       siblings.overturned(call.unconfirmed);
     }
     if (call.flexTriesLeft == 0) {
-      flexBackoff.standardDidBetter(site.loop().nanos());
-    }
+      flexBackoff.standardDidBetter(site.loop().nanos()); }
+ if (!sight.doubts(group, usage)) { accept.run(); } else if (call.state == Call.State.SENT) { setAside(call); sight.hold(call, group, accept); }
   }
 
   boolean isAvailable() {
@@ -363,7 +367,7 @@ final class RouteQueue
   }
 
   boolean isProbeDue(long now) {
-    return probeTiming.isDue(now);
+    return probeTiming.isDue(now) || sight.isProbeDue(now);
   }
 
   @Override
@@ -403,7 +407,7 @@ final class RouteQueue
     }
     if (isProbeDue(now)) {
       int bytes = monitor.breaker.isOpen() ? 0 : attribution.controlBytes(now);
-      CallGroup probe = probes.next(bytes, site.standing().awaitsValue());
+      CallGroup probe = sight.isProbeDue(now) ? sight.nextProbe() : probes.next(bytes, site.standing().awaitsValue());
       if (sender.weight(probe.load()) <= heaviest) {
         return probe;
       }
@@ -435,7 +439,8 @@ final class RouteQueue
     if (!billedFailures.isEmpty()) {
       billedFailures.held().forEach(this::seekSecondOpinion);
     }
-    attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
+    if (!sight.isEmpty() && (!inUse || trouble(now) != null)) { sight.giveUp(this::requeue); }
+ attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
     if (!inUse) {
       for (Call call :
           ImmutableList.copyOf(Iterables.concat(calls.queued, calls.resting)).reverse()) {
@@ -469,7 +474,7 @@ final class RouteQueue
     }
     silence.sent(now);
     attribution.sent(group, now);
-    probeTiming.sent(group, now);
+    probeTiming.sent(group, now); sight.sent(group);
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
       site.attachments().release(call);
@@ -497,8 +502,7 @@ final class RouteQueue
     // A replacement has no rival to beat, only the time after which it would straggle too.
     closeOut(group, answered, answered && now - group.sentAt < tally().hedgeAfterNanos());
     if (group.isInherited()) {
-      Replies.inherited(group, outcome);
-    } else {
+      Replies.inherited(group, outcome); } else if (sight.owns(group)) { sight.replied(group, outcome); replies.ended(group, outcome, now); } else {
       adoptIdle(group);
       probes.ended(group, outcome);
       if (outcome instanceof Outcome.Answered results) {
@@ -536,7 +540,7 @@ final class RouteQueue
   private void closeOut(CallGroup group, boolean answered, boolean won) {
     open.unlink(group);
     group.silence().ended(group.sentAt, answered);
-    probeTiming.ended(group);
+    probeTiming.ended(group); sight.closed(group);
     if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {
       tally().hedgeEnded(won);
     }

@@ -52,7 +52,9 @@ final class SpotCheck {
     return true;
   }
 
-  private boolean agree(byte[] answer, byte[] other) {
+  boolean failedItsPacks() { return check.isRejected(); }
+
+ private boolean agree(byte[] answer, byte[] other) {
     boolean equal = Arrays.equals(answer, other);
     if (equal || shape.hasFewValues()) {
       return equal;

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.core.model.Question;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Frame;
@@ -17,7 +18,7 @@ final class HotAnswers {
   static final int MAX_VALUE_BYTES = 1024;
 
   private record Entry(
-      SiteTally site, long epoch, CallKey key, Answer answer, Frame.Source source) {}
+      SiteTally site, long epoch, CallKey key, Question.Size cap, Answer answer, Frame.Source source) {}
 
   private final AtomicReferenceArray<Entry> slots = new AtomicReferenceArray<>(SLOTS);
 
@@ -33,20 +34,20 @@ final class HotAnswers {
   }
 
   /** Counts the hit, too. */
-  @Nullable Answer find(@Nullable SiteTally site, long epoch, CallKey key) {
+  @Nullable Answer find(@Nullable SiteTally site, long epoch, CallKey key, Question.Size cap) {
     Entry entry = slots.get(slot(key));
     if (entry == null
         || entry.site() != site
         || entry.epoch() != epoch
-        || !entry.key().equals(key)) {
+        || !entry.key().equals(key) || !entry.cap().equals(cap)) {
       return null;
     }
     entry.site().answered(entry.source());
     return entry.answer();
   }
 
-  void keep(SiteTally site, long epoch, CallKey key, Answer answer, Frame.Source source) {
-    slots.lazySet(slot(key), new Entry(site, epoch, key, answer, source));
+  void keep(SiteTally site, long epoch, CallKey key, Question.Size cap, Answer answer, Frame.Source source) {
+    slots.lazySet(slot(key), new Entry(site, epoch, key, cap, answer, source));
   }
 
   private static int slot(CallKey key) {

@@ -64,7 +64,7 @@ final class TextPages<R> implements CallPages<R> {
    * @throws SqlException if the disk fails
    */
   OpenCall add(R row, KeyMaker keys, CallKey key, Slice text) {
-    if (site.hotAnswer(key) instanceof Answer hot) {
+    if (site.hotAnswer(keys, key) instanceof Answer hot) {
       return answerHere(row, hot);
     }
     Call call = new Call(row, keys, key, texts.keep(text));

@@ -1,5 +1,8 @@
 package dev.lanternfish.gateway.api;
 
+import com.google.common.collect.Range;
+import java.util.regex.Pattern;
+import dev.lanternfish.core.model.Answer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,6 +34,11 @@ record TranscriptionPrompt(Model model, Question question) implements Prompt {
 
   /** For a model that bills by time. */
   private static final int TOKENS_PER_SECOND = 10;
+
+  /** From the limit that OpenAI states for its gpt-4o models to where they are seen to stop. */
+  private static final Range<Long> OUTPUT_LIMIT = Range.closed(2000L, 2048L);
+
+  private static final Pattern SENTENCE_END = Pattern.compile("[.!?。！？؟।][\\p{P}\\s]{0,4}\\z");
 
   private static final JsonFields REPLY = new JsonFields();
   private static final JsonFields.Field TEXT = REPLY.add("text");
@@ -122,7 +130,20 @@ record TranscriptionPrompt(Model model, Question question) implements Prompt {
                 values,
                 estimatedInput,
                 Math.ceilDiv(text.textValue().length(), Bodies.BYTES_PER_TOKEN));
-    byte[] stored = requireNonNullElse(new AnswerShape.Text().encode(text), new byte[0]);
-    return new Outcome.Answered(List.of(new Result.Value(stored)), usage, "");
+    Result result =
+        isCutOff(text.textValue(), usage)
+            ? new Result.Failure(Answer.Reason.CUT_OFF, "the transcript stops at the model's output limit: split the recording")
+            : new Result.Value(requireNonNullElse(new AnswerShape.Text().encode(text), AnswerShape.Text.empty()));
+    return new Outcome.Answered(List.of(result), usage, "");
+  }
+
+  /**
+   * The API gives no finish reason, so a reported count at the known limit is the only sign. A
+   * model of another name may have no such limit, so its text must also stop within a sentence.
+   */
+  private boolean isCutOff(String text, TokenUsage usage) {
+    return usage.reported()
+        && OUTPUT_LIMIT.contains(usage.outputTokens())
+        && (model.remoteName().contains("gpt-4o") || !SENTENCE_END.matcher(text).find());
   }
 }

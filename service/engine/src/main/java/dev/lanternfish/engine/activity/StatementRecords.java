@@ -27,7 +27,7 @@ final class StatementRecords {
         .with(Field.QUERY_ID, query.id())
         .with(Field.SQL, query.sql())
         .with(Field.RELATIONS, relations(needs))
-        .with(Field.MODELS, sorted(query.sites().stream().map(QueryInfo.SiteUsage::model)))
+        .with(Field.MODELS, models(query, refused ? Set.of() : needs))
         .with(Field.STATE, query.state())
         .with(Field.ERROR_CODE, failure == null ? null : failure.state().code())
         .with(Field.ERROR, failure == null ? null : failure.message())
@@ -78,6 +78,20 @@ final class StatementRecords {
         ? readsRows(inView.need())
         : need instanceof RequiredPrivilege.OnLocation
             || (need instanceof RequiredPrivilege.OnRelation on && on.readsRows());
+  }
+
+  /** A statement that did not finish may have sent texts that none of its call sites shows. */
+  private static List<String> models(QueryInfo query, Set<RequiredPrivilege> needs) {
+    return sorted(Stream.concat(
+            query.sites().stream().map(QueryInfo.SiteUsage::model),
+            query.state() == QueryInfo.State.FINISHED ? Stream.of() : needs.stream().flatMap(StatementRecords::models)));
+  }
+
+  private static Stream<String> models(RequiredPrivilege need) {
+    if (need instanceof RequiredPrivilege.InView inView) {
+      return models(inView.need());
+    }
+    return need instanceof RequiredPrivilege.OnModel on ? Stream.of(on.name()) : Stream.of();
   }
 
   static List<String> relations(Set<RequiredPrivilege> needs) {

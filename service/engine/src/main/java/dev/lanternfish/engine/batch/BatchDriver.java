@@ -66,6 +66,8 @@ public final class BatchDriver {
   // What the latest review has decided.
   private Set<String> admitted = Set.of();
 
+ private Set<String> jobsWithOpenBatches = Set.of();
+
   public BatchDriver(Catalog catalog, BatchBuyers buyers, Workers workers, InstantSource clock) {
     this.catalog = catalog;
     this.buyers = buyers;
@@ -100,6 +102,14 @@ public final class BatchDriver {
       previous.put(each.batch.key(), each);
     }
     startSteps(view, now);
+  }
+
+  /** Whether some job's last open batch has ended since this was last asked. */
+  public boolean hasFinishedAJob() {
+    Set<String> before = jobsWithOpenBatches;
+    jobsWithOpenBatches = BatchEntry.all(new CatalogView(catalog.cached())).stream()
+            .filter(batch -> !batch.hasEnded()).map(BatchEntry::queryId).collect(Collectors.toSet());
+    return !jobsWithOpenBatches.containsAll(before);
   }
 
   private void review(BatchReview review, List<Running> ended) {

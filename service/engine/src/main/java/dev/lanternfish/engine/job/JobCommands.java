@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.engine.batch.BatchEntry;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogView;
@@ -322,9 +323,13 @@ public final class JobCommands {
           });
       before
           .get(JobEntry.KEYSPACE, name)
-          .ifPresent(job -> JobFiles.deleteSoon(scope.services(), job));
+          .ifPresent(this::deleteFiles); } return new Result.Command("DROP JOB"); }
+
+  private void deleteFiles(JobEntry dropped) {
+    JobFiles.deleteSoon(scope.services(), dropped);
+    if (!BatchEntry.ofJob(new CatalogView(store.cached()), dropped.queryId()).isEmpty()) {
+      scope.caller().notice(Notice.warning(SqlState.WARNING, "the job's texts stay in the store and at the provider until its batches have left system.batches"));
     }
-    return new Result.Command("DROP JOB");
   }
 
   /** Returns what the edit gave on the catalog that it was committed to. */

@@ -185,13 +185,17 @@ final class JobFiles {
   }
 
   /** Frees the space of a job that has been released, without waiting. */
-  static void deleteSoon(Services services, JobEntry job) {
+  static void deleteSoon(Services services, JobEntry job) { deleteSoon(services, folder(job)); }
+
+ static void deleteUnusedSoon(Services services) { deleteSoon(services, ROOT); }
+
+ private static void deleteSoon(Services services, String prefix) {
     Thread.startVirtualThread(
         () -> {
           try {
-            deleteUnused(services, folder(job));
+            deleteUnused(services, prefix);
           } catch (SqlException e) {
-            LOG.warn("Left the files of job {} for later: {}", job.name(), e.getMessage());
+            LOG.warn("Left the files in {} for later: {}", prefix, e.getMessage());
           }
         });
   }

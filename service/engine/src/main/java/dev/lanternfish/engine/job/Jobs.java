@@ -182,7 +182,9 @@ public final class Jobs {
     }
   }
 
-  public void deleteUnusedFiles() {
+  public void deleteUnusedFilesSoon() { JobFiles.deleteUnusedSoon(services); }
+
+ public void deleteUnusedFiles() {
     JobFiles.deleteUnused(services);
   }
 

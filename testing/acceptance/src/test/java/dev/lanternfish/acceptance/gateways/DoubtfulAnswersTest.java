@@ -1,5 +1,8 @@
 package dev.lanternfish.acceptance.gateways;
 
+import java.util.HexFormat;
+import dev.lanternfish.fakemodel.Media;
+import dev.lanternfish.core.attachment.MediaType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +55,65 @@ class DoubtfulAnswersTest {
 
     assertThat(labels ? askAll(CLASSIFY, LABEL) : askAll("ai_summarize('t' || i)", Answers::text))
         .contains(notice);
+  }
+
+  @Test
+  void answersOfPacksThatLaterFailTheirCheckAreNotUsedAgain() throws Exception {
+    define("pack_rows = 8");
+    sql.rows("SELECT count(%s) FROM generate_series(-2000, -1) i".formatted(CLASSIFY));
+    gateway.client().configure(Map.of("share_swapped", 1, "safe_pack_rows", 1));
+    sql.rows("SELECT count(%s) FROM generate_series(1, %d) i".formatted(CLASSIFY, ROWS));
+
+    askAll(CLASSIFY, LABEL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PNG", "PDF"})
+  void aGatewayThatDropsAttachmentsIsToldFromOneThatCountsNone(MediaType type) throws Exception {
+    define("temperature = 0");
+    byte[] file = Media.sample(type, "an invoice");
+    String query = "SELECT ai_summarize('t' || i, attachments => decode('%s', 'hex')) FROM generate_series(1, 20) i ORDER BY i"
+            .formatted(HexFormat.of().formatHex(file));
+    gateway.client().configure(Map.of("drop_media", true));
+    sql.run("SET model_error_policy = 'null'");
+    assertThatThrownBy(() -> sql.run(query)).hasMessageContaining("does not see");
+
+    gateway.client().configure(Map.of("drop_media", false, "free_media", true));
+    List<List<String>> uncounted = sql.rows(query);
+    gateway.client().configure(Map.of("free_media", false));
+    sql.run("SET model_cache = 'off'");
+    assertThat(uncounted).isEqualTo(sql.rows(query));
+  }
+
+  @Test
+  void aCallHasOneOutcomeThoughOtherRowsGiveItsTextALargerCap() throws Exception {
+    gateway.client().configure(Map.of("answer_tokens", 100));
+    define("temperature = 0");
+    sql.run("SET model_error_policy = 'null'");
+    assertThat(sql.rows("""
+                SELECT DISTINCT cap, ai_summarize('one text', max_tokens => cap) FROM (
+                  SELECT CASE WHEN i > 20000 AND i % 10 = 0 THEN 500 ELSE 20 END AS cap
+                  FROM generate_series(1, 60000) i) t"""))
+        .hasSize(2);
+  }
+
+  @Test
+  void theFirstReplyThatNamesAModelFixesWhoseVectorsTheyAre() throws Exception {
+    define("kind = 'embedding'");
+    for (String name : List.of("router/", "first")) {
+      gateway.client().configure(Map.of("served_model", name));
+      sql.run("SELECT ai_embed('%s')".formatted(name));
+    }
+    gateway.client().configure(Map.of("served_model", "second"));
+    assertThatThrownBy(() -> sql.run("SELECT ai_embed('new')")).hasMessageContaining("from \"first\"");
+  }
+
+  @Test
+  void halfOfASurrogatePairStopsNoCalls() throws Exception {
+    define("parameters = '{\"user\": \"\\ud83d\"}'");
+    assertThatThrownBy(() -> sql.run("SELECT ai_extract('a', schema => '{\"properties\": {\"mood\": {\"type\": \"string\", \"description\": \"\\ud83d\"}}}')"))
+        .hasMessageContaining("surrogate");
+    assertThat(sql.rows("SELECT ai_summarize('a')")).containsExactly(List.of(Answers.to("a").text()));
   }
 
   @Test

@@ -464,9 +464,23 @@ class DeadlinesTest {
     submitAndAwaitBatches();
     configure(Map.of("batch_stall_every", 0));
     sql.run("ALTER MODEL small SET (name = 'quill-2')");
-    RESTART
+    CLUSTER.nodes().kill(); CLUSTER.nodes().up(); sql = CLUSTER.connect();
     sql.run("WAIT FOR JOB " + job);
     assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+  }
+
+  @Test
+  void aCancelledJobIsAuditedWithItsModelAndLeavesNoTextOnceItIsDropped() throws SQLException {
+    configure(Map.of("batch_stall_every", 1, "batch_cancel_delay", "2s"));
+    submitAndAwaitBatches();
+    String id = column("query_id");
+    sql.run("CANCEL JOB " + job);
+    sql.run("DROP JOB " + job);
+
+    String models = "SELECT models FROM system.query_history WHERE query_id = '" + id + "'";
+    await().untilAsserted(() -> assertThat(sql.rows(models)).contains(List.of("{small}")));
+    var store = new DirectoryStore(CLUSTER.dir().resolve("store"));
+    await().atMost(Duration.ofMinutes(1)).until(() -> store.list("jobs/" + id + "/").isEmpty());
   }
 
   @Test

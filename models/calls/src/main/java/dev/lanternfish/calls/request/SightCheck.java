@@ -1,0 +1,174 @@
+package dev.lanternfish.calls.request;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.calls.input.ProbeMedia;
+import dev.lanternfish.calls.input.Input;
+import dev.lanternfish.gateway.provider.TokenUsage;
+import dev.lanternfish.core.attachment.MediaType;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Model;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a gateway that drops pictures or PDFs, and answers about the text alone. A reply that bills
+ * only the text proves nothing, since some gateways count just that. So its value is held while the
+ * model is asked about two different files, and the statement fails if it says the same of both.
+ */
+final class SightCheck {
+  private static final long TRUSTED_FOR = MINUTES.toNanos(10);
+  private static final long PAUSE_AFTER_A_FAULT = SECONDS.toNanos(1);
+  private static final int TEMPLATE_TOKENS = 48;
+  private static final byte[] TEXT =
+      ("One file should be attached to this message. If it is a picture, reply with its colour. If"
+              + " it is a document, reply with the word that is printed on its page. If no file is"
+              + " attached, or if you cannot see it, reply with the word NONE. Do not guess, and do"
+              + " not explain. Reply with that one word, in capital letters, and with nothing else.")
+          .getBytes(UTF_8);
+
+  private record Held(MediaType family, Runnable accept) {}
+
+  private final Model model;
+  private final RemoteModel remote;
+  private final Packer packer;
+  private final SharedSite site;
+  private final SequencedMap<Call, Held> held = new LinkedHashMap<>();
+  private @Nullable CallGroup probe;
+  private boolean open;
+  private long notBefore = Long.MIN_VALUE;
+  private MediaType tested = MediaType.PNG;
+  private byte @Nullable [] firstAnswer;
+
+  SightCheck(Model model, RemoteModel remote, Packer packer, SharedSite site) {
+    this.model = model;
+    this.remote = remote;
+    this.packer = packer;
+    this.site = site;
+  }
+
+  /** Whether the reply may be to the request's text alone. */
+  boolean doubts(CallGroup group, TokenUsage usage) {
+    return group.attached != null
+        && !group.attached.size().firstType().isAudio()
+        && billsOnlyText(group, usage)
+        && site.loop().nanos() >= remote.seesUntil.getOrDefault(familyOf(group), Long.MIN_VALUE);
+  }
+
+  private static boolean billsOnlyText(CallGroup group, TokenUsage usage) {
+    Input.Size size = requireNonNull(group.attached).size();
+    long text = group.prompt().inputTokens(1, size.textBytes());
+    return usage.reported()
+        && usage.inputTokens() >= text / 2
+        && usage.inputTokens() <= text + Math.min(text / 2 + TEMPLATE_TOKENS, size.tokens().usual() / 2);
+  }
+
+  private static MediaType familyOf(CallGroup group) {
+    return requireNonNull(group.attached).size().firstType() == MediaType.PDF ? MediaType.PDF : MediaType.PNG;
+  }
+
+  void hold(Call call, CallGroup group, Runnable accept) {
+    held.put(call, new Held(familyOf(group), accept));
+  }
+
+  void forget(Call call) {
+    held.remove(call);
+  }
+
+  boolean isEmpty() {
+    return held.isEmpty();
+  }
+
+  /** The gateway cannot be checked for now, so the held values go unused. */
+  void giveUp(Consumer<Call> askAgain) {
+    while (!held.isEmpty()) {
+      Call call = held.pollFirstEntry().getKey();
+      if (call.isWanted()) {
+        askAgain.accept(call);
+      } else {
+        call.abandoned();
+      }
+    }
+  }
+
+  boolean isProbeDue(long now) {
+    return !held.isEmpty() && !open && now >= notBefore;
+  }
+
+  CallGroup nextProbe() {
+    boolean second = firstAnswer != null;
+    tested = second ? tested : held.firstEntry().getValue().family();
+    var content = new CallGroup.Content(TEXT, List.of(ProbeMedia.oneOfTwo(tested, second)));
+    probe =
+        packer.probe(
+            remote.prompt(model, ModelFunction.COMPLETE.question(List.of())),
+            new Input.Size(TEXT.length, 0, ProbeMedia.tokens(tested, 0), tested),
+            true,
+            _ -> content);
+    return probe;
+  }
+
+  boolean owns(CallGroup group) {
+    return group == probe;
+  }
+
+  void sent(CallGroup group) {
+    open |= owns(group);
+  }
+
+  /** The request is over, with or without a reply. */
+  void closed(CallGroup group) {
+    if (owns(group)) {
+      open = false;
+      notBefore = site.loop().nanos() + PAUSE_AFTER_A_FAULT;
+    }
+  }
+
+  void replied(CallGroup group, Outcome outcome) {
+    switch (outcome) {
+      case Outcome.Transient _, Outcome.Throttled _, Outcome.Oversized _, Outcome.Reworded _ -> {}
+      case Outcome.Answered answered
+          when answered.results().getFirst() instanceof Result.Value(byte[] answer)
+              && billsOnlyText(group, answered.usage()) -> compare(answer);
+      default -> trust();
+    }
+  }
+
+  private void compare(byte[] answer) {
+    if (firstAnswer == null) {
+      firstAnswer = answer;
+      notBefore = Long.MIN_VALUE;
+    } else if (Arrays.equals(firstAnswer, answer)) {
+      notBefore = Long.MAX_VALUE;
+      site.loop().execute(() -> site.host().fail(blindness()));
+    } else {
+      trust();
+    }
+  }
+
+  private SqlException blindness() {
+    return new SqlException(
+        SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
+        "model \"%s\" does not see %s through gateway \"%s\": it bills only the text, and gives the same answer for different files"
+            .formatted(model.name(), tested == MediaType.PDF ? "PDFs" : "pictures", model.gateway().name()));
+  }
+
+  private void trust() {
+    firstAnswer = null;
+    remote.seesUntil.put(tested, site.loop().nanos() + TRUSTED_FOR);
+    List<Held> cleared = held.values().stream().filter(each -> each.family() == tested).toList();
+    held.values().removeIf(each -> each.family() == tested);
+    cleared.forEach(each -> each.accept().run());
+  }
+}
