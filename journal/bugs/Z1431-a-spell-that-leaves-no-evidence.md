@@ -1,12 +1,10 @@
 # Z1431. A spell of billed refusals that leaves no evidence fails its rows
-Status: open
+Status: fixed
 Found by: a developer (a model), fixing Z1291
 Test: `PoolTest.aShortSpellFailsNoRowThoughNoOtherGatewayHasRowsToCompare`
 
 A pool finds a gateway that bills for refusing good rows by a probe, which takes about three round trips, or by [comparing it with the others](Z1291-a-short-spell-of-refusals.md), which takes about ten requests at each on one worker.
 A spell that is too short for both counts against its rows, as any does with a single gateway: they fail, or become NULL, with the gateway's reason.
-
-This is a limit. Only buying each refused row again could tell, and a billed failure is bought once.
 
 An independent tester (a model) measured its reach: 7,000 rows, two workers, replies in 300 ms, one run each. The first gateway refuses.
 
@@ -21,3 +19,5 @@ An independent tester (a model) measured its reach: 7,000 rows, two workers, rep
 | 500 and 500 | A tenth, to the end | 232 | 232 |
 
 In the last two the whole job has the evidence, but a comparison spans only the rows that are held at once.
+
+**Fixed** by asking a second gateway, at the price of one more call for a row that is truly refused. See [second opinions](../second-opinions.md).

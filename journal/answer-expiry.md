@@ -1,0 +1,20 @@
+# When a stored answer may be deleted
+
+**Problem.** Each answer got its expiry when it was bought. A raised `cache_ttl` therefore [kept nothing longer](bugs/Z2460-raised-ttl-loses-answers.md), and under a lowered one a replacement [died before what it replaced](bugs/Z2459-short-ttl-brings-answers-back.md).
+
+**Decision.** `AnswerLifetime`, in the model's catalog entry, gives an expiry that rises with an answer's date. It is the latest of three times: the one written with the answer, the one by the present setting, and the one by the longest earlier setting while any of its answers may live.
+Workers ask the leader for it before each merge or deletion, and drop nothing if they get no reply. A merge writes the new expiry into its run, so that run is not rewritten again and again.
+
+Files are deleted in no order, so a dead answer can outlast its dead replacement by a day or two. Raising the setting just then would revive it. So each change also records the date before which no answer is used again.
+`ExpiryTest` checks both properties over 2,000 generated histories.
+
+**Options that were dropped,** none of them built:
+
+| option | fault |
+|---|---|
+| The present `cache_ttl` alone | An hour at a low setting deletes a month's answers |
+| A replacement takes the expiry of what it replaces | Its buyer does not always see that. It is kept as a second guard, for statements that still run under an old setting |
+| A file beside the answers | It would be written apart from the commit of `ALTER MODEL` |
+
+**Cost.** One request to the leader for each merge. After the setting is lowered, new answers stay in the store until the old setting's last ones go. A load no longer skips expired files.
+A file that outlives the time in its name is not missed if it vanishes, until a merge gives it a new name.

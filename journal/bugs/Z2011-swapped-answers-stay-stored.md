@@ -1,0 +1,8 @@
+# Z2011. Swapped answers stay stored after the checks find them
+Status: fixed
+Found by: a reviewer (a model), on what the project admits
+Test: `DoubtfulAnswersTest.answersOfPacksThatLaterFailTheirCheckAreNotUsedAgain`
+
+A failed check only changed later packs. A worker now remembers its latest 20,000 packed answers for each model, and replaces those of a failed check by empty ones, which nobody uses. Sound ones among them are bought again.
+
+Rows that the running statement already has keep their answers, as do those of a worker that restarted. That one row can sway another in a pack is why `pack_rows` is opt-in.

@@ -1,0 +1,8 @@
+# Z2018. A small query buys stored answers again while they are loaded
+Status: fixed
+Found by: a reviewer (a model), on what the project admits
+Test: `NamespaceGateTest.anyStatementWaitsForALoadForAsLongAsItMoves`
+
+After an upgrade on a busy machine, a query replaced 137 of 200 stored answers. A small statement went on without a load of over 32 files, or of over 3 s, and took that for a miss.
+
+Every statement now waits while a load makes progress, so the special case for upgrades is gone. A small query on a new worker can wait longer. It still pays if the store gives nothing for 10 s.

@@ -1,0 +1,6 @@
+# Z2457. With `instructions`, tags that the prompt asks for are cut
+Status: fixed
+Found by: an independent tester (a model), on stored answers, pools and deadlines
+Test: `RealRepliesTest.aPromptMayAskForAMarkerBesideInstructions`
+
+The row's text counted as the prompt only if there was no instruction. For `ai_complete`, both now do.

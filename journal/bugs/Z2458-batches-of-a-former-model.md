@@ -1,0 +1,6 @@
+# Z2458. After a change of model, a job still sends the old one's batches
+Status: fixed
+Found by: an independent tester (a model), on stored answers, pools and deadlines
+Test: `DeadlinesTest.aNewRunSendsNoBatchesOfTheModelsFormerName`
+
+About 2,480 lines were uploaded for a name that the run no longer used. A run now first withdraws its job's batches whose model no longer shares answers with its own. A changed price or `pack_rows`, or another default model, withdraws nothing.
