@@ -59,7 +59,7 @@ final class OpenAiBatchEndpoint {
         queue.count(stats -> stats.filesLeft--);
         yield Reply.json(Map.of("id", id, "object", "file", "deleted", true));
       }
-      case "POST batches" -> Reply.json(create(request));
+      case "POST batches" -> create(request);
       case "GET batches" ->
           request.page(
               queue.list(Gateway.Api.OPENAI).stream()
@@ -118,8 +118,8 @@ final class OpenAiBatchEndpoint {
     return description;
   }
 
-  /** A full queue does not refuse the creation. The batch fails when it is validated. */
-  private ObjectNode create(BatchRequest request) throws IOException {
+  /** By default a full queue takes the creation, and the batch fails when it is validated. */
+  private Reply create(BatchRequest request) throws IOException {
     ObjectNode creation =
         Json.MAPPER
             .readValue(request.body(), ObjectNode.class)
@@ -135,7 +135,8 @@ final class OpenAiBatchEndpoint {
             queue.files.create(),
             StandardCopyOption.REPLACE_EXISTING);
     Optional<Batch> batch = queue.start(endpoint, input, request.rules());
-    String id = batch.map(started -> started.id).orElse("batch_" + UUID.randomUUID());
+    if (batch.isEmpty() && request.rules().fullQueueRefuses) { return new Reply(400, Json.write(Map.of("error", Map.of("code", "token_limit_exceeded"))), Map.of()); }
+ String id = batch.map(started -> started.id).orElse("batch_" + UUID.randomUUID());
     creation.put("id", id).put("object", "batch").put("created_at", Instant.now().getEpochSecond());
     ObjectNode reply = creation.deepCopy().put("status", "validating");
     if (batch.isEmpty()) {
@@ -148,8 +149,7 @@ final class OpenAiBatchEndpoint {
           .put("code", "token_limit_exceeded")
           .put("message", "Too many tokens are queued");
     }
-    creations.put(id, creation);
-    return reply;
+    creations.put(id, creation); return Reply.json(reply);
   }
 
   private Reply cancel(Batch batch) {

@@ -20,6 +20,7 @@ import java.util.Map;
  * @param added the gateways from ADD GATEWAY, beside those that the options name
  * @param poolRevision see {@link Pool#revision}
  * @param lifetime null until its cache_ttl is changed
+ * @param formerPools see {@link Pool#former}
  */
 public record ModelEntry(
     String name,
@@ -30,7 +31,7 @@ public record ModelEntry(
     Access access,
     List<AddedGateway> added,
     long poolRevision,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerLifetime lifetime) {
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerLifetime lifetime, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Pool> formerPools) {
   /**
    * @param options the name and prices that differ from the model's there
    */
@@ -38,20 +39,20 @@ public record ModelEntry(
 
   /** A stored definition lacks the parts that are newer than it. */
   public ModelEntry {
-    added = requireNonNullElse(added, List.of());
+    added = requireNonNullElse(added, List.of()); formerPools = requireNonNullElse(formerPools, List.of());
   }
 
   public static ModelEntry ofNew(
       String name, Map<String, String> options, long generation, Access access) {
     return new ModelEntry(
-        name, options, false, generation, Model.Origin.ofNew(generation), access, List.of(), 0, null);
+        name, options, false, generation, Model.Origin.ofNew(generation), access, List.of(), 0, null, List.of());
   }
 
   /** The pools that have or have had more than one gateway, which all nodes must know. */
   public static List<Pool> sharedPools(CatalogSnapshot snapshot) {
     var catalog = new CatalogView(snapshot);
     return catalog.list(Keyspace.MODELS).stream()
-        .map(model -> PoolOptions.parse(model, new Options("model", model.options), catalog))
+        .map(model -> PoolOptions.parse(model, new Options("model", model.options), catalog).after(model.formerPools))
         .filter(pool -> pool.revision() > 0 || pool.routes().size() > 1)
         .toList();
   }
@@ -69,40 +70,41 @@ public record ModelEntry(
 
   public ModelEntry withOptions(Map<String, String> changed) {
     return new ModelEntry(
-        name, changed, defaultOfKind, cacheGeneration, origin, access, added, poolRevision, lifetime);
+        name, changed, defaultOfKind, cacheGeneration, origin, access, added, poolRevision, lifetime, formerPools);
   }
 
   public ModelEntry withDefault(boolean isDefault) {
     return new ModelEntry(
-        name, options, isDefault, cacheGeneration, origin, access, added, poolRevision, lifetime);
+        name, options, isDefault, cacheGeneration, origin, access, added, poolRevision, lifetime, formerPools);
   }
 
   public ModelEntry withCacheGeneration(long generation) {
     return new ModelEntry(
-        name, options, defaultOfKind, generation, origin, access, added, poolRevision, lifetime);
+        name, options, defaultOfKind, generation, origin, access, added, poolRevision, lifetime, formerPools);
   }
 
   public ModelEntry withAccess(Access changed) {
     return new ModelEntry(
-        name, options, defaultOfKind, cacheGeneration, origin, changed, added, poolRevision, lifetime);
+        name, options, defaultOfKind, cacheGeneration, origin, changed, added, poolRevision, lifetime, formerPools);
   }
 
   /** The next revision of its pool. */
   public ModelEntry withPool(List<AddedGateway> changed) {
     return new ModelEntry(
-        name, options, defaultOfKind, cacheGeneration, origin, access, changed, poolRevision + 1, lifetime);
+        name, options, defaultOfKind, cacheGeneration, origin, access, changed, poolRevision + 1, lifetime, formerPools);
   }
 
   public AnswerLifetime answerLifetime(CatalogView catalog) {
     return lifetime != null ? lifetime : AnswerLifetime.of(resolve(catalog).cacheTtl());
   }
 
-  /** Notes what its cache_ttl was in the definition that it replaces. */
+  /** Notes what its cache_ttl and its name were in the definition that it replaces. */
   public ModelEntry succeeding(ModelEntry old, CatalogView catalog, long nowMillis) {
-    Duration ttl = resolve(catalog).cacheTtl();
+    Model model = resolve(catalog);
+    Pool oldPool = old.resolve(catalog).pool().after(formerPools);
     AnswerLifetime before = old.answerLifetime(catalog);
-    return ttl.toMillis() == before.ttlMillis()
-        ? this
-        : new ModelEntry(name, options, defaultOfKind, cacheGeneration, origin, access, added, poolRevision, before.changedTo(ttl, nowMillis));
+    return new ModelEntry(name, options, defaultOfKind, cacheGeneration, origin, access, added, poolRevision,
+        model.cacheTtl().toMillis() == before.ttlMillis() ? lifetime : before.changedTo(model.cacheTtl(), nowMillis),
+        model.pool().baseName().equals(oldPool.baseName()) ? formerPools : oldPool.asFormer());
   }
 }

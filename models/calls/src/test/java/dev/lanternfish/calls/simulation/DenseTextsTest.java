@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.simulation;
 
+import dev.lanternfish.knownbugs.KnownBug;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,5 +25,30 @@ class DenseTextsTest extends Simulated {
     assertThat(world.quota().countedTokens)
         .isGreaterThanOrEqualTo(
             gateway.arrivals.stream().mapToLong(each -> each.inputTokens + each.cap).sum());
+  }
+
+  @Test
+  @KnownBug("Z2022")
+  void soDoThoseThatFollowThinnerTextsOfTheSameCallSite() {
+    start(1, new Quota(100, 0, 100_000_000, 0));
+    world.job(rows("word ".repeat(800), 3000)).start();
+    world.time.run(10);
+    gateway.tokensPerByte = 0.5;
+    gateway.medianSeconds = 30;
+    gateway.spread = 0;
+    world.time.run(1.5);
+    gateway.arrivals.clear();
+    world.quota().countedTokens = 0;
+    world.time.run(1);
+
+    assertThat(world.quota().countedTokens)
+        .isGreaterThanOrEqualTo(gateway.arrivals.stream().mapToLong(each -> each.inputTokens + each.cap).sum());
+  }
+
+  @Test
+  @KnownBug("Z2033")
+  void aTextThatFitsTheTokenLimitButNoOwnersShareIsSent() {
+    start(3, new Quota(1000, 0, 30_000, 0));
+    world.job(with(rows("row", 10), "word ".repeat(12_000))).finish().assertRight();
   }
 }

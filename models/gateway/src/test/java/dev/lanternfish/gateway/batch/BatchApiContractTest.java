@@ -144,6 +144,12 @@ class BatchApiContractTest {
   }
 
   @Test
+  void aQueueThatRefusesACreationIsWaitedFor() {
+    model.client().configure(Map.of("batch_queue_tokens", 1, "full_queue_refuses", true));
+    assertFails(Kind.TRANSIENT, () -> create("one", TEXTS, () -> true));
+  }
+
+  @Test
   void aMissingListDoesNotProveThatABatchIsMissing() {
     model.client().configure(Map.of("no_batches", true));
     assertFails(Kind.REFUSED, () -> api.find("one", 3, Instant.now(), Set.of()));

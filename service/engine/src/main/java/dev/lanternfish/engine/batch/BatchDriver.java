@@ -168,9 +168,9 @@ public final class BatchDriver {
   }
 
   private boolean isDue(CatalogView view, BatchEntry batch, Step step, Instant now) {
-    if (running.containsKey(batch.key())) {
-      return false;
-    }
+    if (running.get(batch.key()) instanceof Running open) {
+ // A cancel does not wait for a poll, whose worker may be frozen.
+ return open.step == Step.POLL && step == Step.CANCEL; }
     Duration poll = BatchReview.gateway(view, batch).batching().poll();
     Duration pause =
         step == Step.CANCEL && batch.demand() == Demand.WITHDRAWN

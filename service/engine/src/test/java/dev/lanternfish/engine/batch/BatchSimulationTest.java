@@ -131,6 +131,33 @@ class BatchSimulationTest {
     assertThat(world.provider.files).isEmpty();
   }
 
+  @Test
+  void aCancelDoesNotWaitForAPollThatHangs() {
+    assertThat(withdrawBesideAHangingPoll().steps).isNotEmpty().allMatch(step -> step.task().step() == BatchTask.Step.CANCEL);
+  }
+
+  @Test
+  @KnownBug("Z2019")
+  void aCancelWhoseWorkerFreezesIsSoonSentByAnother() {
+    World world = withdrawBesideAHangingPoll();
+    world.steps.clear();
+    world.now = world.now.plusSeconds(2);
+    world.advance(0);
+    assertThat(world.steps).isNotEmpty();
+  }
+
+  private World withdrawBesideAHangingPoll() {
+    World world = calmWorld();
+    world.advance(0);
+    List.copyOf(world.steps).forEach(world::take);
+    world.advance(0);
+    world.steps.clear();
+    world.edit(view -> BatchEntry.all(view).forEach(batch -> batch.withDemand(BatchEntry.Demand.WITHDRAWN).put(view)));
+    world.advance(0);
+    world.steps.removeIf(step -> step.task().step() == BatchTask.Step.FIND);
+    return world;
+  }
+
   private World calmWorld() { var world = new World(0); world.provider.stalls = false;
     world.provider.faulty = false;
     world.order("first", world.defineModel());

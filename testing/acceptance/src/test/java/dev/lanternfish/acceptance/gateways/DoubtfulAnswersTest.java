@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.gateways;
 
+import static org.awaitility.Awaitility.await;
 import java.util.HexFormat;
 import dev.lanternfish.fakemodel.Media;
 import dev.lanternfish.core.attachment.MediaType;
@@ -114,6 +115,26 @@ class DoubtfulAnswersTest {
     assertThatThrownBy(() -> sql.run("SELECT ai_extract('a', schema => '{\"properties\": {\"mood\": {\"type\": \"string\", \"description\": \"\\ud83d\"}}}')"))
         .hasMessageContaining("surrogate");
     assertThat(sql.rows("SELECT ai_summarize('a')")).containsExactly(List.of(Answers.to("a").text()));
+  }
+
+  @Test
+  void aRenamedModelsJobDoesNotGoBackToAGatewayThatItHasLeft() throws Exception {
+    String model = define("temperature = 0");
+    try (FakeModel next = FakeModel.start(Map.of("median", "2ms", "tail_share", 0))) {
+      sql.run("ALTER GATEWAY %s SET (requests_per_second = 5)".formatted(model));
+      sql.run("CREATE GATEWAY next WITH (url = '%s', requests_per_second = 5)".formatted(next.url()));
+      sql.run("SUBMIT JOB moved AS CREATE TABLE moved AS SELECT %s FROM generate_series(1, 2000) i".formatted(CLASSIFY));
+      await().until(() -> gateway.client().stats().arrivals > 0);
+      sql.run("ALTER MODEL %s SET (gateway = 'next')".formatted(model));
+      await().until(() -> next.client().stats().arrivals > 0);
+
+      sql.run("ALTER MODEL %s SET (name = 'another')".formatted(model));
+      for (String each : List.of(model, "next")) {
+        sql.run("ALTER GATEWAY %s SET (requests_per_second = 1000)".formatted(each));
+      }
+      sql.run("WAIT FOR JOB moved");
+      assertThat(next.client().stats().arrivals).isGreaterThan(1700);
+    }
   }
 
   @Test

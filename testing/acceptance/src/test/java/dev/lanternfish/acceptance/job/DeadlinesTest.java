@@ -484,6 +484,28 @@ class DeadlinesTest {
   }
 
   @Test
+  @KnownBug("Z2452")
+  void aJoinToNoRowsSendsNoBatch() throws SQLException {
+    sql.run("CREATE TABLE watched AS SELECT 'a' AS product UNION ALL SELECT 'z'");
+    run("1 hour", "SELECT id FROM tickets WHERE ai_summarize(body) IN (SELECT product FROM watched WHERE product LIKE '%m%')");
+    assertThat(stats().batches.billedLines).isZero();
+  }
+
+  @Test
+  @KnownBug("Z2023")
+  void aJobDoesNotBuyWhatAnotherJobsBatchesAreAboutToAnswer() throws SQLException {
+    configure(Map.of("batch_stall_every", 1, "share_done_at_cancel", 1));
+    submitAndAwaitBatches();
+    configure(Map.of("batch_stall_every", 0));
+    sql.run("SUBMIT JOB twin DEADLINE '1 hour' AS CREATE TABLE twin AS " + SUMMARIES);
+    await().until(() -> sql.number("SELECT count(*) FROM system.jobs WHERE name = 'twin' AND (state = 'committed' OR waiting_for LIKE 'batches%')") > 0);
+    sql.run("CANCEL JOB " + job);
+    sql.run("WAIT FOR JOB twin");
+    await().until(() -> stats().batches.filesLeft == 0);
+    assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+  }
+
+  @Test
   void packsGoInBatchesOnceTheirTrialHasPassed() throws SQLException {
     sql.run("ALTER MODEL small SET (pack_rows = 10)");
     String query =
