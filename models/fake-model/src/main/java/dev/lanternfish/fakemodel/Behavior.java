@@ -293,8 +293,11 @@ public final class Behavior {
   @Option(names = "--no-flex", arity = "0..1", description = "Refuse the flex tier with a 400.")
   boolean noFlex;
 
- @Option(names = "--full-queue-refuses", arity = "0..1", description = "Answer 400 to a batch that finds no room, as Azure does.")
- boolean fullQueueRefuses;
+  @Option(
+      names = "--full-queue-refuses",
+      arity = "0..1",
+      description = "Answer 400 to a batch that finds no room, as Azure does.")
+  boolean fullQueueRefuses;
 
   @Option(
       names = "--batch-median",

@@ -58,7 +58,10 @@ final class Conversation {
     if (content.isArray()) {
       for (JsonNode part : content) {
         if (Media.ofPart(api, part) instanceof Media media) {
-          if (!behavior.dropMedia) { mediaTokens += media.addTo(question, behavior); texts.add(Media.asText(media.content())); }
+          if (!behavior.dropMedia) {
+            mediaTokens += media.addTo(question, behavior);
+            texts.add(Media.asText(media.content()));
+          }
         } else {
           addText(part.path("text").asText());
         }

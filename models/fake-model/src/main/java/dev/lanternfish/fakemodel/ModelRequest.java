@@ -90,7 +90,9 @@ final class ModelRequest {
       return Refusal.TOO_LARGE;
     } else if (question.markers.contains(Marker.NORETRYROW)) {
       return Refusal.NO_RETRY;
-    } else if (question.tier == Tier.FLEX && rules.noFlex) { return Refusal.BAD_REQUEST; } else if (question.tier == Tier.FLEX && ModelService.happens(rules.shareNoCapacity)) {
+    } else if (question.tier == Tier.FLEX && rules.noFlex) {
+      return Refusal.BAD_REQUEST;
+    } else if (question.tier == Tier.FLEX && ModelService.happens(rules.shareNoCapacity)) {
       return Refusal.NO_CAPACITY;
     }
     return ModelService.happens(rules.share429) ? Refusal.RATE_LIMIT : Refusal.NONE;

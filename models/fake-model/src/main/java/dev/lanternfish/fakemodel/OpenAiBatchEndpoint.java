@@ -135,8 +135,11 @@ final class OpenAiBatchEndpoint {
             queue.files.create(),
             StandardCopyOption.REPLACE_EXISTING);
     Optional<Batch> batch = queue.start(endpoint, input, request.rules());
-    if (batch.isEmpty() && request.rules().fullQueueRefuses) { return new Reply(400, Json.write(Map.of("error", Map.of("code", "token_limit_exceeded"))), Map.of()); }
- String id = batch.map(started -> started.id).orElse("batch_" + UUID.randomUUID());
+    if (batch.isEmpty() && request.rules().fullQueueRefuses) {
+      return new Reply(
+          400, Json.write(Map.of("error", Map.of("code", "token_limit_exceeded"))), Map.of());
+    }
+    String id = batch.map(started -> started.id).orElse("batch_" + UUID.randomUUID());
     creation.put("id", id).put("object", "batch").put("created_at", Instant.now().getEpochSecond());
     ObjectNode reply = creation.deepCopy().put("status", "validating");
     if (batch.isEmpty()) {
@@ -149,7 +152,8 @@ final class OpenAiBatchEndpoint {
           .put("code", "token_limit_exceeded")
           .put("message", "Too many tokens are queued");
     }
-    creations.put(id, creation); return Reply.json(reply);
+    creations.put(id, creation);
+    return Reply.json(reply);
   }
 
   private Reply cancel(Batch batch) {

@@ -1,17 +1,16 @@
 package dev.lanternfish.catalog;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.core.model.AnswerLifetime;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.catalog.settings.Options;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A model as it was defined. Its gateways are looked up each time it is used.
@@ -31,7 +30,8 @@ public record ModelEntry(
     Access access,
     List<AddedGateway> added,
     long poolRevision,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerLifetime lifetime, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Pool> formerPools) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerLifetime lifetime,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Pool> formerPools) {
   /**
    * @param options the name and prices that differ from the model's there
    */
@@ -39,20 +39,33 @@ public record ModelEntry(
 
   /** A stored definition lacks the parts that are newer than it. */
   public ModelEntry {
-    added = requireNonNullElse(added, List.of()); formerPools = requireNonNullElse(formerPools, List.of());
+    added = requireNonNullElse(added, List.of());
+    formerPools = requireNonNullElse(formerPools, List.of());
   }
 
   public static ModelEntry ofNew(
       String name, Map<String, String> options, long generation, Access access) {
     return new ModelEntry(
-        name, options, false, generation, Model.Origin.ofNew(generation), access, List.of(), 0, null, List.of());
+        name,
+        options,
+        false,
+        generation,
+        Model.Origin.ofNew(generation),
+        access,
+        List.of(),
+        0,
+        null,
+        List.of());
   }
 
   /** The pools that have or have had more than one gateway, which all nodes must know. */
   public static List<Pool> sharedPools(CatalogSnapshot snapshot) {
     var catalog = new CatalogView(snapshot);
     return catalog.list(Keyspace.MODELS).stream()
-        .map(model -> PoolOptions.parse(model, new Options("model", model.options), catalog).after(model.formerPools))
+        .map(
+            model ->
+                PoolOptions.parse(model, new Options("model", model.options), catalog)
+                    .after(model.formerPools))
         .filter(pool -> pool.revision() > 0 || pool.routes().size() > 1)
         .toList();
   }
@@ -70,28 +83,73 @@ public record ModelEntry(
 
   public ModelEntry withOptions(Map<String, String> changed) {
     return new ModelEntry(
-        name, changed, defaultOfKind, cacheGeneration, origin, access, added, poolRevision, lifetime, formerPools);
+        name,
+        changed,
+        defaultOfKind,
+        cacheGeneration,
+        origin,
+        access,
+        added,
+        poolRevision,
+        lifetime,
+        formerPools);
   }
 
   public ModelEntry withDefault(boolean isDefault) {
     return new ModelEntry(
-        name, options, isDefault, cacheGeneration, origin, access, added, poolRevision, lifetime, formerPools);
+        name,
+        options,
+        isDefault,
+        cacheGeneration,
+        origin,
+        access,
+        added,
+        poolRevision,
+        lifetime,
+        formerPools);
   }
 
   public ModelEntry withCacheGeneration(long generation) {
     return new ModelEntry(
-        name, options, defaultOfKind, generation, origin, access, added, poolRevision, lifetime, formerPools);
+        name,
+        options,
+        defaultOfKind,
+        generation,
+        origin,
+        access,
+        added,
+        poolRevision,
+        lifetime,
+        formerPools);
   }
 
   public ModelEntry withAccess(Access changed) {
     return new ModelEntry(
-        name, options, defaultOfKind, cacheGeneration, origin, changed, added, poolRevision, lifetime, formerPools);
+        name,
+        options,
+        defaultOfKind,
+        cacheGeneration,
+        origin,
+        changed,
+        added,
+        poolRevision,
+        lifetime,
+        formerPools);
   }
 
   /** The next revision of its pool. */
   public ModelEntry withPool(List<AddedGateway> changed) {
     return new ModelEntry(
-        name, options, defaultOfKind, cacheGeneration, origin, access, changed, poolRevision + 1, lifetime, formerPools);
+        name,
+        options,
+        defaultOfKind,
+        cacheGeneration,
+        origin,
+        access,
+        changed,
+        poolRevision + 1,
+        lifetime,
+        formerPools);
   }
 
   public AnswerLifetime answerLifetime(CatalogView catalog) {
@@ -103,8 +161,18 @@ public record ModelEntry(
     Model model = resolve(catalog);
     Pool oldPool = old.resolve(catalog).pool().after(formerPools);
     AnswerLifetime before = old.answerLifetime(catalog);
-    return new ModelEntry(name, options, defaultOfKind, cacheGeneration, origin, access, added, poolRevision,
-        model.cacheTtl().toMillis() == before.ttlMillis() ? lifetime : before.changedTo(model.cacheTtl(), nowMillis),
+    return new ModelEntry(
+        name,
+        options,
+        defaultOfKind,
+        cacheGeneration,
+        origin,
+        access,
+        added,
+        poolRevision,
+        model.cacheTtl().toMillis() == before.ttlMillis()
+            ? lifetime
+            : before.changedTo(model.cacheTtl(), nowMillis),
         model.pool().baseName().equals(oldPool.baseName()) ? formerPools : oldPool.asFormer());
   }
 }

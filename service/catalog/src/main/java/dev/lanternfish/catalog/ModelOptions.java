@@ -1,6 +1,5 @@
 package dev.lanternfish.catalog;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,6 +12,7 @@ import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Pool;
@@ -94,7 +94,8 @@ final class ModelOptions {
                 .orElse(DEFAULT_CACHE_TTL),
             entry.cacheGeneration(),
             null,
-            entry.origin(), entry.lifetime() instanceof AnswerLifetime changed ? changed.usableSinceMillis() : 0);
+            entry.origin(),
+            entry.lifetime() instanceof AnswerLifetime changed ? changed.usableSinceMillis() : 0);
     given.rejectUnknown();
     for (String option : CHAT_ONLY) {
       if (kind != Model.Kind.CHAT && entry.options().containsKey(option)) {
@@ -150,9 +151,13 @@ final class ModelOptions {
       JsonNode fields =
           Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(value);
       checkArgument(fields.isObject(), "expected a JSON object");
-      String sorted = Json.MAPPER.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED).writeValueAsString(fields);
- // No request can hold half of a surrogate pair.
- return new String(sorted.getBytes(UTF_8), UTF_8);
+      String sorted =
+          Json.MAPPER
+              .writer()
+              .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+              .writeValueAsString(fields);
+      // No request can hold half of a surrogate pair.
+      return new String(sorted.getBytes(UTF_8), UTF_8);
     } catch (JsonProcessingException _) {
       throw new IllegalArgumentException("expected a JSON object");
     }

@@ -1,7 +1,7 @@
 package dev.lanternfish.engine;
 
-import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.ModelCalls;
+import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.catalog.CatalogView;
@@ -145,7 +145,8 @@ public final class Coordinator implements Backend, AutoCloseable {
             new BatchWorkers(rpc, cluster.membership()),
             InstantSource.system());
     coordinators.answer(BatchTask.MAY_SEND, batches::maySend);
- coordinators.answer(Lifetimes.GET, _ -> Erasures.lifetimes(new CatalogView(catalog.snapshot())));
+    coordinators.answer(
+        Lifetimes.GET, _ -> Erasures.lifetimes(new CatalogView(catalog.snapshot())));
     jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
     revocations = new Revocations(services, sessions);
@@ -334,7 +335,10 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private void driveBatches() {
     if (services.coordinators().isLeader()) {
-      batches.advance(); if (batches.hasFinishedAJob()) { jobs.deleteUnusedFilesSoon(); }
+      batches.advance();
+      if (batches.hasFinishedAJob()) {
+        jobs.deleteUnusedFilesSoon();
+      }
     }
   }
 

@@ -29,7 +29,8 @@ public record AnswerLifetime(
   }
 
   public AnswerLifetime changedTo(Duration ttl, long nowMillis) {
-    long longest = nowMillis < earlierUntilMillis ? Math.max(ttlMillis, earlierTtlMillis) : ttlMillis;
+    long longest =
+        nowMillis < earlierUntilMillis ? Math.max(ttlMillis, earlierTtlMillis) : ttlMillis;
     return new AnswerLifetime(
         ttl.toMillis(),
         longest,

@@ -63,8 +63,10 @@ public sealed interface AnswerShape {
     /** Says that the markers were found in the request too. No text has this character. */
     private static final String CHECKED = "\0";
 
- /** The stored form of an answer that is rightly empty. */
- public static byte[] empty() { return CHECKED.getBytes(UTF_8); }
+    /** The stored form of an answer that is rightly empty. */
+    public static byte[] empty() {
+      return CHECKED.getBytes(UTF_8);
+    }
 
     @Override
     public ObjectNode schema() {

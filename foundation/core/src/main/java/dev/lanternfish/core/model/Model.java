@@ -1,10 +1,10 @@
 package dev.lanternfish.core.model;
 
-import java.util.Arrays;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +41,8 @@ public record Model(
     long cacheGeneration,
     @Nullable Cache common,
     Origin origin,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) long answersSinceMillis) {
- public static final String NO_PARAMETERS = "{}";
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long answersSinceMillis) {
+  public static final String NO_PARAMETERS = "{}";
 
   public enum Kind {
     CHAT,
@@ -112,7 +112,9 @@ public record Model(
         Sharing.ALL,
         cacheTtl,
         cacheGeneration,
-        null, Origin.NONE, 0);
+        null,
+        Origin.NONE,
+        0);
   }
 
   /** The same model, with the same answers, as a request on that route sees it. */
@@ -178,14 +180,18 @@ public record Model(
         sharing,
         own.ttl(),
         own.generation(),
-        other, origin, answersSinceMillis);
+        other,
+        origin,
+        answersSinceMillis);
   }
 
   /** Whether the answers of another definition of this model apply to this one. */
   public boolean sharesAnswersWith(Model other) {
     Question any = ModelFunction.COMPLETE.question(List.of());
     return Arrays.equals(AnswerIdentity.of(this, any), AnswerIdentity.of(other, any))
-        && kind == other.kind && reuseAnswers == other.reuseAnswers && sharing == other.sharing;
+        && kind == other.kind
+        && reuseAnswers == other.reuseAnswers
+        && sharing == other.sharing;
   }
 
   /** Whether a job with a deadline may ask for the flex tier on this route. */

@@ -1,13 +1,13 @@
 package dev.lanternfish.core.model;
 
-import static java.util.Objects.requireNonNullElse;
-import java.util.stream.Stream;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The routes of one model. An administrator vouches that they all give the same answers.
@@ -18,7 +18,12 @@ import java.util.Optional;
  *     part of each answer's key, whatever a route calls the model
  * @param former what it was just before each of its last few changes of name, the latest first
  */
-public record Pool(String id, long revision, String baseName, List<Route> routes, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Pool> former) {
+public record Pool(
+    String id,
+    long revision,
+    String baseName,
+    List<Route> routes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Pool> former) {
   private static final int MOST_FORMER = 3;
 
   public Pool(String id, long revision, String baseName, List<Route> routes) {
@@ -47,7 +52,8 @@ public record Pool(String id, long revision, String baseName, List<Route> routes
   /**
    * The routes for a statement that began with this pool, given the newest one. Once a gateway has
    * joined or left, it takes them all as they are now: one that it knows may have been dropped and
-   * added again. If they now serve another model, it keeps those that are left of the last to serve its own.
+   * added again. If they now serve another model, it keeps those that are left of the last to serve
+   * its own.
    */
   public List<Route> routesUnder(Pool newest) {
     if (newest.revision <= revision) {
@@ -56,8 +62,12 @@ public record Pool(String id, long revision, String baseName, List<Route> routes
     if (newest.baseName.equals(baseName)) {
       return newest.routes;
     }
-    for (Pool last : newest.former) { if (last.baseName.equals(baseName) && last.revision > revision) { return last.routesUnder(newest); } }
- List<Route> current = new ArrayList<>();
+    for (Pool last : newest.former) {
+      if (last.baseName.equals(baseName) && last.revision > revision) {
+        return last.routesUnder(newest);
+      }
+    }
+    List<Route> current = new ArrayList<>();
     for (Route route : newest.routes) {
       routeThrough(route.gatewayName())
           .map(own -> new Route(own.gateway(), own.remoteName(), own.prices(), route.fallback()))
@@ -67,11 +77,15 @@ public record Pool(String id, long revision, String baseName, List<Route> routes
   }
 
   /** Only the pools that nodes follow need their past. Plans leave it out. */
- public Pool after(List<Pool> earlier) { return new Pool(id, revision, baseName, routes, earlier); }
+  public Pool after(List<Pool> earlier) {
+    return new Pool(id, revision, baseName, routes, earlier);
+  }
 
- /** What {@link #former} is once the model has another name. */
+  /** What {@link #former} is once the model has another name. */
   public List<Pool> asFormer() {
-    return Stream.concat(Stream.of(new Pool(id, revision, baseName, routes)), former.stream()).limit(MOST_FORMER).toList();
+    return Stream.concat(Stream.of(new Pool(id, revision, baseName, routes)), former.stream())
+        .limit(MOST_FORMER)
+        .toList();
   }
 
   Pool startingWith(Route first) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * one.
  */
 final class SchemaCheck {
- private static final int MOST_PLAIN_ZEROS = 100;
+  private static final int MOST_PLAIN_ZEROS = 100;
+
   /** Our own keyword, which is never sent: the size that a number of a SQL type stays below. */
   static final String MAGNITUDE = "x-magnitude";
 
@@ -240,7 +241,9 @@ final class SchemaCheck {
 
   /** A bare value that stands for a text. A number gets no exponent unless it needs one. */
   static String textOf(JsonNode value) {
-    return value.isBigDecimal() && Math.abs((long) value.decimalValue().scale()) <= MOST_PLAIN_ZEROS ? value.decimalValue().toPlainString() : value.asText();
+    return value.isBigDecimal() && Math.abs((long) value.decimalValue().scale()) <= MOST_PLAIN_ZEROS
+        ? value.decimalValue().toPlainString()
+        : value.asText();
   }
 
   private static boolean isGoodNumber(JsonNode schema, BigDecimal number) {

@@ -1,6 +1,7 @@
 package dev.lanternfish.core.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -50,7 +51,7 @@ final class SchemaReader {
       JsonNode root =
           Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text);
       require(UTF_8.newEncoder().canEncode(root.toString()), "has half of a surrogate pair");
- return new SchemaReader(root).read(root, 0);
+      return new SchemaReader(root).read(root, 0);
     } catch (JsonProcessingException e) {
       throw invalid("is not JSON: " + e.getOriginalMessage());
     }

@@ -48,7 +48,9 @@ public final class Thoughts {
   public static Thoughts inAnswerTo(Question question, byte[] text) {
     String row = new String(text, UTF_8);
     return new Thoughts(
-        question.instruction().isEmpty() || question.function() == ModelFunction.COMPLETE ? uses((question.instruction() + "\n" + row).strip(), "") : uses(question.instruction(), row),
+        question.instruction().isEmpty() || question.function() == ModelFunction.COMPLETE
+            ? uses((question.instruction() + "\n" + row).strip(), "")
+            : uses(question.instruction(), row),
         question.function() == ModelFunction.REDACT
             || question.function() == ModelFunction.TRANSLATE);
   }

@@ -1,14 +1,14 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.stream.Stream;
-import java.time.Duration;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The files of answers in a store. None is ever overwritten, but they are merged into others. */
 public final class AnswerFiles {
@@ -35,17 +35,21 @@ public final class AnswerFiles {
    */
   public static void recordEarlierFormats(ObjectStore store) {
     long settled = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
-    record(store,
+    record(
+        store,
         SegmentListing.list(store, CacheNamespace.ROOT).stream()
             .filter(each -> each.name().isOfEarlierFormat())
             .collect(Collectors.groupingBy(each -> each.name().series()))
-            .values().stream()
-            .filter(parts -> parts.size() == 1 || parts.getLast().name().createdAtMillis() < settled)
+            .values()
+            .stream()
+            .filter(
+                parts -> parts.size() == 1 || parts.getLast().name().createdAtMillis() < settled)
             .flatMap(List::stream));
   }
 
   private static void record(ObjectStore store, Stream<SegmentListing.Listed> found) {
-    found.map(each -> each.file().key())
+    found
+        .map(each -> each.file().key())
         .collect(Collectors.groupingBy(CacheNamespace::ofFile))
         .forEach(
             (namespace, files) ->

@@ -1,12 +1,12 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.ScratchException;
+import dev.lanternfish.core.model.AnswerLifetime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +60,8 @@ final class AnswerIndex implements AutoCloseable {
     if (change(namespace, old -> old.withRoomFor(entries.size())) instanceof PlaceTable table) {
       for (int i = 0; i < entries.size(); i++) {
         long bits = Fingerprint.bitsOf(entries.get(i).key());
-        if (table.get(bits) instanceof Place known && known.storedAtMillis() > places.get(i).storedAtMillis()) {
+        if (table.get(bits) instanceof Place known
+            && known.storedAtMillis() > places.get(i).storedAtMillis()) {
           outdated.set(i);
         } else {
           table.put(bits, places.get(i));
@@ -122,10 +122,21 @@ final class AnswerIndex implements AutoCloseable {
   }
 
   synchronized void expire(Lifetimes lifetimes, long nowMillis) {
-    taken.cellSet().removeIf(cell -> cell.getColumnKey().expiry(lifetimes.of(cell.getRowKey())) <= nowMillis);
+    for (long namespace : List.copyOf(taken.rowKeySet())) {
+      taken
+          .row(namespace)
+          .keySet()
+          .removeIf(segment -> segment.expiry(lifetimes.of(namespace)) <= nowMillis);
+    }
     for (long namespace : namespaces()) {
       AnswerLifetime lifetime = lifetimes.of(namespace);
-      change(namespace, table -> table.retaining(place -> lifetime.expiry(place.storedAtMillis(), place.expiresAtMillis()) > nowMillis));
+      change(
+          namespace,
+          table ->
+              table.retaining(
+                  place ->
+                      lifetime.expiry(place.storedAtMillis(), place.expiresAtMillis())
+                          > nowMillis));
     }
   }
 

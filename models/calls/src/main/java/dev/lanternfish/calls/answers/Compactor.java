@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
-import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Striped;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.cluster.Member;
@@ -9,6 +7,7 @@ import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +40,7 @@ final class Compactor {
   final ManifestWriter manifests;
   private final ObjectStore store;
   private final AnswerStore.Node node;
- private final Membership membership;
+  private final Membership membership;
   private final LocalAnswers local;
   private final Retirements retirements;
   private final CompactionPolicy policy = CompactionPolicy.DEFAULT;
@@ -72,7 +72,7 @@ final class Compactor {
   Compactor(ObjectStore store, AnswerStore.Node node, LocalAnswers local, Retirements retirements) {
     this.store = store;
     this.node = node;
- this.membership = node.membership();
+    this.membership = node.membership();
     this.local = local;
     this.retirements = retirements;
     manifests = new ManifestWriter(node.rpc(), membership, this::writeManifest);
@@ -147,16 +147,26 @@ final class Compactor {
     long storeMillis =
         files.stream().mapToLong(file -> file.file().modified().toEpochMilli()).max().orElseThrow();
     AnswerLifetime lifetime = Lifetimes.fetch(node).map(all -> all.of(id)).orElse(null);
- merge(id, inputs, assignment::owner, lifetime, Math.min(now, storeMillis));
+    merge(id, inputs, assignment::owner, lifetime, Math.min(now, storeMillis));
     each.dueAtMillis.set(0);
     each.loader.load(owned);
     return true;
   }
 
-  private void merge(long namespace, List<Listed> inputs, IntFunction<?> owners, @Nullable AnswerLifetime lifetime, long nowMillis) {
+  private void merge(
+      long namespace,
+      List<Listed> inputs,
+      IntFunction<?> owners,
+      @Nullable AnswerLifetime lifetime,
+      long nowMillis) {
     var compaction =
         new RunMerge(
-            store, namespace, inputs, nowMillis, lifetime, () -> closed || retirements.isRetired(namespace));
+            store,
+            namespace,
+            inputs,
+            nowMillis,
+            lifetime,
+            () -> closed || retirements.isRetired(namespace));
     try {
       write(merging, namespace, () -> compaction.run(owners, manifests::update));
     } catch (SqlException e) {
@@ -172,9 +182,11 @@ final class Compactor {
   }
 
   /** Enters finished segments or runs in their namespace's manifest. */
-  void enter(long namespace, List<String> files) { record(new ManifestWriter.Change(namespace, files, List.of())); }
+  void enter(long namespace, List<String> files) {
+    record(new ManifestWriter.Change(namespace, files, List.of()));
+  }
 
- void record(ManifestWriter.Change change) {
+  void record(ManifestWriter.Change change) {
     if (closed) {
       // A worker that is stopping has no network any more.
       writeManifest(change);
@@ -222,7 +234,7 @@ final class Compactor {
                 .equals(membership.self().peer())
             && RunDirectory.read(store, run.file()).firstExpiryMillis < overdue) {
           long namespace = CacheNamespace.ofFile(run.file().key());
- merge(namespace, List.of(run), _ -> 0, lifetimes.of(namespace), nowMillis);
+          merge(namespace, List.of(run), _ -> 0, lifetimes.of(namespace), nowMillis);
         }
       } catch (RuntimeException e) {
         LOG.debug("expired answers stay in {} for now", run.file().key(), e);

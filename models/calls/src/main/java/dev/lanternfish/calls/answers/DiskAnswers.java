@@ -258,8 +258,6 @@ public final class DiskAnswers implements AnswerDisk {
       return loader.segmentsLeft();
     }
 
-    
-
     @Override
     public Optional<SqlException> unreadReplacement(int shard, Stored stored) {
       return loader.unreadReplacement(shard, stored);

@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.AnswerLifetime;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -121,7 +121,8 @@ record Entry(byte[] bytes) {
       return this;
     }
     Stored old = stored();
-    return of(key(), new Stored(old.storedAtMillis(), expiry, old.writer(), old.value(), old.replaces()));
+    return of(
+        key(), new Stored(old.storedAtMillis(), expiry, old.writer(), old.value(), old.replaces()));
   }
 
   boolean replaces() {

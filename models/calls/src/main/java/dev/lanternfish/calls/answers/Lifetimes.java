@@ -18,7 +18,13 @@ public record Lifetimes(Map<Long, AnswerLifetime> byNamespace) {
     return node.membership()
         .leader()
         .flatMap(node.membership()::member)
-        .flatMap(leader -> node.rpc().call(leader.peer(), GET, true).thenApply(Optional::of).exceptionally(_ -> Optional.empty()).join());
+        .flatMap(
+            leader ->
+                node.rpc()
+                    .call(leader.peer(), GET, true)
+                    .thenApply(Optional::of)
+                    .exceptionally(_ -> Optional.empty())
+                    .join());
   }
 
   /** A view's answers are written to last for ever. */

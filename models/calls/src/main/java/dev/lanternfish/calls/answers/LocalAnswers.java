@@ -43,8 +43,6 @@ final class LocalAnswers implements AutoCloseable {
   final AnswerIndex index;
   final ValueFiles values;
 
-  
-
   private final RecentAnswers recent;
   private final long diskBytes;
   private final Object restoring = new Object();
@@ -74,7 +72,7 @@ final class LocalAnswers implements AutoCloseable {
       entry = place == null ? entry : values.read(place);
       if (entry != null && entry.key().equals(key)) {
         found.add(new Found.Here(entry.stored()));
-      } else if (place != null ) {
+      } else if (place != null) {
         found.add(new Found.InStore(place.series()));
       } else {
         found.add(NOWHERE);
@@ -197,7 +195,7 @@ final class LocalAnswers implements AutoCloseable {
     byte[][] recentKeys = prefetch(namespace, Lists.transform(entries, Entry::key));
     for (Entry entry : entries) {
       int length = entry.bytes().length;
-      
+
       places.add(
           new Place(
               entry.storedAtMillis(),

@@ -130,7 +130,8 @@ record Manifest(List<String> files, List<Long> removed) {
   }
 
   /** Once removals are being forgotten, only a listing can tell that a file was merged away. */
-  private List<String> stillToAdd(ObjectStore store, long namespace, List<String> added, List<String> runs) {
+  private List<String> stillToAdd(
+      ObjectStore store, long namespace, List<String> added, List<String> runs) {
     if (removed.size() < MOST_REMOVED || Set.copyOf(files).containsAll(added)) {
       return added;
     }

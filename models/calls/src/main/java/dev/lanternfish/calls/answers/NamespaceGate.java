@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * waits for a load that starts after it came.
  *
  * <p>If a load is slow, the shard's last owner is asked instead. Without one, a statement waits
- * while the load makes progress, since paying again would replace a stored answer. A look-up that goes on
- * without the load cannot tell a miss, nor whether what it finds has been replaced while this node
- * was away.
+ * while the load makes progress, since paying again would replace a stored answer. A look-up that
+ * goes on without the load cannot tell a miss, nor whether what it finds has been replaced while
+ * this node was away.
  *
  * <p>Paying would replace what it has found, so that waits for the load. If the load stands still
  * because some files are unreadable, the answer is used, unless their names say that they replace
@@ -55,8 +55,6 @@ final class NamespaceGate {
 
     /** How many the load in progress has listed and not yet read. */
     int segmentsLeft();
-
-    
 
     /** An error that names a file which it could not read, and which may replace this answer. */
     default Optional<SqlException> unreadReplacement(int shard, Stored stored) {
@@ -137,8 +135,6 @@ final class NamespaceGate {
 
   /** For want of the store, and not just of some files. */
   private boolean lastLoadFailed;
-
-  
 
   NamespaceGate(
       Loop loop,

@@ -30,7 +30,7 @@ final class OldIndex {
   private OldIndex() {}
 
   /** Spools its answers, and then deletes it. */
- static void migrate(Path directory, ValueFiles values) throws IOException {
+  static void migrate(Path directory, ValueFiles values) throws IOException {
     Path database = directory.resolve("v1");
     if (!Files.isDirectory(database)) {
       return;
@@ -40,10 +40,10 @@ final class OldIndex {
       RocksDB.loadLibrary();
       spool(database, values);
     } catch (RocksDBException | IOException | UnsatisfiedLinkError e) {
-      LOG.warn("{} is left as it is until the next start: {}", database, e.getMessage()); return;
+      LOG.warn("{} is left as it is until the next start: {}", database, e.getMessage());
+      return;
     }
     MoreFiles.deleteRecursively(database, RecursiveDeleteOption.ALLOW_INSECURE);
-    
   }
 
   private static void spool(Path database, ValueFiles values) throws IOException, RocksDBException {

@@ -1,12 +1,11 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges segments or runs into one new run for each owner of their shards, and deletes them.
@@ -36,19 +36,21 @@ final class RunMerge {
   private final List<Listed> inputs;
   private final long nowMillis;
   private final @Nullable AnswerLifetime lifetime;
- private final BooleanSupplier stopped;
+  private final BooleanSupplier stopped;
   private final List<SortedAnswers> sources = new CopyOnWriteArrayList<>();
   private final List<String> outputs = new ArrayList<>();
 
   /**
- * @param lifetime null if it is unknown, and then no answer is dropped for its age
- */
- RunMerge( ObjectStore store,
+   * @param lifetime null if it is unknown, and then no answer is dropped for its age
+   */
+  RunMerge(
+      ObjectStore store,
       long namespace,
       List<Listed> inputs,
       long nowMillis,
-      @Nullable AnswerLifetime lifetime, BooleanSupplier stopped) {
- this.lifetime = lifetime;
+      @Nullable AnswerLifetime lifetime,
+      BooleanSupplier stopped) {
+    this.lifetime = lifetime;
     this.store = store;
     this.namespace = namespace;
     this.inputs = inputs;
@@ -137,15 +139,20 @@ final class RunMerge {
               }
               return entry;
             });
-    if (!(lifetime instanceof AnswerLifetime known)) { return newest; }
- return Iterators.filter(Iterators.transform(newest, entry -> entry.keptFor(known)), entry -> entry.expiresAtMillis() > nowMillis);
+    if (!(lifetime instanceof AnswerLifetime known)) {
+      return newest;
+    }
+    return Iterators.filter(
+        Iterators.transform(newest, entry -> entry.keptFor(known)),
+        entry -> entry.expiresAtMillis() > nowMillis);
   }
 
   private Segment.Name name(BitSet shards) {
     BitSet bits = (BitSet) shards.clone();
     bits.set(ShardAssignment.SHARDS);
     AnswerLifetime known = Objects.requireNonNullElse(lifetime, AnswerLifetime.AS_WRITTEN);
- long expiresAt = inputs.stream().mapToLong(input -> input.name().expiry(known)).max().orElseThrow();
+    long expiresAt =
+        inputs.stream().mapToLong(input -> input.name().expiry(known)).max().orElseThrow();
     return new Segment.Name(nowMillis, expiresAt, Segment.newSeries(), bits);
   }
 

@@ -1,9 +1,9 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import com.google.common.base.Joiner;
 import com.google.common.io.BaseEncoding;
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.AnswerLifetime;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,13 +35,13 @@ final class Segment {
    *     them into. An index points to the series, so a merge changes no index
    * @param shards a bit for each shard, and one after those. Version 1 lacks that, and folds them
    *     in half. A further bit marks a file that replaces answers, and the last says that the
- * writer set that wherever it was due, which those before store format 4 did not
+   *     writer set that wherever it was due, which those before store format 4 did not
    */
   record Name(long createdAtMillis, long expiresAtMillis, long series, BitSet shards) {
     private static final int FOLDED_BITS = 512;
     private static final int REPLACES = ShardAssignment.SHARDS + 1;
     private static final int MARKS_ALL = REPLACES + 1;
- private static final BaseEncoding BITS = BaseEncoding.base64Url().omitPadding();
+    private static final BaseEncoding BITS = BaseEncoding.base64Url().omitPadding();
     private static final Pattern FORM =
         Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-([\\w-]*)");
 
@@ -50,7 +50,7 @@ final class Segment {
       entries.forEach(entry -> shards.set(entry.key().shard()));
       shards.set(ShardAssignment.SHARDS);
       shards.set(MARKS_ALL);
- shards.set(REPLACES, entries.stream().anyMatch(Entry::replaces));
+      shards.set(REPLACES, entries.stream().anyMatch(Entry::replaces));
       long expiresAt = entries.stream().mapToLong(Entry::expiresAtMillis).max().orElse(0);
       return new Name(createdAtMillis, expiresAt, series, shards);
     }
@@ -69,12 +69,17 @@ final class Segment {
     }
 
     boolean replaces() {
-      return shards.get(REPLACES) || isOfEarlierFormat(); }
+      return shards.get(REPLACES) || isOfEarlierFormat();
+    }
 
-    boolean isOfEarlierFormat() { return !shards.get(MARKS_ALL); }
+    boolean isOfEarlierFormat() {
+      return !shards.get(MARKS_ALL);
+    }
 
     /** When the whole file may be deleted. It is no older than its answers. */
-    long expiry(AnswerLifetime lifetime) { return lifetime.expiry(createdAtMillis, expiresAtMillis); }
+    long expiry(AnswerLifetime lifetime) {
+      return lifetime.expiry(createdAtMillis, expiresAtMillis);
+    }
 
     boolean mayReplace(int shard, Stored stored) {
       return replaces() && shards.get(shard) && stored.storedAtMillis() < createdAtMillis;

@@ -121,7 +121,8 @@ final class SegmentLoader implements NamespaceGate.Loader {
 
   private boolean loadListed(BitSet shards, Runnable ifSomeAreUnreadable) {
     int generation = index.generation();
-    try { List<Listed> listed = refresh();
+    try {
+      List<Listed> listed = refresh();
       List<Listed> unread = listed.stream().filter(each -> isUnread(each, shards)).toList();
       segmentsLeft.set(unread.size());
       unreadReplacements.keySet().retainAll(Lists.transform(unread, Listed::name));

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.function.Consumer;
 import dev.lanternfish.calls.answers.ValueFiles.Spool;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -102,7 +102,7 @@ final class SegmentWriter {
 
   /**
    * Hands over, by namespace, the keys of segments whose loss must be noticed, each until that
- * works: those that it will not merge, and all that replace answers.
+   * works: those that it will not merge, and all that replace answers.
    */
   void reportLasting(BiConsumer<Long, List<String>> listener) {
     Map<Long, List<String>> byNamespace = new HashMap<>();
@@ -176,7 +176,8 @@ final class SegmentWriter {
     }
     if (spool.complete()) {
       so.parts.forEach(
-          part -> unrecorded.put(CacheNamespace.prefix(spool.namespace()) + part, spool.namespace()));
+          part ->
+              unrecorded.put(CacheNamespace.prefix(spool.namespace()) + part, spool.namespace()));
       uploaded.remove(spool.file());
       local.values.release(spool);
     }
@@ -209,8 +210,10 @@ final class SegmentWriter {
       onUpload.accept(namespace);
     }
     local.index.noteTaken(namespace, name, Segment.allShards(), generation);
-    if (name.replaces()) { unrecorded.put(CacheNamespace.prefix(namespace) + name, namespace); }
- segments.incrementAndGet();
+    if (name.replaces()) {
+      unrecorded.put(CacheNamespace.prefix(namespace) + name, namespace);
+    }
+    segments.incrementAndGet();
     return name;
   }
 
@@ -222,8 +225,11 @@ final class SegmentWriter {
       try {
         due.stream()
             .filter(part -> part.name().replaces())
-            .collect(Collectors.groupingBy(Part::namespace, Collectors.mapping(Part::key, Collectors.toList())))
-            .forEach((namespace, keys) -> {
+            .collect(
+                Collectors.groupingBy(
+                    Part::namespace, Collectors.mapping(Part::key, Collectors.toList())))
+            .forEach(
+                (namespace, keys) -> {
                   keys.forEach(unrecorded::remove);
                   manifest.accept(new ManifestWriter.Change(namespace, List.of(), keys));
                 });

@@ -5,16 +5,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A kept answer.
  *
- * @param expiresAtMillis the earliest that it may be deleted; a reader applies its own model's cache_ttl
+ * @param expiresAtMillis the earliest that it may be deleted; a reader applies its own model's
+ *     cache_ttl
  * @param writer a hash of the id of the statement that paid for it
  * @param replaces whether it may take the place of another answer
  */
 public record Stored(
     long storedAtMillis, long expiresAtMillis, long writer, byte[] value, boolean replaces) {
   /** Stands for whatever a store that did not answer may have. */
- public static final Stored UNKNOWN = lost(0);
+  public static final Stored UNKNOWN = lost(0);
 
- public Stored(long storedAtMillis, long expiresAtMillis, long writer, byte[] value) {
+  public Stored(long storedAtMillis, long expiresAtMillis, long writer, byte[] value) {
     this(storedAtMillis, expiresAtMillis, writer, value, false);
   }
 

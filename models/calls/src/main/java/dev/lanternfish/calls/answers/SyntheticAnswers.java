@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +58,14 @@ public final class SyntheticAnswers {
 
   private void compact() {
     for (List<Listed> due = due(); !due.isEmpty(); due = due()) {
-      new RunMerge(store, namespace, due, System.currentTimeMillis(), AnswerLifetime.AS_WRITTEN, () -> false).run(_ -> 0);
+      new RunMerge(
+              store,
+              namespace,
+              due,
+              System.currentTimeMillis(),
+              AnswerLifetime.AS_WRITTEN,
+              () -> false)
+          .run(_ -> 0);
     }
   }
 

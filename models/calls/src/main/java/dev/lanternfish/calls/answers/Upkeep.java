@@ -32,7 +32,7 @@ final class Upkeep implements AutoCloseable {
   final SegmentWriter writer;
   final Compactor compactor;
   private final AnswerStore.Node node;
- private final RunCache runs;
+  private final RunCache runs;
   private final ObjectStore store;
   private final LocalAnswers local;
   private final Retirements retirements;
@@ -49,7 +49,8 @@ final class Upkeep implements AutoCloseable {
       LocalAnswers local,
       RunCache runs,
       Runnable onIndexLost) {
-    this.node = node; this.runs = runs;
+    this.node = node;
+    this.runs = runs;
     this.store = store;
     this.local = local;
     this.onIndexLost = onIndexLost;
@@ -131,13 +132,22 @@ final class Upkeep implements AutoCloseable {
   private void expire() {
     long now = System.currentTimeMillis();
     mayHaveMissedNews();
-    Lifetimes.fetch(node).ifPresent(lifetimes -> { local.expire(lifetimes, now); deleteExpired(store, lifetimes, now); compactor.purge(lifetimes, now); });
+    Lifetimes.fetch(node)
+        .ifPresent(
+            lifetimes -> {
+              local.expire(lifetimes, now);
+              deleteExpired(store, lifetimes, now);
+              compactor.purge(lifetimes, now);
+            });
   }
 
   static void deleteExpired(ObjectStore store, Lifetimes lifetimes, long nowMillis) {
     AnswerFiles.FOLDERS.stream()
         .flatMap(folder -> SegmentListing.list(store, folder).stream())
-        .filter(segment -> segment.name().expiry(lifetimes.of(CacheNamespace.ofFile(segment.file().key()))) <= nowMillis)
+        .filter(
+            segment ->
+                segment.name().expiry(lifetimes.of(CacheNamespace.ofFile(segment.file().key())))
+                    <= nowMillis)
         .forEach(segment -> store.delete(segment.file().key()));
   }
 

@@ -1,8 +1,7 @@
 package dev.lanternfish.calls.batch;
 
 import static java.util.Objects.requireNonNull;
-import dev.lanternfish.gateway.batch.BatchException.Kind;
-import dev.lanternfish.gateway.batch.RemoteBatch;
+
 import dev.lanternfish.calls.request.Overlap;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.ScratchFile;
@@ -14,6 +13,8 @@ import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.batch.BatchApi;
 import dev.lanternfish.gateway.batch.BatchException;
+import dev.lanternfish.gateway.batch.BatchException.Kind;
+import dev.lanternfish.gateway.batch.RemoteBatch;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
@@ -106,7 +107,9 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
       return lacking(remote) == 0 ? null : e;
     }
     int lacking = lacking(remote);
-    return lacking == 0 ? null : new BatchException(Kind.MISSING, "its results lack " + lacking + " lines");
+    return lacking == 0
+        ? null
+        : new BatchException(Kind.MISSING, "its results lack " + lacking + " lines");
   }
 
   /** By the provider's count of replies. Without one, every request should have a line. */
@@ -211,7 +214,8 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
         .suspects();
   }
 
-  private void flush() { if (pending != null && !pending.items().isEmpty()) {
+  private void flush() {
+    if (pending != null && !pending.items().isEmpty()) {
       sink.add(pending);
       answers += pending.items().size();
     }

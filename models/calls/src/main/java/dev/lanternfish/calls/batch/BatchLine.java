@@ -44,9 +44,11 @@ record BatchLine(
         Slices.wrappedBuffer(post.body()));
   }
 
-  static int fullCap(Prompt prompt, List<byte[]> texts) { return prompt.fullCap(texts.size(), texts.stream().mapToLong(text -> text.length).sum()); }
+  static int fullCap(Prompt prompt, List<byte[]> texts) {
+    return prompt.fullCap(texts.size(), texts.stream().mapToLong(text -> text.length).sum());
+  }
 
- /** The request for its other inputs, if it has any. */
+  /** The request for its other inputs, if it has any. */
   Optional<BatchLine> without(Set<CallKey> unwanted, Prompt prompt) {
     List<Integer> kept =
         IntStream.range(0, keys.size())

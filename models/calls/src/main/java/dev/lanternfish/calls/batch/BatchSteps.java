@@ -1,10 +1,10 @@
 package dev.lanternfish.calls.batch;
 
-import dev.lanternfish.calls.batch.BatchTask.Receipt;
-import dev.lanternfish.calls.batch.BatchTask.Step;
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.calls.batch.BatchTask.Receipt;
 import dev.lanternfish.calls.batch.BatchTask.Report;
+import dev.lanternfish.calls.batch.BatchTask.Step;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.gateway.batch.BatchApi;
@@ -91,7 +91,9 @@ public record BatchSteps(
     try {
       api.cancel(id);
     } catch (BatchException e) {
-      throw e.kind() == Kind.MISSING ? new BatchException(Kind.TRANSIENT, "its cancel got " + e.getMessage()) : e;
+      throw e.kind() == Kind.MISSING
+          ? new BatchException(Kind.TRANSIENT, "its cancel got " + e.getMessage())
+          : e;
     }
   }
 }

@@ -1,13 +1,13 @@
 package dev.lanternfish.calls.batch;
 
-import dev.lanternfish.core.model.Tier;
-import dev.lanternfish.gateway.provider.TokenUsage;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.batch.BatchException;
 import dev.lanternfish.gateway.batch.RemoteBatch;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import dev.lanternfish.net.Method;
 import java.time.Duration;
 import java.time.Instant;

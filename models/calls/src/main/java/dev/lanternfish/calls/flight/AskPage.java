@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.flight;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.calls.answers.AnswerPage;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeKey;

@@ -35,7 +35,10 @@ final class BatchAnswers {
 
   private CompletableFuture<Void> keep(Delivery.Item item) {
     if (item.value() == null) {
-      answers.note(item.key(), delivery.question(), new RunNote.Unjudged(answers.model.gateway().name(), requireNonNull(item.failure())));
+      answers.note(
+          item.key(),
+          delivery.question(),
+          new RunNote.Unjudged(answers.model.gateway().name(), requireNonNull(item.failure())));
       return completedFuture(null);
     }
     var value = new Result.Value(item.value());
@@ -102,9 +105,13 @@ final class BatchAnswers {
         }
         place.putAnswer(key, value, surveyedAtMillis(), replaced);
         if (precedent.stored()) {
-          new QuestionMarks(place).leave(delivery.question(), key.shard()); } } else if (place == answers.own && (stored == null || place.sourceOf(stored) == null)) {
- // The job may not be allowed the other answer, and has paid for this one.
- answers.note(key, delivery.question(), new RunNote.Settled(value)); } done.complete(null);
+          new QuestionMarks(place).leave(delivery.question(), key.shard());
+        }
+      } else if (place == answers.own && (stored == null || place.sourceOf(stored) == null)) {
+        // The job may not be allowed the other answer, and has paid for this one.
+        answers.note(key, delivery.question(), new RunNote.Settled(value));
+      }
+      done.complete(null);
     }
 
     @Override

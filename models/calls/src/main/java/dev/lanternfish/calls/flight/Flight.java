@@ -291,7 +291,7 @@ final class Flight implements Pursuit {
 
     /** Whether moving the ask to another owner would pay for it twice. */
     boolean isCommitted() {
-      return isUnderWay();
+      return isUnderWay() && interests.stream().noneMatch(Interest::awaitsSecondGateway);
     }
 
     /**
@@ -429,11 +429,18 @@ final class Flight implements Pursuit {
     }
 
     @Override
-    protected Runnable retraction() { return site.answers().retraction(key, replaced); }
+    protected Runnable retraction() {
+      return site.answers().retraction(key, replaced);
+    }
 
- @Override
- protected void findFailureMark(Consumer<FailureMark> found) {
+    @Override
+    protected void findFailureMark(Consumer<FailureMark> found) {
       site.answers().findFailureMark(key, prompt().question(), this::text, found);
+    }
+
+    @Override
+    protected void failedOnce(String gateway, Result.Failure failure) {
+      site.answers().note(key, prompt().question(), new RunNote.Unjudged(gateway, failure));
     }
 
     @Override

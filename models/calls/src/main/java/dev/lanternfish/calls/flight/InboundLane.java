@@ -159,8 +159,11 @@ final class InboundLane implements AskPage.Lane {
       giveBack(askId, true);
       return;
     }
-    if (prompt == null) { prompt = own.queue().prompt(requireNonNull(question)); }
- if (flight == null) { flight = new Flight(flights, loop, key, own.share());
+    if (prompt == null) {
+      prompt = own.queue().prompt(requireNonNull(question));
+    }
+    if (flight == null) {
+      flight = new Flight(flights, loop, key, own.share());
     }
     try {
       if (needed != null) {

@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.flight;
 
 import static dev.lanternfish.core.model.AnswerLifetime.GRACE_MILLIS;
+
 import dev.lanternfish.calls.answers.AnswerPage;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Lookup;
@@ -14,13 +15,11 @@ import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's use of one namespace: which answers it may take, and how it stores its own. */
 final class NamespaceAccess {
-  
 
   final CacheNamespace namespace;
   final Model model;
@@ -34,7 +33,7 @@ final class NamespaceAccess {
 
   private final long startedAtMillis;
   private @Nullable CompletableFuture<VectorSpace> vectorSpace;
- private @Nullable CompletableFuture<VectorSpace> namedVectorSpace;
+  private @Nullable CompletableFuture<VectorSpace> namedVectorSpace;
 
   NamespaceAccess(
       AnswerServices services, StatementContext statement, Room.Share share, Model model) {
@@ -69,16 +68,19 @@ final class NamespaceAccess {
 
   /** Also null for what is no answer to the question, or has been retracted. */
   Frame.@Nullable Source sourceOf(Stored stored, Question question) {
-    return stored.value().length > 0 && question.shape().isAnswer(stored.value()) ? sourceOf(stored) : null;
+    return stored.value().length > 0 && question.shape().isAnswer(stored.value())
+        ? sourceOf(stored)
+        : null;
   }
 
   private boolean isUnexpired(Stored stored) {
     return Math.max(0, startedAtMillis - stored.storedAtMillis()) < model.cacheTtl().toMillis()
- && (model.common() != null || stored.storedAtMillis() >= usableSinceMillis());
- }
+        && (model.common() != null || stored.storedAtMillis() >= usableSinceMillis());
+  }
 
- /** A clock that was far ahead at ALTER MODEL must not rule out the newest answers. */
- private long usableSinceMillis() { return Math.min(model.answersSinceMillis(), startedAtMillis - GRACE_MILLIS);
+  /** A clock that was far ahead at ALTER MODEL must not rule out the newest answers. */
+  private long usableSinceMillis() {
+    return Math.min(model.answersSinceMillis(), startedAtMillis - GRACE_MILLIS);
   }
 
   void lookUp(Lookup lookup) {
@@ -94,7 +96,7 @@ final class NamespaceAccess {
     // The newest answer wins everywhere, whatever the clock of the old one's worker said.
     long stamp = Math.max(atMillis, old == null ? 0 : old.storedAtMillis() + 1);
     long expiry = Math.max(expiry(), old == null ? 0 : old.expiresAtMillis());
- var stored = new Stored(stamp, expiry, writer, value.bytes(), old != null);
+    var stored = new Stored(stamp, expiry, writer, value.bytes(), old != null);
     services.storage().put(namespace, key, stored);
     replaced.note(namespace, stored);
   }
@@ -138,8 +140,11 @@ final class NamespaceAccess {
     if (vectorSpace == null) {
       vectorSpace = fix(VectorSpace.key(model), offered);
     }
-    return vectorSpace.thenCompose(first -> {
-          if (!first.servedBy().isEmpty() || offered.servedBy().isEmpty() || !first.admits(offered)) {
+    return vectorSpace.thenCompose(
+        first -> {
+          if (!first.servedBy().isEmpty()
+              || offered.servedBy().isEmpty()
+              || !first.admits(offered)) {
             return CompletableFuture.completedFuture(first);
           }
           if (namedVectorSpace == null) {
@@ -150,7 +155,10 @@ final class NamespaceAccess {
   }
 
   private CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
-    return services.vectorSpaces().fix(key, offered).whenCompleteAsync((_, _) -> {}, services.loop());
+    return services
+        .vectorSpaces()
+        .fix(key, offered)
+        .whenCompleteAsync((_, _) -> {}, services.loop());
   }
 
   private long expiry() {

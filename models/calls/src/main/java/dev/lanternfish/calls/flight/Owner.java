@@ -1,8 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.core.SqlException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.batch.Delivery;
@@ -22,6 +19,7 @@ import dev.lanternfish.calls.wire.Parts;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
@@ -32,11 +30,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's owning side. It takes asks for any shard, up to a bound in bytes. */
 public final class Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
- private static final int REMEMBERED_MODELS = 1000;
+  private static final int REMEMBERED_MODELS = 1000;
 
   private final Loop loop;
   private final Flusher flusher;

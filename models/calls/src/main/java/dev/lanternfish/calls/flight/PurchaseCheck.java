@@ -90,10 +90,10 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
     } else if (awaitedBuyer() instanceof Flight buyer) {
       lookAgainAfter(buyer);
     } else if (failed != null) {
- flight.submit(inCommon());
- site.queue().submitFailed(call, failed.gateway(), failed.failure(), flight.loop.nanos());
- call.tellDeparted();
- } else if (!defers(text)) {
+      flight.submit(inCommon());
+      site.queue().submitFailed(call, failed.gateway(), failed.failure(), flight.loop.nanos());
+      call.tellDeparted();
+    } else if (!defers(text)) {
       twin = null;
       flight.submit(inCommon());
       long now = flight.loop.nanos();

@@ -31,7 +31,11 @@ final class Replaced {
 
   Replaced withoutValues() {
     var dates = new Replaced();
-    dates.byNamespace = Map.copyOf(Maps.transformValues(byNamespace, each -> new Stored(each.storedAtMillis(), each.expiresAtMillis(), 0, new byte[0])));
+    dates.byNamespace =
+        Map.copyOf(
+            Maps.transformValues(
+                byNamespace,
+                each -> new Stored(each.storedAtMillis(), each.expiresAtMillis(), 0, new byte[0])));
     return dates;
   }
 

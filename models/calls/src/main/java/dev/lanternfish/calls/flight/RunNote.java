@@ -1,11 +1,11 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.core.model.Answer;
-import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.core.Json;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.gateway.provider.Result;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of a statement has paid for, and cannot find among the stored answers. */
@@ -18,14 +18,20 @@ sealed interface RunNote {
 
   /** The stored form. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Fields(Answer.@Nullable Reason reason, @Nullable String message, @Nullable String gateway, byte @Nullable [] value) {}
+  record Fields(
+      Answer.@Nullable Reason reason,
+      @Nullable String message,
+      @Nullable String gateway,
+      byte @Nullable [] value) {}
 
   default byte[] encode() {
     return Json.write(
         switch (this) {
           case Settled(Result.Value value) -> new Fields(null, null, null, value.bytes());
-          case Settled(Result.Failure failure) -> new Fields(failure.reason(), failure.message(), null, null);
-          case Unjudged(String gateway, Result.Failure failure) -> new Fields(failure.reason(), failure.message(), gateway, null);
+          case Settled(Result.Failure failure) ->
+              new Fields(failure.reason(), failure.message(), null, null);
+          case Unjudged(String gateway, Result.Failure failure) ->
+              new Fields(failure.reason(), failure.message(), gateway, null);
         });
   }
 
@@ -34,7 +40,10 @@ sealed interface RunNote {
     if (fields.value() instanceof byte[] value) {
       return new Settled(new Result.Value(value));
     }
-    var failure = new Result.Failure(requireNonNull(fields.reason()), requireNonNull(fields.message()));
-    return fields.gateway() instanceof String gateway ? new Unjudged(gateway, failure) : new Settled(failure);
+    var failure =
+        new Result.Failure(requireNonNull(fields.reason()), requireNonNull(fields.message()));
+    return fields.gateway() instanceof String gateway
+        ? new Unjudged(gateway, failure)
+        : new Settled(failure);
   }
 }

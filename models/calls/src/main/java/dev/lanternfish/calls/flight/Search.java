@@ -36,9 +36,9 @@ final class Search implements Lookup {
     void found(Result result, Frame.Source source);
 
     /**
- * @param failed null unless a batch has failed the call
- */
- void missed(RunNote.@Nullable Unjudged failed);
+     * @param failed null unless a batch has failed the call
+     */
+    void missed(RunNote.@Nullable Unjudged failed);
 
     /** The statement must fail, since the store cannot tell what its answer is. */
     void unreadable(SqlException error);
@@ -139,7 +139,15 @@ final class Search implements Lookup {
     if (stored != null && sourceOf(stored) instanceof Frame.Source source) {
       if (mayHaveFailed && answers.mayFollowOwnFailure(stored)) {
         answers.findFailure(
-            key, question, note -> { if (note.orElse(null) instanceof RunNote.Settled(Result paid)) { share(paid); } else { take(stored, source); } });
+            key,
+            question,
+            note -> {
+              if (note.orElse(null) instanceof RunNote.Settled(Result paid)) {
+                share(paid);
+              } else {
+                take(stored, source);
+              }
+            });
       } else {
         take(stored, source);
       }
@@ -160,7 +168,9 @@ final class Search implements Lookup {
               SqlState.IO_ERROR,
               "could not read the stored answers of model \"%s\", which model_cache = 'only' needs: the store does not answer in time"
                   .formatted(answers.model.name())));
-    } else { reader.replaced().note(place.namespace, Stored.UNKNOWN); goOn(false);
+    } else {
+      reader.replaced().note(place.namespace, Stored.UNKNOWN);
+      goOn(false);
     }
   }
 
@@ -227,11 +237,18 @@ final class Search implements Lookup {
 
   private void findFailure(boolean storeAnswers) {
     if (storeAnswers && mayHaveFailed) {
-      answers.findFailure(key, question, note -> { switch (note.orElse(null)) {
- case RunNote.Settled(Result paid) -> share(paid);
- case RunNote.Unjudged failed -> miss(failed);
- case null -> miss(null);
- } }); } else { miss(null);
+      answers.findFailure(
+          key,
+          question,
+          note -> {
+            switch (note.orElse(null)) {
+              case RunNote.Settled(Result paid) -> share(paid);
+              case RunNote.Unjudged failed -> miss(failed);
+              case null -> miss(null);
+            }
+          });
+    } else {
+      miss(null);
     }
   }
 

@@ -10,7 +10,6 @@ import dev.lanternfish.calls.request.Call;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.ShardAssignment;
-import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
@@ -134,7 +133,9 @@ final class StatementAnswers {
     return access == own ? key : access.namespace.turn(own.namespace.turn(key, salt), salt);
   }
 
-  void note(CallKey key, Question question, RunNote note) { own.putNote(failureKey(key, question), note.encode()); }
+  void note(CallKey key, Question question, RunNote note) {
+    own.putNote(failureKey(key, question), note.encode());
+  }
 
   /**
    * Whether another statement may have bought this after the call had failed for this one. A replay
@@ -149,9 +150,7 @@ final class StatementAnswers {
     own.findNote(
         failureKey(key, question),
         note ->
-            listener.accept(
-                Optional.ofNullable(note)
-                    .map(found -> RunNote.decode(found.value()))));
+            listener.accept(Optional.ofNullable(note).map(found -> RunNote.decode(found.value()))));
   }
 
   void findFailureMark(
@@ -164,8 +163,19 @@ final class StatementAnswers {
     }
     // Whoever shares the answers must know of the failures too, or would meet nothing but those.
     CallKey commonMark = failureMarks.next(keyOn(shared, key), question, text);
-    Runnable leaveBoth = () -> { leave.run(); shared.putNote(commonMark, QuestionMarks.MARK); };
-    own.findNote(mark, here -> shared.findNote(commonMark, there -> listener.accept(new Call.FailureMark(here != null || there != null, leaveBoth))));
+    Runnable leaveBoth =
+        () -> {
+          leave.run();
+          shared.putNote(commonMark, QuestionMarks.MARK);
+        };
+    own.findNote(
+        mark,
+        here ->
+            shared.findNote(
+                commonMark,
+                there ->
+                    listener.accept(
+                        new Call.FailureMark(here != null || there != null, leaveBoth))));
   }
 
   CallKey failureKey(CallKey key, Question question) {

@@ -65,9 +65,11 @@ public final class ProbeMedia {
 
   /** Black or white, in 8-bit grey. Readers skip a chunk whose name starts in lower case. */
   private static byte[] png(int padding, boolean white) {
- byte[] rows = new byte[PIXELS * (1 + PIXELS)];
- // Each row starts with the number of its filter.
- for (int at = 0; white && at < rows.length; at += 1 + PIXELS) { Arrays.fill(rows, at + 1, at + 1 + PIXELS, (byte) 0xFF); }
+    byte[] rows = new byte[PIXELS * (1 + PIXELS)];
+    // Each row starts with the number of its filter.
+    for (int at = 0; white && at < rows.length; at += 1 + PIXELS) {
+      Arrays.fill(rows, at + 1, at + 1 + PIXELS, (byte) 0xFF);
+    }
     byte[] pixels = new byte[256];
     try (Deflater deflater = new Deflater()) {
       deflater.setInput(rows);

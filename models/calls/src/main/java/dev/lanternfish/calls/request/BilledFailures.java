@@ -1,15 +1,15 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Result;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 
 /**
  * The rows that one gateway of a pool has filtered, refused, cut off or answered off the schema.
- * Each waits here until another gateway can be asked. If that one gives a value, this one is probed,
- * since it may be failing every request. See journal/second-opinions.md.
+ * Each waits here until another gateway can be asked. If that one gives a value, this one is
+ * probed, since it may be failing every request. See journal/second-opinions.md.
  */
 final class BilledFailures {
   /** A failure that no other gateway has confirmed yet. */
@@ -28,6 +28,10 @@ final class BilledFailures {
 
   void forget(Call call) {
     held.remove(call);
+  }
+
+  boolean holds(Call call) {
+    return held.contains(call);
   }
 
   boolean isEmpty() {

@@ -22,6 +22,8 @@ public abstract class Call extends Chain.Element<Call> {
   /** A route, as the calls that it has sent know it. */
   interface Way {
     void forget(Call call);
+
+    boolean holdsForAnother(Call call);
   }
 
   /**
@@ -114,6 +116,11 @@ public abstract class Call extends Chain.Element<Call> {
     return attached == null ? keptBytes() : attached.textBytes() + attached.attachedBytes();
   }
 
+  /** Whether it is held for a second gateway, with no request open. */
+  protected final boolean awaitsSecondGateway() {
+    return route != null && route.holdsForAnother(this);
+  }
+
   final boolean failedAt(String gateway) {
     return unconfirmed != null && unconfirmed.gateway().equals(gateway);
   }
@@ -151,9 +158,12 @@ public abstract class Call extends Chain.Element<Call> {
   protected abstract void answered(Result.Value value, String servedBy);
 
   /** Follows {@link #answered}. Running it keeps later statements from using that answer. */
- protected abstract Runnable retraction();
+  protected abstract Runnable retraction();
 
- protected abstract void findFailureMark(Consumer<FailureMark> found);
+  protected abstract void findFailureMark(Consumer<FailureMark> found);
+
+  /** Leaves word of a failure that is not confirmed yet, so that no other owner buys it again. */
+  protected abstract void failedOnce(String gateway, Result.Failure failure);
 
   protected abstract void failed(Result.Failure failure);
 

@@ -91,8 +91,10 @@ final class CheckedPacks {
     } else if (group.calls.getFirst().spotCheck instanceof SpotCheck spotCheck
         && results.getFirst() instanceof Result.Value(byte[] single)) {
       withheld.set(0, !spotCheck.endsWith(single));
-      if (spotCheck.failedItsPacks()) { remote.retractRejected(); }
- check(group.prompt());
+      if (spotCheck.failedItsPacks()) {
+        remote.retractRejected();
+      }
+      check(group.prompt());
     }
     return withheld;
   }

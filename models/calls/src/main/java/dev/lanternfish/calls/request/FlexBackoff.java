@@ -10,16 +10,16 @@ import java.util.concurrent.TimeUnit;
 final class FlexBackoff {
   static final int TRIES_OF_A_CALL = 3;
 
- private static final long GIVEN_UP_FOR = TimeUnit.MINUTES.toNanos(1);
- private static final int REFUSALS_IN_A_ROW = 16;
+  private static final long GIVEN_UP_FOR = TimeUnit.MINUTES.toNanos(1);
+  private static final int REFUSALS_IN_A_ROW = 16;
   private static final long FIRST_PAUSE = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long LONGEST_PAUSE = TimeUnit.SECONDS.toNanos(30);
 
   private long refusals;
   private long pause = FIRST_PAUSE;
   private long nextTryAt;
- private int betterAtStandard;
- private long givenUpUntil = Long.MIN_VALUE;
+  private int betterAtStandard;
+  private long givenUpUntil = Long.MIN_VALUE;
 
   boolean isBackingOff() {
     return refusals >= REFUSALS_IN_A_ROW;
@@ -36,7 +36,7 @@ final class FlexBackoff {
 
   void replied(Outcome outcome) {
     refusals = outcome instanceof Outcome.Throttled ? refusals + 1 : 0;
- betterAtStandard = outcome instanceof Outcome.Answered ? 0 : betterAtStandard;
+    betterAtStandard = outcome instanceof Outcome.Answered ? 0 : betterAtStandard;
   }
 
   void standardDidBetter(long now) {

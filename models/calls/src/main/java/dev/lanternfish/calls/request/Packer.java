@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import java.util.function.LongFunction;
 import dev.lanternfish.calls.input.Input;
 import dev.lanternfish.calls.input.ProbeMedia;
 import dev.lanternfish.calls.send.Sender;
@@ -12,6 +11,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /** Chooses the calls that go together in one of a site's requests. */
 final class Packer {
@@ -60,7 +60,14 @@ final class Packer {
   CallGroup probe(Prompt prompt, int bytes, boolean atFullCap) {
     if (attachments.probeType() instanceof MediaType type) {
       int padding = Math.max(0, bytes - ProbeText.USUAL_BYTES);
- return probe(prompt, new Input.Size(ProbeText.USUAL_BYTES, padding, ProbeMedia.tokens(type, padding), type), atFullCap, nonce -> new CallGroup.Content(ProbeText.of(nonce, ProbeText.USUAL_BYTES), List.of(ProbeMedia.like(type, padding))));
+      return probe(
+          prompt,
+          new Input.Size(ProbeText.USUAL_BYTES, padding, ProbeMedia.tokens(type, padding), type),
+          atFullCap,
+          nonce ->
+              new CallGroup.Content(
+                  ProbeText.of(nonce, ProbeText.USUAL_BYTES),
+                  List.of(ProbeMedia.like(type, padding))));
     }
     int length = Math.max(bytes, ProbeText.USUAL_BYTES);
     int fullCap = prompt.fullCap(1, length);
@@ -73,7 +80,9 @@ final class Packer {
   }
 
   /** One with an attachment, whose content may depend on its nonce. */
- CallGroup probe(Prompt prompt, Input.Size size, boolean atFullCap, LongFunction<CallGroup.Content> content) { TokenLoad full = tokens.load(prompt, size);
+  CallGroup probe(
+      Prompt prompt, Input.Size size, boolean atFullCap, LongFunction<CallGroup.Content> content) {
+    TokenLoad full = tokens.load(prompt, size);
     TokenLoad load = atFullCap ? full : full.cappedAt(prompt.leastCap(size.asTextBytes()));
     var probe =
         new CallGroup(
@@ -84,7 +93,8 @@ final class Packer {
             full.cap(),
             SiteTally.Purpose.RETRY,
             listener);
-    probe.attached = new CallGroup.Attached(size, () -> content.apply(probe.nonce)); return probe;
+    probe.attached = new CallGroup.Attached(size, () -> content.apply(probe.nonce));
+    return probe;
   }
 
   /** A call with attachments goes alone. */

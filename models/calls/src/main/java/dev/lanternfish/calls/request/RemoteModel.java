@@ -1,24 +1,25 @@
 package dev.lanternfish.calls.request;
 
-import com.google.common.collect.EvictingQueue;
-import java.util.Queue;
-import java.util.EnumMap;
-import dev.lanternfish.core.attachment.MediaType;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.EvictingQueue;
+import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 
 /** What this owner has learned about one model behind one gateway. It outlives statements. */
 public final class RemoteModel {
- /** At least 40 spot checks fall among so many. */
- private static final int RETRACTABLE_ANSWERS = 20_000;
+  /** At least 40 spot checks fall among so many. */
+  private static final int RETRACTABLE_ANSWERS = 20_000;
+
   private static final int REMEMBERED_QUESTIONS = 100;
   private static final double NEWEST = 1.0 / 16;
   private static final int SPLITS_TO_LEARN = 3;
@@ -26,12 +27,13 @@ public final class RemoteModel {
   final RefusalRun refusals = new RefusalRun();
   final Silence silence = new Silence();
 
- private record PackedAnswer(PackCheck check, Runnable retraction) {}
+  private record PackedAnswer(PackCheck check, Runnable retraction) {}
 
- private final Queue<PackedAnswer> latestPacked = EvictingQueue.create(RETRACTABLE_ANSWERS);
+  private final Queue<PackedAnswer> latestPacked = EvictingQueue.create(RETRACTABLE_ANSWERS);
 
- /** Until when it is known to get attachments of a family, by its {@link SightCheck}. */
- final Map<MediaType, Long> seesUntil = new EnumMap<>(MediaType.class);
+  /** Until when it is known to get attachments of a family, by its {@link SightCheck}. */
+  final Map<MediaType, Long> seesUntil = new EnumMap<>(MediaType.class);
+
   private final Provider provider = Providers.create();
   private final Map<List<Object>, Habits> habits = new HashMap<>();
   private final Map<List<Object>, PackCheck> packChecks =
@@ -120,7 +122,8 @@ public final class RemoteModel {
 
   /** Takes back the stored answers that came from packs which have since failed their check. */
   void retractRejected() {
-    List<PackedAnswer> bad = latestPacked.stream().filter(each -> each.check().isRejected()).toList();
+    List<PackedAnswer> bad =
+        latestPacked.stream().filter(each -> each.check().isRejected()).toList();
     latestPacked.removeIf(each -> each.check().isRejected());
     bad.forEach(each -> each.retraction().run());
   }

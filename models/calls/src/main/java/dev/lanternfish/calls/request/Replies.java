@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.gateway.provider.TokenUsage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -26,10 +26,10 @@ final class Replies {
 
     void billedFailure(Call call, Result.Failure failure);
 
- /**
- * @param accept gives the call its value
- */
- void gotValue(Call call, CallGroup group, TokenUsage usage, Runnable accept);
+    /**
+     * @param accept gives the call its value
+     */
+    void gotValue(Call call, CallGroup group, TokenUsage usage, Runnable accept);
 
     void probed(CallGroup probe, boolean gotValue);
   }
@@ -91,7 +91,7 @@ final class Replies {
       case Outcome.Throttled refusal when group.isFlex() ->
           attribution.delay(calls, refusal.retryAfter());
       case Outcome _ when group.isFlex() -> failedInFlexTier(group, outcome, now);
- case Outcome.Throttled(Duration retryAfter, String detail) -> {
+      case Outcome.Throttled(Duration retryAfter, String detail) -> {
         monitor.throttled(group, detail, now);
         turnedAway(group, "HTTP 429", retryAfter, now);
       }
@@ -280,13 +280,15 @@ final class Replies {
       switch (answered.results().get(i)) {
         case Result.Value value -> {
           standing.gotValue(requireNonNull(call.askedIn));
-          failedRows.valueBought(); 
+          failedRows.valueBought();
           if (call.split != null) {
             call.split.answered();
           }
           String servedBy = answered.servedBy(group.prompt().model());
- route.gotValue(call, group, answered.usage(), () -> call.answered(value, servedBy));
- if (group.check != null) { remote.usedPacked(group.check, call.retraction()); }
+          route.gotValue(call, group, answered.usage(), () -> call.answered(value, servedBy));
+          if (group.check != null) {
+            remote.usedPacked(group.check, call.retraction());
+          }
         }
         case Result.Failure failure -> route.billedFailure(call, failure);
       }

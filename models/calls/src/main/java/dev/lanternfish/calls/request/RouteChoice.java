@@ -157,7 +157,9 @@ final class RouteChoice implements Siblings<RouteQueue> {
   /** A call that has straggled twice on one route tries another, if one has room. */
   @Override
   public boolean mayHedge(RouteQueue route, Call call, long now) {
- if (call.unconfirmed != null) { return !call.failedAt(route.gateway()); }
+    if (call.unconfirmed != null) {
+      return !call.failedAt(route.gateway());
+    }
     return call.hedges > 0
             && routes.stream()
                 .anyMatch(other -> other != call.route && other.inUse && !other.isFull(now))
@@ -182,17 +184,19 @@ final class RouteChoice implements Siblings<RouteQueue> {
   }
 
   @Override
-  public boolean isDiscredited(String gateway) { return through(gateway) instanceof RouteQueue route && route.isPassedOverForFailingEveryRow(); }
+  public boolean isDiscredited(String gateway) {
+    return through(gateway) instanceof RouteQueue route && route.isPassedOverForFailingEveryRow();
+  }
 
- @Override
- public void overturned(BilledFailures.Unconfirmed failure) {
+  @Override
+  public void overturned(BilledFailures.Unconfirmed failure) {
     if (through(failure.gateway()) instanceof RouteQueue route) {
       route.billedFailures.overturned(failure);
     }
   }
 
-  /** Whether failed rows wait for a second gateway. */
-  boolean anyHeld() {
+  @Override
+  public boolean anyHeld() {
     return routes.stream().anyMatch(route -> !route.billedFailures.isEmpty());
   }
 
@@ -204,7 +208,7 @@ final class RouteChoice implements Siblings<RouteQueue> {
   @Override
   public boolean doubtsProbes() {
     for (RouteQueue route : routes) {
-      if (route.billedFailures.failsProbes() ) {
+      if (route.billedFailures.failsProbes()) {
         return !anyHasAnsweredProbe();
       }
     }
@@ -243,7 +247,16 @@ final class RouteChoice implements Siblings<RouteQueue> {
     List<RouteQueue> eligible = withoutThoseThatFailEveryRow(eligible(now));
     List<Health.Trouble> troubles =
         eligible.stream().flatMap(route -> Stream.ofNullable(route.trouble(now))).toList();
-    return (troubles.size() == eligible.size() || (anyHeld() && !troubles.isEmpty())
+    if (anyHeld() && !troubles.isEmpty() && troubles.size() < eligible.size()) {
+      // Even a bad key is only an outage here, since the pool still works.
+      Health.Trouble awaited = troubles.getFirst();
+      return new Health.Trouble(
+          awaited.kind() == Health.Kind.THROTTLED ? awaited.kind() : Health.Kind.OUTAGE,
+          awaited.gateway(),
+          awaited.cause() + "; rows that another gateway failed wait for its opinion",
+          0);
+    }
+    return (troubles.size() == eligible.size()
             ? troubles.stream()
             : eligible.stream().flatMap(route -> Stream.ofNullable(route.troubleOfWaitingRow(now))))
         .min(Comparator.comparing(Health.Trouble::kind))

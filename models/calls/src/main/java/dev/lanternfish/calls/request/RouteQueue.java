@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.gateway.provider.TokenUsage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,6 +19,7 @@ import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -68,7 +68,7 @@ final class RouteQueue
   private final FailureAttribution attribution;
   private final CheckedPacks packs;
   private final Packer packer;
- private final SightCheck sight;
+  private final SightCheck sight;
   private final ProbeTiming<RouteQueue> probeTiming;
   private final RowChoice<RouteQueue> rows;
   private final Replies replies;
@@ -102,7 +102,7 @@ final class RouteQueue
     packer =
         new Packer(model, remote, tokens, packs, site.account(), sender, site.attachments(), this);
     sight = new SightCheck(model, remote, packer, site);
- probes = new Probes(model, remote, packer, site.loop().random());
+    probes = new Probes(model, remote, packer, site.loop().random());
     probeTiming =
         new ProbeTiming<>(
             this, siblings, open, monitor, attribution, billedFailures, habits, site.standing());
@@ -195,8 +195,14 @@ final class RouteQueue
 
   @Override
   public void forget(Call call) {
-    attribution.forget(call); sight.forget(call);
+    attribution.forget(call);
+    sight.forget(call);
     billedFailures.forget(call);
+  }
+
+  @Override
+  public boolean holdsForAnother(Call call) {
+    return billedFailures.holds(call);
   }
 
   /** A call has joined a queue. */
@@ -233,10 +239,13 @@ final class RouteQueue
     }
   }
 
-  /** Shards stay while another gateway works, since moving them would cost that one's quota too. */
+  /**
+   * Shards stay while another gateway works, since moving them would cost that one's quota too.
+   * They move if rows need this one's opinion.
+   */
   @Override
   public void standDown() {
-    if (!siblings.anotherWorks(this, site.loop().nanos())) {
+    if (siblings.anyHeld() || !siblings.anotherWorks(this, site.loop().nanos())) {
       sender.standDown(this);
     }
   }
@@ -256,11 +265,15 @@ final class RouteQueue
       site.failedRows().fail(call, failure);
     } else {
       call.unconfirmed = new BilledFailures.Unconfirmed(gateway, failure, site.loop().nanos());
+      call.failedOnce(gateway, failure);
       hold(call);
     }
   }
 
-  private void hold(Call call) { setAside(call); billedFailures.hold(call); }
+  private void hold(Call call) {
+    setAside(call);
+    billedFailures.hold(call);
+  }
 
   private void setAside(Call call) {
     adopt(call);
@@ -274,8 +287,14 @@ final class RouteQueue
       siblings.overturned(call.unconfirmed);
     }
     if (call.flexTriesLeft == 0) {
-      flexBackoff.standardDidBetter(site.loop().nanos()); }
- if (!sight.doubts(group, usage)) { accept.run(); } else if (call.state == Call.State.SENT) { setAside(call); sight.hold(call, group, accept); }
+      flexBackoff.standardDidBetter(site.loop().nanos());
+    }
+    if (!sight.doubts(group, usage)) {
+      accept.run();
+    } else if (call.state == Call.State.SENT) {
+      setAside(call);
+      sight.hold(call, group, accept);
+    }
   }
 
   boolean isAvailable() {
@@ -292,11 +311,18 @@ final class RouteQueue
     if (!call.isWanted()) {
       call.abandoned();
     } else if (siblings.isDiscredited(first.gateway())) {
- billedFailures.forget(call); call.unconfirmed = null; requeue(call); } else if (others.isEmpty()) {
+      billedFailures.forget(call);
+      call.unconfirmed = null;
+      requeue(call);
+    } else if (others.isEmpty()) {
       billedFailures.forget(call);
       site.failedRows().count(call, first.failure());
-    } else if (others.stream().filter(RouteQueue::isAvailable).findFirst().orElse(null) instanceof RouteQueue other) {
-      requeue(call); other.take(call); } }
+    } else if (others.stream().filter(RouteQueue::isAvailable).findFirst().orElse(null)
+        instanceof RouteQueue other) {
+      requeue(call);
+      other.take(call);
+    }
+  }
 
   /** A held call counts as under way, and so would not be queued as it is. */
   private void requeue(Call call) {
@@ -407,7 +433,10 @@ final class RouteQueue
     }
     if (isProbeDue(now)) {
       int bytes = monitor.breaker.isOpen() ? 0 : attribution.controlBytes(now);
-      CallGroup probe = sight.isProbeDue(now) ? sight.nextProbe() : probes.next(bytes, site.standing().awaitsValue());
+      CallGroup probe =
+          sight.isProbeDue(now)
+              ? sight.nextProbe()
+              : probes.next(bytes, site.standing().awaitsValue());
       if (sender.weight(probe.load()) <= heaviest) {
         return probe;
       }
@@ -439,14 +468,21 @@ final class RouteQueue
     if (!billedFailures.isEmpty()) {
       billedFailures.held().forEach(this::seekSecondOpinion);
     }
-    if (!sight.isEmpty() && (!inUse || trouble(now) != null)) { sight.giveUp(this::requeue); }
- attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
+    if (!sight.isEmpty() && (!inUse || trouble(now) != null)) {
+      sight.giveUp(this::requeue);
+    }
+    attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
     if (!inUse) {
       for (Call call :
           ImmutableList.copyOf(Iterables.concat(calls.queued, calls.resting)).reverse()) {
         if (role != Role.MAIN || !attribution.holdsForLength(call)) {
           forget(call);
-          call.suspect = null; if (call.unconfirmed == null) { site.calls().retry(call); } else { hold(call); }
+          call.suspect = null;
+          if (call.unconfirmed == null) {
+            site.calls().retry(call);
+          } else {
+            hold(call);
+          }
         }
       }
     }
@@ -474,7 +510,8 @@ final class RouteQueue
     }
     silence.sent(now);
     attribution.sent(group, now);
-    probeTiming.sent(group, now); sight.sent(group);
+    probeTiming.sent(group, now);
+    sight.sent(group);
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
       site.attachments().release(call);
@@ -502,7 +539,11 @@ final class RouteQueue
     // A replacement has no rival to beat, only the time after which it would straggle too.
     closeOut(group, answered, answered && now - group.sentAt < tally().hedgeAfterNanos());
     if (group.isInherited()) {
-      Replies.inherited(group, outcome); } else if (sight.owns(group)) { sight.replied(group, outcome); replies.ended(group, outcome, now); } else {
+      Replies.inherited(group, outcome);
+    } else if (sight.owns(group)) {
+      sight.replied(group, outcome);
+      replies.ended(group, outcome, now);
+    } else {
       adoptIdle(group);
       probes.ended(group, outcome);
       if (outcome instanceof Outcome.Answered results) {
@@ -540,7 +581,8 @@ final class RouteQueue
   private void closeOut(CallGroup group, boolean answered, boolean won) {
     open.unlink(group);
     group.silence().ended(group.sentAt, answered);
-    probeTiming.ended(group); sight.closed(group);
+    probeTiming.ended(group);
+    sight.closed(group);
     if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {
       tally().hedgeEnded(won);
     }

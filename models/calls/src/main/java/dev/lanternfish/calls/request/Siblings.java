@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.request;
 
 import java.util.List;
+
 /**
  * All the routes of a site, as one of them sees them.
  *
@@ -14,15 +15,18 @@ interface Siblings<R> {
 
   boolean anyRowsWait();
 
+  /** Whether failed rows wait for a second gateway. */
+  boolean anyHeld();
+
   boolean anotherWorks(R route, long now);
 
   /** The routes that may confirm or overturn a gateway's billed failure, now or once they work. */
   List<R> secondOpinions(String gateway);
 
   /** Whether the gateway has turned out to fail every row, so that its failures say nothing. */
- boolean isDiscredited(String gateway);
+  boolean isDiscredited(String gateway);
 
- /** A row that the gateway failed has a value from another. */
+  /** A row that the gateway failed has a value from another. */
   void overturned(BilledFailures.Unconfirmed failure);
 
   boolean anyHasAnsweredProbe();

@@ -1,20 +1,20 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.gateway.provider.Outcome;
-import dev.lanternfish.calls.input.ProbeMedia;
-import dev.lanternfish.calls.input.Input;
-import dev.lanternfish.gateway.provider.TokenUsage;
-import dev.lanternfish.core.attachment.MediaType;
-import dev.lanternfish.core.model.ModelFunction;
-import dev.lanternfish.core.model.Model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.lanternfish.calls.input.Input;
+import dev.lanternfish.calls.input.ProbeMedia;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.attachment.MediaType;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,11 +71,14 @@ final class SightCheck {
     long text = group.prompt().inputTokens(1, size.textBytes());
     return usage.reported()
         && usage.inputTokens() >= text / 2
-        && usage.inputTokens() <= text + Math.min(text / 2 + TEMPLATE_TOKENS, size.tokens().usual() / 2);
+        && usage.inputTokens()
+            <= text + Math.min(text / 2 + TEMPLATE_TOKENS, size.tokens().usual() / 2);
   }
 
   private static MediaType familyOf(CallGroup group) {
-    return requireNonNull(group.attached).size().firstType() == MediaType.PDF ? MediaType.PDF : MediaType.PNG;
+    return requireNonNull(group.attached).size().firstType() == MediaType.PDF
+        ? MediaType.PDF
+        : MediaType.PNG;
   }
 
   void hold(Call call, CallGroup group, Runnable accept) {
@@ -140,7 +143,8 @@ final class SightCheck {
       case Outcome.Transient _, Outcome.Throttled _, Outcome.Oversized _, Outcome.Reworded _ -> {}
       case Outcome.Answered answered
           when answered.results().getFirst() instanceof Result.Value(byte[] answer)
-              && billsOnlyText(group, answered.usage()) -> compare(answer);
+              && billsOnlyText(group, answered.usage()) ->
+          compare(answer);
       default -> trust();
     }
   }
@@ -161,7 +165,10 @@ final class SightCheck {
     return new SqlException(
         SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
         "model \"%s\" does not see %s through gateway \"%s\": it bills only the text, and gives the same answer for different files"
-            .formatted(model.name(), tested == MediaType.PDF ? "PDFs" : "pictures", model.gateway().name()));
+            .formatted(
+                model.name(),
+                tested == MediaType.PDF ? "PDFs" : "pictures",
+                model.gateway().name()));
   }
 
   private void trust() {

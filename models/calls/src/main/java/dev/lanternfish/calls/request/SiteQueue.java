@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.calls.wire.Frame;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,6 +9,7 @@ import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
@@ -128,7 +128,11 @@ public final class SiteQueue {
 
   /** A call had a stored answer. */
   public void foundValue(Question asked, Frame.Source source) {
- if (source == Frame.Source.CACHED) { failedRows.valueFound(); } else { failedRows.valueBought(); }
+    if (source == Frame.Source.CACHED) {
+      failedRows.valueFound();
+    } else {
+      failedRows.valueBought();
+    }
     for (RouteQueue route : routes.all()) {
       route.probes.hasAnswer(asked);
     }
@@ -154,7 +158,11 @@ public final class SiteQueue {
     checkState(call.state == Call.State.NEW && !closed, "a call was submitted out of turn");
     if (call.lookingAgain) {
       call.lookingAgain = false;
- if (call.unconfirmed instanceof BilledFailures.Unconfirmed first) { routes.all().getFirst().judge(call, first.gateway(), first.failure()); } else { calls.retry(call); }
+      if (call.unconfirmed instanceof BilledFailures.Unconfirmed first) {
+        routes.all().getFirst().judge(call, first.gateway(), first.failure());
+      } else {
+        calls.retry(call);
+      }
       routes.all().forEach(RouteQueue::wake);
       return;
     }
@@ -310,7 +318,8 @@ public final class SiteQueue {
   }
 
   private Health health() {
-    boolean waiting = allCalls().anyMatch(Calls::anyWaiting) || routes.anyHeld() || standing.awaitsValue();
+    boolean waiting =
+        allCalls().anyMatch(Calls::anyWaiting) || routes.anyHeld() || standing.awaitsValue();
     Health health =
         waiting
             ? standing.health(failedRows, routes.pace(), routes.trouble(loop.nanos()))

@@ -52,9 +52,11 @@ final class SpotCheck {
     return true;
   }
 
-  boolean failedItsPacks() { return check.isRejected(); }
+  boolean failedItsPacks() {
+    return check.isRejected();
+  }
 
- private boolean agree(byte[] answer, byte[] other) {
+  private boolean agree(byte[] answer, byte[] other) {
     boolean equal = Arrays.equals(answer, other);
     if (equal || shape.hasFewValues()) {
       return equal;

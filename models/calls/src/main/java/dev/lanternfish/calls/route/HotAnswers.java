@@ -1,10 +1,10 @@
 package dev.lanternfish.calls.route;
 
-import dev.lanternfish.core.model.Question;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Question;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,12 @@ final class HotAnswers {
   static final int MAX_VALUE_BYTES = 1024;
 
   private record Entry(
-      SiteTally site, long epoch, CallKey key, Question.Size cap, Answer answer, Frame.Source source) {}
+      SiteTally site,
+      long epoch,
+      CallKey key,
+      Question.Size cap,
+      Answer answer,
+      Frame.Source source) {}
 
   private final AtomicReferenceArray<Entry> slots = new AtomicReferenceArray<>(SLOTS);
 
@@ -39,14 +44,21 @@ final class HotAnswers {
     if (entry == null
         || entry.site() != site
         || entry.epoch() != epoch
-        || !entry.key().equals(key) || !entry.cap().equals(cap)) {
+        || !entry.key().equals(key)
+        || !entry.cap().equals(cap)) {
       return null;
     }
     entry.site().answered(entry.source());
     return entry.answer();
   }
 
-  void keep(SiteTally site, long epoch, CallKey key, Question.Size cap, Answer answer, Frame.Source source) {
+  void keep(
+      SiteTally site,
+      long epoch,
+      CallKey key,
+      Question.Size cap,
+      Answer answer,
+      Frame.Source source) {
     slots.lazySet(slot(key), new Entry(site, epoch, key, cap, answer, source));
   }
 

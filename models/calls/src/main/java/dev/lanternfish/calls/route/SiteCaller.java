@@ -109,7 +109,9 @@ final class SiteCaller implements Lane.Client {
 
   /** Any thread. */
   @Nullable Answer hotAnswer(KeyMaker keys, CallKey key) {
-    return hasHotAnswers ? services.hotAnswers().find(tally, task.epoch(), key, keys.question.size()) : null;
+    return hasHotAnswers
+        ? services.hotAnswers().find(tally, task.epoch(), key, keys.question.size())
+        : null;
   }
 
   /** Any thread. */
@@ -286,7 +288,13 @@ final class SiteCaller implements Lane.Client {
         Answer answer = new Answer.Value(call.keys.question.shape().decode(value));
         HotAnswers hot = services.hotAnswers();
         if (!paid && value.length <= HotAnswers.MAX_VALUE_BYTES && hot.isRepeat(call.key)) {
-          hot.keep(liveTally(), task.epoch(), call.key, call.keys.question.size(), answer, frame.source());
+          hot.keep(
+              liveTally(),
+              task.epoch(),
+              call.key,
+              call.keys.question.size(),
+              answer,
+              frame.source());
           hasHotAnswers = true;
         }
         call.answer(answer, paid);

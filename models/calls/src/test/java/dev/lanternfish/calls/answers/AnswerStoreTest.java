@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
@@ -251,7 +251,13 @@ class AnswerStoreTest {
 
   private List<Entry> inARun(List<Entry> entries) {
     store.addSegment(entries);
-    new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, AnswerLifetime.AS_WRITTEN, () -> false)
+    new RunMerge(
+            store,
+            NAMESPACE.id(),
+            SegmentListing.list(store, ""),
+            NOW,
+            AnswerLifetime.AS_WRITTEN,
+            () -> false)
         .run(_ -> 0);
     return entries;
   }

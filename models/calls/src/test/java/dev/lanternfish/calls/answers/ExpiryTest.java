@@ -1,11 +1,11 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.model.AnswerLifetime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,14 +26,21 @@ class ExpiryTest {
   void aRaisedTtlKeepsEarlierAnswers(boolean merged) {
     long bought = NOW - 40 * DAY;
     List<Entry> entries =
-        new Samples().entries(50, 9).stream()
-            .map(each -> Entry.of(each.key(), new Stored(bought, bought + 31 * DAY, 1, new byte[9])))
-            .toList();
-    store.put(CacheNamespace.prefix(NAMESPACE.id()) + Segment.Name.of(bought, 1, entries), Segment.encode(entries));
-    AnswerLifetime raised = AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(365), bought + DAY);
+        new Samples()
+            .entries(50, 9).stream()
+                .map(
+                    each ->
+                        Entry.of(each.key(), new Stored(bought, bought + 31 * DAY, 1, new byte[9])))
+                .toList();
+    store.put(
+        CacheNamespace.prefix(NAMESPACE.id()) + Segment.Name.of(bought, 1, entries),
+        Segment.encode(entries));
+    AnswerLifetime raised =
+        AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(365), bought + DAY);
     var lifetimes = new Lifetimes(Map.of(NAMESPACE.id(), raised));
     if (merged) {
-      new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, raised, () -> false).run(_ -> 0);
+      new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, raised, () -> false)
+          .run(_ -> 0);
       entries = entries.stream().map(each -> each.keptFor(raised)).toList();
     }
 
@@ -61,8 +68,11 @@ class ExpiryTest {
           newest = now;
         }
         for (Stored each : List.copyOf(kept)) {
-          if (lifetime.expiry(each.storedAtMillis(), each.expiresAtMillis()) <= now && random.nextInt(4) == 0) {
-            assertThat(now - each.storedAtMillis()).as("seed " + seed).isGreaterThan(lifetime.ttlMillis());
+          if (lifetime.expiry(each.storedAtMillis(), each.expiresAtMillis()) <= now
+              && random.nextInt(4) == 0) {
+            assertThat(now - each.storedAtMillis())
+                .as("seed " + seed)
+                .isGreaterThan(lifetime.ttlMillis());
             kept.remove(each);
           }
         }

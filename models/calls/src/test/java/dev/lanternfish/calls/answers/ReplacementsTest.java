@@ -59,7 +59,8 @@ class ReplacementsTest {
   }
 
   private List<String> recorded() {
-    return Manifest.expectedFiles(store, store.list("").stream().map(file -> file.key()).toList()).orElse(List.of());
+    return Manifest.expectedFiles(store, store.list("").stream().map(file -> file.key()).toList())
+        .orElse(List.of());
   }
 
   private List<Entry> replacements(int version) {
@@ -70,7 +71,9 @@ class ReplacementsTest {
   private String uploadUnmarked(List<Entry> entries, int series) {
     BitSet bits = Segment.allShards();
     bits.set(bits.length());
-    String key = CacheNamespace.prefix(NAMESPACE.id()) + new Segment.Name(NOW + series, NOW + DAY, series, bits);
+    String key =
+        CacheNamespace.prefix(NAMESPACE.id())
+            + new Segment.Name(NOW + series, NOW + DAY, series, bits);
     store.put(key, Segment.encode(entries));
     return key;
   }

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static java.util.stream.Collectors.toSet;
@@ -13,6 +12,7 @@ import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
@@ -198,7 +198,8 @@ class RunsTest {
     compactAll(NOW);
     try (Worker worker = new Worker(folder.resolve("worker"), store, 1 << 30);
         LocalAnswers local = new LocalAnswers(folder.resolve("local"), 1 << 20, 1 << 30)) {
-      new Compactor(store, worker.answers.node, local, new Retirements(store)).purge(Lifetimes.AS_WRITTEN, NOW + 3 * DAY);
+      new Compactor(store, worker.answers.node, local, new Retirements(store))
+          .purge(Lifetimes.AS_WRITTEN, NOW + 3 * DAY);
     }
     try (RunCache cache = cache(0)) {
       assertThat(found(cache.of(NAMESPACE), sooner)).isEmpty();
@@ -314,7 +315,8 @@ class RunsTest {
   }
 
   private void compact(List<Listed> inputs, long nowMillis) {
-    new RunMerge(store, NAMESPACE, inputs, nowMillis, AnswerLifetime.AS_WRITTEN, () -> false).run(_ -> 0);
+    new RunMerge(store, NAMESPACE, inputs, nowMillis, AnswerLifetime.AS_WRITTEN, () -> false)
+        .run(_ -> 0);
   }
 
   private RunCache cache(long diskBytes) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;

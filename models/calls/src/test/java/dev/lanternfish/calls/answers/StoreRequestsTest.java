@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.model.AnswerLifetime;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -101,7 +101,8 @@ class StoreRequestsTest {
   private void addRun() {
     store.addSegment(samples.entries(1, 10));
     List<Listed> inputs = SegmentListing.list(store, CacheNamespace.ROOT);
-    new RunMerge(store, NAMESPACE.id(), inputs, NOW, AnswerLifetime.AS_WRITTEN, () -> false).run(_ -> 0);
+    new RunMerge(store, NAMESPACE.id(), inputs, NOW, AnswerLifetime.AS_WRITTEN, () -> false)
+        .run(_ -> 0);
   }
 
   private List<String> segments() {

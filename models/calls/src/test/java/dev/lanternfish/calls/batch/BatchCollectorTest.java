@@ -1,23 +1,23 @@
 package dev.lanternfish.calls.batch;
 
-import dev.lanternfish.calls.wire.CallKey;
-import dev.lanternfish.core.model.ModelFunction;
-import dev.lanternfish.gateway.Providers;
-import dev.lanternfish.calls.request.RequestForm;
-import dev.lanternfish.core.model.Deferral;
-import dev.lanternfish.gateway.batch.RemoteBatch;
-import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.core.statement.StatementContext;
-import dev.lanternfish.gateway.http.Reply;
-import dev.lanternfish.gateway.batch.BatchApi;
-import dev.lanternfish.core.model.Model;
-import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.core.model.Gateway;
-import dev.lanternfish.store.InMemoryStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.lanternfish.calls.request.RequestForm;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.Deferral;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.gateway.Providers;
+import dev.lanternfish.gateway.batch.BatchApi;
+import dev.lanternfish.gateway.batch.RemoteBatch;
+import dev.lanternfish.gateway.http.Reply;
+import dev.lanternfish.store.InMemoryStore;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,16 +31,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BatchCollectorTest implements Delivery.Sink {
-  private static final String VALUE = """
+  private static final String VALUE =
+      """
       {"choices": [{"finish_reason": "stop", "message": {"content": "Late."}}]}""";
-  private static final String RAN_OUT = """
+  private static final String RAN_OUT =
+      """
       {"choices": [{"finish_reason": "length", "message": {"content": ""}}],
        "usage": {"prompt_tokens": 9, "completion_tokens": 256,
                  "completion_tokens_details": {"reasoning_tokens": 256}}}""";
 
   private final InMemoryStore store = new InMemoryStore();
-  private final Gateway gateway = new Gateway("main", URI.create("http://127.0.0.1/v1"), new Quota(0, 0, 0, 0), null, Duration.ofSeconds(1), Gateway.Http.AUTO);
-  private final Model model = new Model("small", gateway, Model.Kind.CHAT, "quill", 1, 2, 0, 0, 1, Duration.ofDays(1), 1);
+  private final Gateway gateway =
+      new Gateway(
+          "main",
+          URI.create("http://127.0.0.1/v1"),
+          new Quota(0, 0, 0, 0),
+          null,
+          Duration.ofSeconds(1),
+          Gateway.Http.AUTO);
+  private final Model model =
+      new Model("small", gateway, Model.Kind.CHAT, "quill", 1, 2, 0, 0, 1, Duration.ofDays(1), 1);
   private final List<Delivery.Item> delivered = new ArrayList<>();
   @TempDir private Path scratch;
 
@@ -53,24 +63,47 @@ class BatchCollectorTest implements Delivery.Sink {
   }
 
   private BatchTask.Receipt collect(List<String> replies) {
-    BatchApi api = Reflection.newProxy(BatchApi.class, (_, _, arguments) -> {
+    BatchApi api =
+        Reflection.newProxy(
+            BatchApi.class,
+            (_, _, arguments) -> {
               for (int i = 0; i < replies.size(); i++) {
-                ((BatchApi.Results) arguments[2]).accept(i, new Reply(200, Duration.ZERO, false, replies.get(i).getBytes(UTF_8)));
+                ((BatchApi.Results) arguments[2])
+                    .accept(
+                        i, new Reply(200, Duration.ZERO, false, replies.get(i).getBytes(UTF_8)));
               }
               return null;
             });
     Instant now = Instant.now();
-    var statement = new StatementContext("job", "c", "ana", true, now, ZoneOffset.UTC, ModelSettings.DEFAULT);
+    var statement =
+        new StatementContext("job", "c", "ana", true, now, ZoneOffset.UTC, ModelSettings.DEFAULT);
     var remote = new RemoteBatch("id", "completed", RemoteBatch.Stage.ENDED, replies.size());
-    var task = new BatchTask(BatchTask.Step.COLLECT, new BatchTask.Purchase(statement, model, now), gateway, file(replies.size()), "tag", now, remote, Set.of(), true);
+    var task =
+        new BatchTask(
+            BatchTask.Step.COLLECT,
+            new BatchTask.Purchase(statement, model, now),
+            gateway,
+            file(replies.size()),
+            "tag",
+            now,
+            remote,
+            Set.of(),
+            true);
     try (var collector = new BatchCollector(task, this, scratch)) {
       return collector.collect(api, store).receipt();
     }
   }
 
   private BatchFile file(int lines) {
-    var survey = new Deferral.Survey("id", "jobs/", Map.of(0, model.route()), 0, 1, ModelSettings.Budget.UNLIMITED);
-    var form = new RequestForm(Providers.create().prompt(model, ModelFunction.SUMMARIZE.question(List.of())), 1, 1000, true);
+    var survey =
+        new Deferral.Survey(
+            "id", "jobs/", Map.of(0, model.route()), 0, 1, ModelSettings.Budget.UNLIMITED);
+    var form =
+        new RequestForm(
+            Providers.create().prompt(model, ModelFunction.SUMMARIZE.question(List.of())),
+            1,
+            1000,
+            true);
     var owner = new Shortfall(store, survey, Runnable::run);
     for (int i = 0; i < lines; i++) {
       owner.add(0, form, new CallKey(i + 1, i + 1, i + 1, 0), ("ticket " + i).getBytes(UTF_8));

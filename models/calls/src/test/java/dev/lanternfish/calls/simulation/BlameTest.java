@@ -365,7 +365,10 @@ class BlameTest extends Simulated {
   @Test
   void aWriteEndsThoughItsQuotaKeepsChangingAndATenthOfItsTextsGetABare400() {
     gateway.rule = arrival -> !arrival.isProbe() && arrival.bytes() % 10 == 0 ? 400 : 200;
-    Run job = world.job(IntStream.range(0, 2000).mapToObj(i -> (1000 + i) + "x".repeat(i % 10)).toList()).start();
+    Run job =
+        world
+            .job(IntStream.range(0, 2000).mapToObj(i -> (1000 + i) + "x".repeat(i % 10)).toList())
+            .start();
     for (int second = 0; second < 60; second += 2) {
       world.quota().quota = new Quota(world.time.random.nextInt(20, 500), 0, 0, 0);
       world.time.run(2);

@@ -1,10 +1,10 @@
 package dev.lanternfish.calls.simulation;
 
-import dev.lanternfish.knownbugs.KnownBug;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Texts that take more tokens for their length than the model's earlier ones did. */
@@ -42,12 +42,12 @@ class DenseTextsTest extends Simulated {
     world.time.run(1);
 
     assertThat(world.quota().countedTokens)
-        .isGreaterThanOrEqualTo(gateway.arrivals.stream().mapToLong(each -> each.inputTokens + each.cap).sum());
+        .isGreaterThanOrEqualTo(
+            gateway.arrivals.stream().mapToLong(each -> each.inputTokens + each.cap).sum());
   }
 
   @Test
-  @KnownBug("Z2033")
-  void aTextThatFitsTheTokenLimitButNoOwnersShareIsSent() {
+  void aTextOfHalfTheTokenLimitIsSent() {
     start(3, new Quota(1000, 0, 30_000, 0));
     world.job(with(rows("row", 10), "word ".repeat(12_000))).finish().assertRight();
   }

@@ -144,7 +144,7 @@ class OneOutcomeTest extends Simulated {
     String file = world.objects.list("jobs/").getFirst().key();
     byte[] bytes = world.objects.get(file).orElseThrow();
     bytes[Math.floorMod(position, bytes.length)] ^= 1;
-    world.objects.put(file, bytes);
+    world.objects.replace(file, bytes);
 
     job.takeOver();
 

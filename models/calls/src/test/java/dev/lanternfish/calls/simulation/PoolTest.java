@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.simulation;
 
-import java.util.Set;
-import java.util.Random;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -10,6 +8,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,8 +131,8 @@ class PoolTest extends Simulated {
     job.finish().assertRight();
 
     // One row has its answer from the other gateway before any probe is sent.
- assertThat(job.stats().gatewaysDown()).isEqualTo(rows > 1 ? Set.of("spare") : Set.of());
- assertThat(spare.arrivals).hasSizeLessThan(300 * (from + 6));
+    assertThat(job.stats().gatewaysDown()).isEqualTo(rows > 1 ? Set.of("spare") : Set.of());
+    assertThat(spare.arrivals).hasSizeLessThan(300 * (from + 6));
   }
 
   @ParameterizedTest
@@ -162,8 +162,10 @@ class PoolTest extends Simulated {
     double share = random.nextDouble();
     long from = world.time.now() + Timeline.nanos(random.nextDouble(0.5));
     long until = from + Timeline.nanos(random.nextDouble(3));
-    (random.nextBoolean() ? gateway : spare).refuses = each -> each.at > from && each.at < until && random.nextDouble() < share;
-    List<String> texts = IntStream.range(0, 1500).mapToObj(i -> (i % 50 == 0 ? "REFUSED " : "row ") + i).toList();
+    (random.nextBoolean() ? gateway : spare).refuses =
+        each -> each.at > from && each.at < until && random.nextDouble() < share;
+    List<String> texts =
+        IntStream.range(0, 1500).mapToObj(i -> (i % 50 == 0 ? "REFUSED " : "row ") + i).toList();
     Run twin = pooled(world.job(texts)).start();
     pooled(world.job(texts)).with(run -> run.hedging = seed % 2 == 0).finish().assertRight();
     twin.finish().assertRight();
@@ -211,7 +213,8 @@ class PoolTest extends Simulated {
             Stream.concat(gateway.arrivals.stream(), spare.arrivals.stream())
                 .filter(each -> !each.isProbe())
                 .count())
-        .isEqualTo(texts.size() + texts.stream().filter(text -> text.startsWith("REFUSED")).count());
+        .isEqualTo(
+            texts.size() + texts.stream().filter(text -> text.startsWith("REFUSED")).count());
   }
 
   @ParameterizedTest
@@ -272,7 +275,8 @@ class PoolTest extends Simulated {
     List<String> texts = rows("row", 500);
 
     assertThat(pooled(world.job(texts)).finish().error).hasMessageContaining("in a row failed");
-    assertThat(texts).allMatch(text -> gateway.requestsFor(text) <= 1 && spare.requestsFor(text) <= 1);
+    assertThat(texts)
+        .allMatch(text -> gateway.requestsFor(text) <= 1 && spare.requestsFor(text) <= 1);
   }
 
   @ParameterizedTest
@@ -380,8 +384,9 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  void aRefusedRowCostsOneRequestAtEachGateway() { pooled(world.query(List.of("REFUSED"))).finish().assertRight();
- assertThat(List.of(gateway, spare)).allMatch(each -> each.arrivals.size() == 1);
+  void aRefusedRowCostsOneRequestAtEachGateway() {
+    pooled(world.query(List.of("REFUSED"))).finish().assertRight();
+    assertThat(List.of(gateway, spare)).allMatch(each -> each.arrivals.size() == 1);
   }
 
   private static Run pooled(Run run) {

@@ -159,7 +159,8 @@ final class Run {
             Duration.ofDays(30),
             0,
             null,
-            Model.Origin.NONE, 0);
+            Model.Origin.NONE,
+            0);
     model = view == null ? model : model.keepingIn(view);
     if (model.pool().routes().size() > 1) {
       world.control.pools.putIfAbsent("small", model.pool());

@@ -216,7 +216,6 @@ final class Schedule {
   private void checkPaidOnce() {
     boolean oneOwner = !rerouted && !world.control.shardsMoved;
     Map<List<String>, Long> readAt = new HashMap<>();
-    Multiset<String> billedFailures = HashMultiset.create();
     for (Service.Arrival arrival : arrivals()) {
       // A packed answer may be checked by asking again.
       boolean whole = function == ModelFunction.EMBED || arrival.texts.size() == 1;
@@ -227,18 +226,26 @@ final class Schedule {
             .isLessThanOrEqualTo(readAt.getOrDefault(key, Long.MAX_VALUE));
         if (arrival.status == 200 && whole && !Service.isBad(text)) {
           readAt.merge(key, arrival.readAt, Math::min);
-        } else if (arrival.status == 200 && arrival.wasRead() && arrival.texts.size() == 1) {
-          billedFailures.add(text);
         }
       }
     }
     if (oneOwner && world.runs.stream().noneMatch(run -> run.hedging)) {
-      for (String text : billedFailures.elementSet()) {
-        long statements = world.runs.stream().filter(run -> run.texts.contains(text)).count();
-        assertThat(billedFailures.count(text))
-            .as("a failure is paid for once: " + text)
-            .isLessThanOrEqualTo((int) statements);
-      }
+      List.of(world.main, world.spare).forEach(this::checkFailuresPaidOnce);
+    }
+  }
+
+  /** A pool asks a second gateway, but none twice. */
+  private void checkFailuresPaidOnce(Service gateway) {
+    Multiset<String> billedFailures = HashMultiset.create();
+    gateway.arrivals.stream()
+        .filter(each -> each.status == 200 && each.wasRead() && !each.isProbe())
+        .filter(each -> each.texts.size() == 1 && Service.isBad(each.texts.getFirst()))
+        .forEach(each -> billedFailures.add(each.texts.getFirst()));
+    for (String text : billedFailures.elementSet()) {
+      long statements = world.runs.stream().filter(run -> run.texts.contains(text)).count();
+      assertThat(billedFailures.count(text))
+          .as("a failure is paid for once: " + text)
+          .isLessThanOrEqualTo((int) statements);
     }
   }
 

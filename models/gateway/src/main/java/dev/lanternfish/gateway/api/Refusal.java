@@ -34,7 +34,7 @@ final class Refusal {
           "context[_ ](length|size|window|limit)|max_tokens_per_request|string_above_max_length"
               + "|(input|prompt)( \\(\\d+ tokens\\))? is too (long|large)|longer than the m"
               + "|too many tokens|input_too_large|audio duration .{0,40}is longer than"
- + "|image (dimensions )?exceeds? (\\d|max)|maximum of \\d+ pdf pages");
+              + "|image (dimensions )?exceeds? (\\d|max)|maximum of \\d+ pdf pages");
 
   /** What llama.cpp tells every running request once they fill its context together. */
   private static final Pattern CROWDED = Pattern.compile("context size has been exceeded");

@@ -1,15 +1,14 @@
 package dev.lanternfish.gateway.api;
 
-import com.google.common.collect.Range;
-import java.util.regex.Pattern;
-import dev.lanternfish.core.model.Answer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Range;
 import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.Attachment;
+import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
@@ -23,6 +22,7 @@ import dev.lanternfish.gateway.provider.TokenUsage;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Writes requests to OpenAI's transcriptions, each a form with one recording. */
@@ -132,8 +132,11 @@ record TranscriptionPrompt(Model model, Question question) implements Prompt {
                 Math.ceilDiv(text.textValue().length(), Bodies.BYTES_PER_TOKEN));
     Result result =
         isCutOff(text.textValue(), usage)
-            ? new Result.Failure(Answer.Reason.CUT_OFF, "the transcript stops at the model's output limit: split the recording")
-            : new Result.Value(requireNonNullElse(new AnswerShape.Text().encode(text), AnswerShape.Text.empty()));
+            ? new Result.Failure(
+                Answer.Reason.CUT_OFF,
+                "the transcript stops at the model's output limit: split the recording")
+            : new Result.Value(
+                requireNonNullElse(new AnswerShape.Text().encode(text), AnswerShape.Text.empty()));
     return new Outcome.Answered(List.of(result), usage, "");
   }
 

@@ -126,8 +126,11 @@ record AnthropicBatches(BatchHttp http) implements BatchApi {
           default -> Stage.RUNNING;
         };
     JsonNode counts = batch.path("request_counts");
-    boolean counted = stage == Stage.ENDED && counts.path("processing").asInt() == 0
+    boolean counted =
+        stage == Stage.ENDED
+            && counts.path("processing").asInt() == 0
             && counts.valueStream().anyMatch(count -> count.asInt() > 0);
-    return new RemoteBatch(BatchHttp.id(batch), state, stage, counted ? counts.path("succeeded").asInt() : null);
+    return new RemoteBatch(
+        BatchHttp.id(batch), state, stage, counted ? counts.path("succeeded").asInt() : null);
   }
 }

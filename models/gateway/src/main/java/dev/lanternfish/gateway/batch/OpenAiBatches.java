@@ -152,7 +152,9 @@ record OpenAiBatches(BatchHttp http) implements BatchApi {
     JsonNode counts = batch.path("request_counts");
     int total = counts.path("total").asInt();
     int succeeded = counts.path("completed").asInt();
-    boolean counted = stage == Stage.ENDED && total > 0
+    boolean counted =
+        stage == Stage.ENDED
+            && total > 0
             && (!state.equals("completed") || succeeded + counts.path("failed").asInt() >= total);
     return new RemoteBatch(BatchHttp.id(batch), state, stage, counted ? succeeded : null);
   }

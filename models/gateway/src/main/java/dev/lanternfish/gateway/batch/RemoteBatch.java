@@ -2,6 +2,7 @@ package dev.lanternfish.gateway.batch;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A batch as its provider describes it.
  *

@@ -1,20 +1,20 @@
 package dev.lanternfish.gateway.api;
 
-import dev.lanternfish.core.model.Tier;
-import dev.lanternfish.core.attachment.MediaType;
-import dev.lanternfish.core.attachment.Attachment;
-import dev.lanternfish.core.model.Question;
-import dev.lanternfish.knownbugs.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.attachment.Attachment;
+import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -325,31 +325,49 @@ class RealRepliesTest extends ProviderFixture {
   @Test
   void aPromptMayAskForAMarkerBesideInstructions() {
     Question plain = ModelFunction.COMPLETE.question(List.of());
-    Prompt brief = prompt(new Question(plain.function(), "Be brief.", plain.shape(), plain.size(), false));
+    Prompt brief =
+        prompt(new Question(plain.function(), "Be brief.", plain.shape(), plain.size(), false));
     String both = "<reasoning>It is late.</reasoning> Refund.";
-    assertThat(values(brief, answer(brief, texts("Give grounds in <reasoning></reasoning> first."), both))).containsExactly(both);
+    assertThat(
+            values(
+                brief,
+                answer(brief, texts("Give grounds in <reasoning></reasoning> first."), both)))
+        .containsExactly(both);
   }
 
   @Test
   @KnownBug("Z2009")
   void aThoughtUnderAnUnknownMarkerIsNoPartOfTheAnswer() {
-    assertThat(values(summarize, answer(summarize, ONE, "<ponder>Hm.</ponder>It is late."))).containsExactly("It is late.");
+    assertThat(values(summarize, answer(summarize, ONE, "<ponder>Hm.</ponder>It is late.")))
+        .containsExactly("It is late.");
   }
 
   @Test
   void aBareNumberForATextGetsNoExponent() {
     Prompt extract = prompt(ModelFunction.EXTRACT, "dose");
-    assertThat(values(extract, answer(extract, ONE, "{'dose':0.0000001}"))).containsExactly(json("{'dose': '0.0000001'}"));
+    assertThat(values(extract, answer(extract, ONE, "{'dose':0.0000001}")))
+        .containsExactly(json("{'dose': '0.0000001'}"));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"image exceeds 5 MB maximum", "audio duration 1600.0 seconds is longer than 1500 seconds", "input_too_large"})
+  @ValueSource(
+      strings = {
+        "image exceeds 5 MB maximum",
+        "audio duration 1600.0 seconds is longer than 1500 seconds",
+        "input_too_large"
+      })
   void anAttachmentOverAStatedLimitIsTooLong(String words) {
-    assertThat(read(summarize, ONE, 400, "{'error':{'message':'" + words + "'}}")).isInstanceOf(Outcome.BadInput.class);
+    assertThat(read(summarize, ONE, 400, "{'error':{'message':'" + words + "'}}"))
+        .isInstanceOf(Outcome.BadInput.class);
   }
 
   @ParameterizedTest
-  @CsvSource({"2048, and then, CUT_OFF", "2048, Goodbye., Goodbye.", "900, and then, and then", "3000, and then, and then"})
+  @CsvSource({
+    "2048, and then, CUT_OFF",
+    "2048, Goodbye., Goodbye.",
+    "900, and then, and then",
+    "3000, and then, and then"
+  })
   void aTranscriptThatStopsAtTheLimitIsCutOff(int tokens, String text, String expected) {
     Prompt ears = prompt(ModelFunction.TRANSCRIBE);
     assertThat(values(ears, transcript(ears, text, tokens))).containsExactly(expected);
@@ -360,11 +378,22 @@ class RealRepliesTest extends ProviderFixture {
     Prompt ears = prompt(ModelFunction.TRANSCRIBE);
     Outcome.Answered silence = transcript(ears, "", 0);
     assertThat(values(ears, silence)).containsExactly("");
-    assertThat(ears.question().shape().isAnswer(((Result.Value) silence.results().getFirst()).bytes())).isTrue();
+    assertThat(
+            ears.question().shape().isAnswer(((Result.Value) silence.results().getFirst()).bytes()))
+        .isTrue();
   }
 
   private static Outcome.Answered transcript(Prompt ears, String text, int tokens) {
-    String body = "{'text':'%s','usage':{'input_tokens':9,'output_tokens':%d}}".formatted(text, tokens);
-    return (Outcome.Answered) ears.encode(new byte[0], List.of(new Attachment(MediaType.WAV, new byte[1])), 9, 100, Tier.STANDARD).decoder().decode(reply(200, body));
+    String body =
+        "{'text':'%s','usage':{'input_tokens':9,'output_tokens':%d}}".formatted(text, tokens);
+    return (Outcome.Answered)
+        ears.encode(
+                new byte[0],
+                List.of(new Attachment(MediaType.WAV, new byte[1])),
+                9,
+                100,
+                Tier.STANDARD)
+            .decoder()
+            .decode(reply(200, body));
   }
 }

@@ -85,7 +85,7 @@ class BatchApiContractTest {
     assertThat(api.get(id).stage()).isEqualTo(Stage.RUNNING);
     api.cancel(id);
     assertThat(results("one", id)).containsOnlyKeys(0, 1);
- assertThat(api.get(id).succeeded()).isEqualTo(2);
+    assertThat(api.get(id).succeeded()).isEqualTo(2);
   }
 
   @Test

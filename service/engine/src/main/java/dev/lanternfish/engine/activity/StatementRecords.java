@@ -82,9 +82,12 @@ final class StatementRecords {
 
   /** A statement that did not finish may have sent texts that none of its call sites shows. */
   private static List<String> models(QueryInfo query, Set<RequiredPrivilege> needs) {
-    return sorted(Stream.concat(
+    return sorted(
+        Stream.concat(
             query.sites().stream().map(QueryInfo.SiteUsage::model),
-            query.state() == QueryInfo.State.FINISHED ? Stream.of() : needs.stream().flatMap(StatementRecords::models)));
+            query.state() == QueryInfo.State.FINISHED
+                ? Stream.of()
+                : needs.stream().flatMap(StatementRecords::models)));
   }
 
   private static Stream<String> models(RequiredPrivilege need) {

@@ -10,11 +10,8 @@ import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.core.model.ModelFunction;
-import dev.lanternfish.core.model.Question;
 import dev.lanternfish.engine.ddl.Dependents;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.proxy.ProxyStore;
@@ -37,7 +34,6 @@ import dev.lanternfish.sql.statement.ModelStatement.DropModel;
 import dev.lanternfish.sql.statement.ModelStatement.SetDefaultModel;
 import java.net.URI;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -216,7 +212,7 @@ public final class ModelCommands {
 
   private String alterModel(String name, BiFunction<ModelEntry, CatalogView, ModelEntry> edit) {
     Model before = model(name);
- long now = System.currentTimeMillis();
+    long now = System.currentTimeMillis();
     scope.change(
         catalog ->
             catalog.update(
@@ -238,8 +234,6 @@ public final class ModelCommands {
             : "the model starts afresh: its stored answers no longer apply");
     return "ALTER MODEL";
   }
-
-  
 
   private String setDefault(SetDefaultModel set) {
     scope.change(

@@ -66,7 +66,7 @@ public final class BatchDriver {
   // What the latest review has decided.
   private Set<String> admitted = Set.of();
 
- private Set<String> jobsWithOpenBatches = Set.of();
+  private Set<String> jobsWithOpenBatches = Set.of();
 
   public BatchDriver(Catalog catalog, BatchBuyers buyers, Workers workers, InstantSource clock) {
     this.catalog = catalog;
@@ -107,8 +107,11 @@ public final class BatchDriver {
   /** Whether some job's last open batch has ended since this was last asked. */
   public boolean hasFinishedAJob() {
     Set<String> before = jobsWithOpenBatches;
-    jobsWithOpenBatches = BatchEntry.all(new CatalogView(catalog.cached())).stream()
-            .filter(batch -> !batch.hasEnded()).map(BatchEntry::queryId).collect(Collectors.toSet());
+    jobsWithOpenBatches =
+        BatchEntry.all(new CatalogView(catalog.cached())).stream()
+            .filter(batch -> !batch.hasEnded())
+            .map(BatchEntry::queryId)
+            .collect(Collectors.toSet());
     return !jobsWithOpenBatches.containsAll(before);
   }
 
@@ -169,8 +172,9 @@ public final class BatchDriver {
 
   private boolean isDue(CatalogView view, BatchEntry batch, Step step, Instant now) {
     if (running.get(batch.key()) instanceof Running open) {
- // A cancel does not wait for a poll, whose worker may be frozen.
- return open.step == Step.POLL && step == Step.CANCEL; }
+      // A cancel does not wait for a poll, whose worker may be frozen.
+      return open.step == Step.POLL && step == Step.CANCEL;
+    }
     Duration poll = BatchReview.gateway(view, batch).batching().poll();
     Duration pause =
         step == Step.CANCEL && batch.demand() == Demand.WITHDRAWN

@@ -1,8 +1,7 @@
 package dev.lanternfish.engine.batch;
 
-import static java.util.Objects.requireNonNull;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.batch.BatchFile;
 import dev.lanternfish.calls.batch.BatchTask.Receipt;
@@ -11,6 +10,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.gateway.batch.BatchException.Kind;
 import dev.lanternfish.gateway.batch.RemoteBatch;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -125,7 +125,9 @@ public record BatchEntry(
 
   /** How many of its inputs were billed, though the job had to go on without their answers. */
   public int paidTwice() {
-    return receipt == null ? 0 : receipt.unread() + (demand == Demand.ABANDONED ? receipt.answers() : 0);
+    return receipt == null
+        ? 0
+        : receipt.unread() + (demand == Demand.ABANDONED ? receipt.answers() : 0);
   }
 
   public BatchEntry withDemand(Demand less) {
@@ -147,7 +149,8 @@ public record BatchEntry(
   }
 
   boolean mayBeQueued() {
-    return receipt == null && (phase() == Phase.SENDING || phase() == Phase.IN_DOUBT || phase() == Phase.OPEN);
+    return receipt == null
+        && (phase() == Phase.SENDING || phase() == Phase.IN_DOUBT || phase() == Phase.OPEN);
   }
 
   boolean mayYetBeBilled() {
@@ -185,7 +188,8 @@ public record BatchEntry(
     return next == phase()
         ? this
         : with(
-            new Attempt(attempt.number, attempt.began, next, now, attempt.remote, attempt.trouble, null));
+            new Attempt(
+                attempt.number, attempt.began, next, now, attempt.remote, attempt.trouble, null));
   }
 
   /**
@@ -225,7 +229,15 @@ public record BatchEntry(
   private BatchEntry missed(Report report, Instant lookedAt, Duration lag, Instant now) {
     Absence absence = attempt.absence == null ? new Absence(now, 1) : attempt.absence.again();
     BatchEntry noted =
-        with(new Attempt(attempt.number, attempt.began, phase(), attempt.since, attempt.remote, attempt.trouble, absence));
+        with(
+            new Attempt(
+                attempt.number,
+                attempt.began,
+                phase(),
+                attempt.since,
+                attempt.remote,
+                attempt.trouble,
+                absence));
     if (!absence.hasLasted(lag, lookedAt)) {
       return noted;
     }
@@ -249,7 +261,8 @@ public record BatchEntry(
 
   private BatchEntry seen(RemoteBatch remote, Instant now) {
     BatchEntry known =
-        with(new Attempt(attempt.number, attempt.began, phase(), attempt.since, remote, null, null));
+        with(
+            new Attempt(attempt.number, attempt.began, phase(), attempt.since, remote, null, null));
     return switch (remote.stage()) {
       case RUNNING, CANCELLING -> known.in(Phase.OPEN, now);
       case ENDED -> known.in(Phase.COLLECTING, now);
@@ -265,7 +278,14 @@ public record BatchEntry(
 
   private BatchEntry troubledBy(@Nullable String cause) {
     return with(
-        new Attempt(attempt.number, attempt.began, phase(), attempt.since, attempt.remote, cause, attempt.absence));
+        new Attempt(
+            attempt.number,
+            attempt.began,
+            phase(),
+            attempt.since,
+            attempt.remote,
+            cause,
+            attempt.absence));
   }
 
   private BatchEntry with(Attempt next) {

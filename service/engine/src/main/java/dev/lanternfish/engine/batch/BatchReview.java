@@ -1,13 +1,11 @@
 package dev.lanternfish.engine.batch;
 
-import dev.lanternfish.core.model.CallStats;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Route;
@@ -85,9 +83,7 @@ final class BatchReview {
       boolean lateReply = batch.phase() == Phase.IN_DOUBT && news.report().batch() != null;
       if (batch.phase() == then.phase() || lateReply) {
         Duration lag = Comparators.max(LEAST_LAG, poll(batch).multipliedBy(LAG_POLLS));
-        set(
-            batch.after(
-                news.report(), news.began(), lag, now));
+        set(batch.after(news.report(), news.began(), lag, now));
       }
     }
   }
@@ -215,7 +211,8 @@ final class BatchReview {
     for (BatchEntry batch : changed) {
       BatchOrder order = batch.order(catalog);
       jobs.put(batch.queryId(), order);
-      BatchTask.Receipt earlier = before.put(batch.key(), batch) instanceof BatchEntry was ? was.receipt() : null;
+      BatchTask.Receipt earlier =
+          before.put(batch.key(), batch) instanceof BatchEntry was ? was.receipt() : null;
       if (batch.receipt() instanceof BatchTask.Receipt receipt && !receipt.equals(earlier)) {
         // The results of a batch that was written off take the place of its estimate.
         CallStats bill = earlier == null ? receipt.bill() : receipt.bill().minus(earlier.bill());

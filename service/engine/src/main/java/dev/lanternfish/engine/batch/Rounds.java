@@ -244,11 +244,7 @@ public final class Rounds {
     // The last step's condition would see NULL for each call that is set aside.
     List<ModelCall.Step> steps = new ArrayList<>(cut.node.steps().subList(0, cut.steps));
     steps.add(new ModelCall.Step(steps.removeLast().asks(), null));
-    var calls = new ModelCall(cut.node.input(), steps,
-            List.of(),
-            false,
-            Limit.ALL,
-            Pace.NONE);
+    var calls = new ModelCall(cut.node.input(), steps, List.of(), false, Limit.ALL, Pace.NONE);
     boolean parallel = cut.fragment.placement() == Fragment.Placement.WORKERS;
     fragments.add(
         new Fragment(

@@ -1,12 +1,11 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.core.model.Model;
-import dev.lanternfish.calls.batch.BatchTask;
 import static dev.lanternfish.engine.batch.DeadlinePlan.LIVE_TIME_MARGIN;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.batch.BatchFile;
+import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.calls.batch.Listing;
 import dev.lanternfish.calls.batch.RepeatRemoval;
 import dev.lanternfish.calls.batch.Shortfalls;
@@ -14,6 +13,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.model.Deferral;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.BatchSpending;
 import dev.lanternfish.engine.batch.BatchEntry;
@@ -81,7 +81,8 @@ final class BatchRounds {
   }
 
   /** See {@link AdvancePurchase#buy}. */
-  Deferral buy() { withdrawOutdated();
+  Deferral buy() {
+    withdrawOutdated();
     plan.obstacle()
         .ifPresent(reason -> remark("did not send its calls in batches, since " + reason));
     if (plan.hasNoDiscount()) {
@@ -120,7 +121,9 @@ final class BatchRounds {
         remark("did not send its calls in batches, since its deadline left no time to wait");
       }
     }
-    stragglerSeconds = order(key).map(order -> awaitOrRepeat(round, order))
+    stragglerSeconds =
+        order(key)
+            .map(order -> awaitOrRepeat(round, order))
             .orElseGet(() -> stragglerSeconds + plan.liveSeconds(round));
   }
 
@@ -147,7 +150,8 @@ final class BatchRounds {
     long sent = 0;
     long billed = 0;
     for (BatchEntry batch : batches) {
-      if (batch.demand() == BatchEntry.Demand.WANTED && batch.receipt() instanceof BatchTask.Receipt receipt) {
+      if (batch.demand() == BatchEntry.Demand.WANTED
+          && batch.receipt() instanceof BatchTask.Receipt receipt) {
         sent += batch.file().requests();
         billed += receipt.bill().calls();
       }
@@ -157,7 +161,9 @@ final class BatchRounds {
 
   /** An earlier run may have ordered answers of a model that has changed since. */
   private void withdrawOutdated() {
-    commit(catalog -> BatchEntry.ofJob(catalog, job.queryId()).stream()
+    commit(
+        catalog ->
+            BatchEntry.ofJob(catalog, job.queryId()).stream()
                 .filter(batch -> batch.isAwaited() && batch.demand() == BatchEntry.Demand.WANTED)
                 .filter(batch -> isOutdated(batch.order(catalog).model(batch.file())))
                 .forEach(batch -> batch.withDemand(BatchEntry.Demand.WITHDRAWN).put(catalog)));
@@ -166,7 +172,10 @@ final class BatchRounds {
   private boolean isOutdated(Model ordered) {
     return plan.estimates().stream()
         .map(each -> each.site().model())
-        .anyMatch(now -> now.name().equals(ordered.name()) && !now.unpacked().sharesAnswersWith(ordered.unpacked()));
+        .anyMatch(
+            now ->
+                now.name().equals(ordered.name())
+                    && !now.unpacked().sharesAnswersWith(ordered.unpacked()));
   }
 
   /** Each round gets the time that it needs live, and an equal part of what is over. */
@@ -216,7 +225,8 @@ final class BatchRounds {
           new Deferral.Survey(
               UUID.randomUUID().toString(),
               JobFiles.folder(job) + "batch-",
-              round.routes(), pilotCalls,
+              round.routes(),
+              pilotCalls,
               Math.ceilDiv(MOST_BATCHES, writers(round)),
               batchBudget());
       Set<Peer> workers = new HashSet<>(workers());

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.engine.batch.BatchEntry;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogView;
@@ -13,6 +12,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Result;
@@ -321,14 +321,20 @@ public final class JobCommands {
               catalog.remove(JobDefinition.KEYSPACE, name);
             }
           });
-      before
-          .get(JobEntry.KEYSPACE, name)
-          .ifPresent(this::deleteFiles); } return new Result.Command("DROP JOB"); }
+      before.get(JobEntry.KEYSPACE, name).ifPresent(this::deleteFiles);
+    }
+    return new Result.Command("DROP JOB");
+  }
 
   private void deleteFiles(JobEntry dropped) {
     JobFiles.deleteSoon(scope.services(), dropped);
     if (!BatchEntry.ofJob(new CatalogView(store.cached()), dropped.queryId()).isEmpty()) {
-      scope.caller().notice(Notice.warning(SqlState.WARNING, "the job's texts stay in the store and at the provider until its batches have left system.batches"));
+      scope
+          .caller()
+          .notice(
+              Notice.warning(
+                  SqlState.WARNING,
+                  "the job's texts stay in the store and at the provider until its batches have left system.batches"));
     }
   }
 

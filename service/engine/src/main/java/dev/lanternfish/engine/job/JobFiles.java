@@ -185,11 +185,15 @@ final class JobFiles {
   }
 
   /** Frees the space of a job that has been released, without waiting. */
-  static void deleteSoon(Services services, JobEntry job) { deleteSoon(services, folder(job)); }
+  static void deleteSoon(Services services, JobEntry job) {
+    deleteSoon(services, folder(job));
+  }
 
- static void deleteUnusedSoon(Services services) { deleteSoon(services, ROOT); }
+  static void deleteUnusedSoon(Services services) {
+    deleteSoon(services, ROOT);
+  }
 
- private static void deleteSoon(Services services, String prefix) {
+  private static void deleteSoon(Services services, String prefix) {
     Thread.startVirtualThread(
         () -> {
           try {

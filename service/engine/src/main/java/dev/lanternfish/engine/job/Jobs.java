@@ -182,9 +182,11 @@ public final class Jobs {
     }
   }
 
-  public void deleteUnusedFilesSoon() { JobFiles.deleteUnusedSoon(services); }
+  public void deleteUnusedFilesSoon() {
+    JobFiles.deleteUnusedSoon(services);
+  }
 
- public void deleteUnusedFiles() {
+  public void deleteUnusedFiles() {
     JobFiles.deleteUnused(services);
   }
 

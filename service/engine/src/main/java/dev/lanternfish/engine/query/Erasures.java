@@ -1,8 +1,7 @@
 package dev.lanternfish.engine.query;
 
-import java.util.stream.Collectors;
-import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
@@ -11,6 +10,7 @@ import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -46,8 +46,12 @@ public final class Erasures {
 
   /** When the answers of the models in use may be deleted for their age. */
   public static Lifetimes lifetimes(CatalogView catalog) {
-    return new Lifetimes(catalog.list(Keyspace.MODELS).stream()
-            .collect(Collectors.toMap(model -> CacheNamespace.of(model.resolve(catalog)).id(), model -> model.answerLifetime(catalog))));
+    return new Lifetimes(
+        catalog.list(Keyspace.MODELS).stream()
+            .collect(
+                Collectors.toMap(
+                    model -> CacheNamespace.of(model.resolve(catalog)).id(),
+                    model -> model.answerLifetime(catalog))));
   }
 
   public static List<CacheNamespace> pending(CatalogView catalog) {

@@ -33,7 +33,7 @@ public final class LastSteps {
     done &= OldDefinitions.complete(services);
     done &= services.tables().listOldColumns();
     AnswerFiles.recordEarlierFormats(services.storage().store());
- if (done) {
+    if (done) {
       services.catalog().commit(_ -> Change.NONE.delete(Upgrade.UNFINISHED));
     }
   }

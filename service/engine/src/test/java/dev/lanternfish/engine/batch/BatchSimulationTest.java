@@ -1,9 +1,8 @@
 package dev.lanternfish.engine.batch;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.lanternfish.calls.batch.BatchFile;
 import dev.lanternfish.calls.batch.BatchSteps;
@@ -50,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -122,18 +122,22 @@ class BatchSimulationTest {
     world.provider.spoilsPoll = () -> true;
     world.pass(200);
     assertThat(BatchEntry.all(world.view())).noneMatch(BatchEntry::isAwaited);
-    assertThat(world.view().require(Job.KEYSPACE, "first").billed()).isEqualTo(world.provider.sent().size());
+    assertThat(world.view().require(Job.KEYSPACE, "first").billed())
+        .isEqualTo(world.provider.sent().size());
 
     world.provider.spoilsPoll = () -> false;
     world.pass(200);
     assertThat(world.stored).hasSameSizeAs(world.provider.billed(1)).isNotEmpty();
-    assertThat(world.view().require(Job.KEYSPACE, "first").billed()).isEqualTo(world.provider.billed(2).size());
+    assertThat(world.view().require(Job.KEYSPACE, "first").billed())
+        .isEqualTo(world.provider.billed(2).size());
     assertThat(world.provider.files).isEmpty();
   }
 
   @Test
   void aCancelDoesNotWaitForAPollThatHangs() {
-    assertThat(withdrawBesideAHangingPoll().steps).isNotEmpty().allMatch(step -> step.task().step() == BatchTask.Step.CANCEL);
+    assertThat(withdrawBesideAHangingPoll().steps)
+        .isNotEmpty()
+        .allMatch(step -> step.task().step() == BatchTask.Step.CANCEL);
   }
 
   @Test
@@ -152,13 +156,18 @@ class BatchSimulationTest {
     List.copyOf(world.steps).forEach(world::take);
     world.advance(0);
     world.steps.clear();
-    world.edit(view -> BatchEntry.all(view).forEach(batch -> batch.withDemand(BatchEntry.Demand.WITHDRAWN).put(view)));
+    world.edit(
+        view ->
+            BatchEntry.all(view)
+                .forEach(batch -> batch.withDemand(BatchEntry.Demand.WITHDRAWN).put(view)));
     world.advance(0);
     world.steps.removeIf(step -> step.task().step() == BatchTask.Step.FIND);
     return world;
   }
 
-  private World calmWorld() { var world = new World(0); world.provider.stalls = false;
+  private World calmWorld() {
+    var world = new World(0);
+    world.provider.stalls = false;
     world.provider.faulty = false;
     world.order("first", world.defineModel());
     return world;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.batch;
 
-import java.util.function.IntUnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -56,8 +56,8 @@ final class SimulatedProvider implements BatchApi {
   long maxQueuedTokens;
   boolean faulty = true;
   boolean stalls = true;
- boolean givesCounts = true;
- boolean lacksErrorFile;
+  boolean givesCounts = true;
+  boolean lacksErrorFile;
 
   /** Is asked at each poll and download whether that is to be spoiled. */
   BooleanSupplier spoilsPoll = () -> false;
@@ -145,8 +145,11 @@ final class SimulatedProvider implements BatchApi {
     if (spoilsPoll.getAsBoolean()) {
       throw new BatchException(Kind.MISSING, "HTTP 404");
     }
-    int succeeded = (int) IntStream.range(0, batch.finished).filter(i -> batch.copies[i] > 0).count();
-    return new RemoteBatch(id, "any",
+    int succeeded =
+        (int) IntStream.range(0, batch.finished).filter(i -> batch.copies[i] > 0).count();
+    return new RemoteBatch(
+        id,
+        "any",
         batch.hasEnded() ? Stage.ENDED : batch.cancelled ? Stage.CANCELLING : Stage.RUNNING,
         batch.hasEnded() && givesCounts ? succeeded : null);
   }
@@ -166,10 +169,13 @@ final class SimulatedProvider implements BatchApi {
       throw new BatchException(Kind.MISSING, "deleted");
     }
     Batch batch = batches.get(id);
-    int given = spoilsDownload.getAsBoolean() ? linesLeft.applyAsInt(batch.finished) : batch.finished;
+    int given =
+        spoilsDownload.getAsBoolean() ? linesLeft.applyAsInt(batch.finished) : batch.finished;
     for (int i = given - 1; i >= 0; i--) {
       for (int copy = 0; copy < batch.copies[i]; copy++) {
-        results.accept(i, answer(batch.bodies.get(i))); } }
+        results.accept(i, answer(batch.bodies.get(i)));
+      }
+    }
     if (lacksErrorFile) {
       throw new BatchException(Kind.MISSING, "HTTP 404");
     }

@@ -76,7 +76,16 @@ class ViewFilesTest {
               Keyspace.MODELS,
               "m",
               new ModelEntry(
-                  "m", Map.of("gateway", "g"), true, 7, Model.Origin.NONE, access, List.of(), 0, null, List.of()));
+                  "m",
+                  Map.of("gateway", "g"),
+                  true,
+                  7,
+                  Model.Origin.NONE,
+                  access,
+                  List.of(),
+                  0,
+                  null,
+                  List.of()));
         };
     catalog.commit(define::changeOf);
     Instant later = now.plus(Duration.ofDays(2));

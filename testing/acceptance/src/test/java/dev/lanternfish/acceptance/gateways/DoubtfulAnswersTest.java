@@ -1,19 +1,19 @@
 package dev.lanternfish.acceptance.gateways;
 
-import static org.awaitility.Awaitility.await;
-import java.util.HexFormat;
-import dev.lanternfish.fakemodel.Media;
-import dev.lanternfish.core.attachment.MediaType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.FakeModel;
+import dev.lanternfish.fakemodel.Media;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -73,7 +73,8 @@ class DoubtfulAnswersTest {
   void aGatewayThatDropsAttachmentsIsToldFromOneThatCountsNone(MediaType type) throws Exception {
     define("temperature = 0");
     byte[] file = Media.sample(type, "an invoice");
-    String query = "SELECT ai_summarize('t' || i, attachments => decode('%s', 'hex')) FROM generate_series(1, 20) i ORDER BY i"
+    String query =
+        "SELECT ai_summarize('t' || i, attachments => decode('%s', 'hex')) FROM generate_series(1, 20) i ORDER BY i"
             .formatted(HexFormat.of().formatHex(file));
     gateway.client().configure(Map.of("drop_media", true));
     sql.run("SET model_error_policy = 'null'");
@@ -91,7 +92,9 @@ class DoubtfulAnswersTest {
     gateway.client().configure(Map.of("answer_tokens", 100));
     define("temperature = 0");
     sql.run("SET model_error_policy = 'null'");
-    assertThat(sql.rows("""
+    assertThat(
+            sql.rows(
+                """
                 SELECT DISTINCT cap, ai_summarize('one text', max_tokens => cap) FROM (
                   SELECT CASE WHEN i > 20000 AND i % 10 = 0 THEN 500 ELSE 20 END AS cap
                   FROM generate_series(1, 60000) i) t"""))
@@ -106,15 +109,20 @@ class DoubtfulAnswersTest {
       sql.run("SELECT ai_embed('%s')".formatted(name));
     }
     gateway.client().configure(Map.of("served_model", "second"));
-    assertThatThrownBy(() -> sql.run("SELECT ai_embed('new')")).hasMessageContaining("from \"first\"");
+    assertThatThrownBy(() -> sql.run("SELECT ai_embed('new')"))
+        .hasMessageContaining("from \"first\"");
   }
 
   @Test
   void halfOfASurrogatePairStopsNoCalls() throws Exception {
     define("parameters = '{\"user\": \"\\ud83d\"}'");
-    assertThatThrownBy(() -> sql.run("SELECT ai_extract('a', schema => '{\"properties\": {\"mood\": {\"type\": \"string\", \"description\": \"\\ud83d\"}}}')"))
+    assertThatThrownBy(
+            () ->
+                sql.run(
+                    "SELECT ai_extract('a', schema => '{\"properties\": {\"mood\": {\"type\": \"string\", \"description\": \"\\ud83d\"}}}')"))
         .hasMessageContaining("surrogate");
-    assertThat(sql.rows("SELECT ai_summarize('a')")).containsExactly(List.of(Answers.to("a").text()));
+    assertThat(sql.rows("SELECT ai_summarize('a')"))
+        .containsExactly(List.of(Answers.to("a").text()));
   }
 
   @Test
@@ -122,8 +130,11 @@ class DoubtfulAnswersTest {
     String model = define("temperature = 0");
     try (FakeModel next = FakeModel.start(Map.of("median", "2ms", "tail_share", 0))) {
       sql.run("ALTER GATEWAY %s SET (requests_per_second = 5)".formatted(model));
-      sql.run("CREATE GATEWAY next WITH (url = '%s', requests_per_second = 5)".formatted(next.url()));
-      sql.run("SUBMIT JOB moved AS CREATE TABLE moved AS SELECT %s FROM generate_series(1, 2000) i".formatted(CLASSIFY));
+      sql.run(
+          "CREATE GATEWAY next WITH (url = '%s', requests_per_second = 5)".formatted(next.url()));
+      sql.run(
+          "SUBMIT JOB moved AS CREATE TABLE moved AS SELECT %s FROM generate_series(1, 2000) i"
+              .formatted(CLASSIFY));
       await().until(() -> gateway.client().stats().arrivals > 0);
       sql.run("ALTER MODEL %s SET (gateway = 'next')".formatted(model));
       await().until(() -> next.client().stats().arrivals > 0);

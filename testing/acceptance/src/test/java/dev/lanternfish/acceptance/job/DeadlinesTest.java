@@ -398,7 +398,8 @@ class DeadlinesTest {
 
   @Test
   void aNightThatOnlyRetriesFailedRowsBuysEachOnceAndCommits() throws SQLException {
-    String query = "SELECT ai_summarize(id || CASE WHEN id % 4 = 0 THEN ' REFUSEDROW' ELSE '' END) FROM tickets";
+    String query =
+        "SELECT ai_summarize(id || CASE WHEN id % 4 = 0 THEN ' REFUSEDROW' ELSE '' END) FROM tickets";
     sql.run("SET model_error_policy = 'null'");
     run("1 hour", query);
     sql.run("DROP JOB %1$s".formatted(job));
@@ -416,7 +417,9 @@ class DeadlinesTest {
   void aPoolsGatewayThatFailsLinesAtRandomChangesNoRow() throws SQLException {
     configure(Map.of("share_cut_off", 0.7));
     try (FakeModel sound = FakeModel.start(Map.of("median", "2ms", "tail_share", 0))) {
-      sql.run("CREATE GATEWAY %s_sound WITH (url = '%s', requests_per_second = 10000, http = '2')".formatted(job, sound.url()));
+      sql.run(
+          "CREATE GATEWAY %s_sound WITH (url = '%s', requests_per_second = 10000, http = '2')"
+              .formatted(job, sound.url()));
       sql.run("ALTER MODEL small ADD GATEWAY %s_sound".formatted(job));
       run("1 hour", SUMMARIES);
       assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
@@ -443,7 +446,8 @@ class DeadlinesTest {
 
   @Test
   void aConditionIsNotTestedOnAnswersThatHaveYetToCome() throws SQLException {
-    String query = "SELECT id FROM tickets WHERE 1000 / coalesce(length(ai_summarize(body)), 0) > 0";
+    String query =
+        "SELECT id FROM tickets WHERE 1000 / coalesce(length(ai_summarize(body)), 0) > 0";
     run("1 hour", query);
     assertLiveRows(query);
   }
@@ -464,7 +468,9 @@ class DeadlinesTest {
     submitAndAwaitBatches();
     configure(Map.of("batch_stall_every", 0));
     sql.run("ALTER MODEL small SET (name = 'quill-2')");
-    CLUSTER.nodes().kill(); CLUSTER.nodes().up(); sql = CLUSTER.connect();
+    CLUSTER.nodes().kill();
+    CLUSTER.nodes().up();
+    sql = CLUSTER.connect();
     sql.run("WAIT FOR JOB " + job);
     assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
   }
@@ -487,7 +493,9 @@ class DeadlinesTest {
   @KnownBug("Z2452")
   void aJoinToNoRowsSendsNoBatch() throws SQLException {
     sql.run("CREATE TABLE watched AS SELECT 'a' AS product UNION ALL SELECT 'z'");
-    run("1 hour", "SELECT id FROM tickets WHERE ai_summarize(body) IN (SELECT product FROM watched WHERE product LIKE '%m%')");
+    run(
+        "1 hour",
+        "SELECT id FROM tickets WHERE ai_summarize(body) IN (SELECT product FROM watched WHERE product LIKE '%m%')");
     assertThat(stats().batches.billedLines).isZero();
   }
 
@@ -498,7 +506,12 @@ class DeadlinesTest {
     submitAndAwaitBatches();
     configure(Map.of("batch_stall_every", 0));
     sql.run("SUBMIT JOB twin DEADLINE '1 hour' AS CREATE TABLE twin AS " + SUMMARIES);
-    await().until(() -> sql.number("SELECT count(*) FROM system.jobs WHERE name = 'twin' AND (state = 'committed' OR waiting_for LIKE 'batches%')") > 0);
+    await()
+        .until(
+            () ->
+                sql.number(
+                        "SELECT count(*) FROM system.jobs WHERE name = 'twin' AND (state = 'committed' OR waiting_for LIKE 'batches%')")
+                    > 0);
     sql.run("CANCEL JOB " + job);
     sql.run("WAIT FOR JOB twin");
     await().until(() -> stats().batches.filesLeft == 0);
