@@ -13,4 +13,4 @@ Three readers were unknown to the collector, and got 58P01 or 22023.
   so the job finds them again after the log is pruned. Backups copy them.
 
 It costs one commit when a coordinator starts or stops. After a coordinator's machine vanishes, `VACUUM ... RETAIN` erases nothing newer than that
-coordinator's last collection for up to a day, and warns of it. A firewall that rejects connections looks like a closed port; a reader behind it can still get 58P01.
+coordinator's last collection for up to a day, and warns of it. A firewall that rejects connections looked like a closed port, until [Z2004](Z2004-refusal-is-taken-for-death.md).

@@ -72,7 +72,7 @@ final class ClientHandshake extends SimpleChannelInboundHandler<ByteBuf> {
     }
     Verdict verdict = Handshake.read(frame, Verdict.class);
     if (verdict.outcome() == Outcome.RESTARTED) {
-      connection.fail(PeerLostException.ended(connection.peer(), "it has restarted"));
+      connection.fail(PeerLostException.restarted(connection.peer()));
     } else if (verdict.proofs() != null && trust.accept(verdict.proofs())) {
       connection.open(context, trust);
     } else {

@@ -5,25 +5,35 @@ import dev.lanternfish.core.SqlState;
 
 /** A node could not be reached, went away, did not answer in time, or knows no secret of ours. */
 public final class PeerLostException extends SqlException {
+  private enum Sign {
+    NONE,
+    REFUSED,
+    RESTARTED
+  }
+
   private final transient Peer peer;
-  private final boolean ended;
+  private final Sign sign;
 
   public PeerLostException(Peer peer, String reason) {
-    this(peer, reason, false);
+    this(peer, reason, Sign.NONE);
   }
 
-  private PeerLostException(Peer peer, String reason, boolean ended) {
-    this(peer, SqlState.CONNECTION_FAILURE, "lost node " + peer + ": " + reason, ended);
+  private PeerLostException(Peer peer, String reason, Sign sign) {
+    this(peer, SqlState.CONNECTION_FAILURE, "lost node " + peer + ": " + reason, sign);
   }
 
-  private PeerLostException(Peer peer, SqlState state, String message, boolean ended) {
+  private PeerLostException(Peer peer, SqlState state, String message, Sign sign) {
     super(state, message);
     this.peer = peer;
-    this.ended = ended;
+    this.sign = sign;
   }
 
-  static PeerLostException ended(Peer peer, String reason) {
-    return new PeerLostException(peer, reason, true);
+  static PeerLostException refused(Peer peer, String reason) {
+    return new PeerLostException(peer, reason, Sign.REFUSED);
+  }
+
+  static PeerLostException restarted(Peer peer) {
+    return new PeerLostException(peer, "it has restarted", Sign.RESTARTED);
   }
 
   static PeerLostException untrusted(Peer peer) {
@@ -32,12 +42,17 @@ public final class PeerLostException extends SqlException {
         SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
         "node %s has a different cluster secret: LANTERNFISH_SECRET must be the same on all nodes"
             .formatted(peer),
-        false);
+        Sign.NONE);
   }
 
-  /** Whether its port is closed or another's. Otherwise it may be only frozen or cut off. */
+  /** Whether its port was closed, or a firewall said so. */
+  public boolean wasRefused() {
+    return sign == Sign.REFUSED;
+  }
+
+  /** Whether its end is proved. Otherwise it may be only frozen or cut off. Blocks. */
   public boolean hasEnded() {
-    return ended;
+    return sign == Sign.RESTARTED || (wasRefused() && peer.isVacant());
   }
 
   public Peer peer() {

@@ -205,7 +205,8 @@ public final class RpcServer implements Rpc, AutoCloseable {
         result -> {
           if (result.cause() instanceof ConnectException refusal
               && !(refusal instanceof ConnectTimeoutException)) {
-            connection.fail(PeerLostException.ended(connection.peer(), Transport.reason(refusal)));
+            connection.fail(
+                PeerLostException.refused(connection.peer(), Transport.reason(refusal)));
           } else if (!result.isSuccess()) {
             connection.lose(Transport.reason(result.cause()));
           }

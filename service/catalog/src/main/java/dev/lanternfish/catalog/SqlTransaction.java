@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -224,6 +225,16 @@ public final class SqlTransaction implements AutoCloseable {
 
   public boolean hasReadBuiltInTables() {
     return readBuiltInTables;
+  }
+
+  /** See {@link Transaction#continueJobOf}. */
+  public void continueJobOf(long version) {
+    staged.continueJobOf(version);
+  }
+
+  /** See {@link Transaction#bookmark}. */
+  public void bookmark(Predicate<String> keys) {
+    staged.bookmark(keys);
   }
 
   /** See {@link Transaction#pin}. */

@@ -28,6 +28,7 @@ final class BackupCommand implements Runnable {
     try (ObjectStore store = options.open();
         ObjectStore target = options.openOther(to, toEndpoint)) {
       Backup.Outcome backup = Backup.run(store, target, StoreLayout.CURRENT);
+      backup.warnings().forEach(options::warn);
       options.print(
           "Backed up version %d to %s: %s, of which %s are new"
               .formatted(backup.version(), target.uri(""), backup.held(), backup.copied()));

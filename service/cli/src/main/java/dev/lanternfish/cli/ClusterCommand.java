@@ -73,6 +73,9 @@ final class ClusterCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       LocalCluster cluster = new LocalCluster(dir);
+      if (store == null) {
+        cluster.requireRememberedStoreIsOwn();
+      }
       // The options of a first start that failed are not kept.
       ClusterShape last =
           cluster.wasServed() ? cluster.shape().orElseThrow() : ClusterShape.defaults(dir);

@@ -1,11 +1,9 @@
 package dev.lanternfish.cli;
 
-import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.engine.job.JobRestore;
 import dev.lanternfish.server.StoreLayout;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.backup.Restore;
-import dev.lanternfish.tables.backup.Totals;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,9 +28,11 @@ final class RestoreCommand implements Runnable {
   public void run() {
     try (ObjectStore backup = options.openOther(from, fromEndpoint);
         ObjectStore store = options.open()) {
-      Totals copied = Restore.run(backup, store, StoreLayout.CURRENT, JobRestore::pauseAll);
-      AnswerFiles.recordAll(store);
-      options.print("Restored " + copied + " to " + store.uri(""));
+      Restore.Outcome restored =
+          Restore.run(backup, store, StoreLayout.CURRENT, JobRestore::pauseAll);
+
+      restored.warnings().forEach(options::warn);
+      options.print("Restored " + restored.copied() + " to " + store.uri(""));
     }
   }
 }

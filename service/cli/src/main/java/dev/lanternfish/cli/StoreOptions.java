@@ -36,4 +36,8 @@ final class StoreOptions {
   void print(String line) {
     command.commandLine().getOut().println(line);
   }
+
+  void warn(String line) {
+    command.commandLine().getErr().println("warning: " + line);
+  }
 }

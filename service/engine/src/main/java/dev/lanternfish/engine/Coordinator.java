@@ -56,6 +56,7 @@ import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.store.Chores;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.RestCatalogServer;
 import dev.lanternfish.tables.RowSample;
@@ -384,21 +385,27 @@ public final class Coordinator implements Backend, AutoCloseable {
   }
 
   private void cleanUp() {
-    if (services.coordinators().isLeader()) {
-      sessions.dropOrphanedRelations();
-      Edit forget = Coordinator::forgetDroppedRelations;
-      services.catalog().commit(forget::changeOf);
-      services.usage().expire();
-      Edit forgetBatches = JobBatches::forgetOld;
-      services.catalog().commit(forgetBatches::changeOf);
-      jobs.deleteUnusedFiles();
-      new ViewFiles(services).collect(Instant.now(), JobOwners::viewsBeingMade);
-      StagedGenerations.retire(services.catalog(), _ -> false);
-      new ProxyStore(services.storage().store())
-          .collect(services.catalog(), ViewFiles::keptByViews);
+    // Each coordinator collects, since that also renews the pin on what its own statements read.
+    Chores.runAll(
+        this::cleanUpIfLeader, new LastSteps(services)::take, services.tables()::collectGarbage);
+  }
+
+  private void cleanUpIfLeader() {
+    if (!services.coordinators().isLeader()) {
+      return;
     }
-    new LastSteps(services).take();
-    // On every coordinator, since it also renews the pin on what its own statements read.
-    services.tables().collectGarbage();
+    Edit forget = Coordinator::forgetDroppedRelations;
+    Edit forgetBatches = JobBatches::forgetOld;
+    Chores.runAll(
+        sessions::dropOrphanedRelations,
+        () -> services.catalog().commit(forget::changeOf),
+        services.usage()::expire,
+        () -> services.catalog().commit(forgetBatches::changeOf),
+        jobs::deleteUnusedFiles,
+        () -> new ViewFiles(services).collect(Instant.now(), JobOwners::viewsBeingMade),
+        () -> StagedGenerations.retire(services.catalog(), _ -> false),
+        () ->
+            new ProxyStore(services.storage().store())
+                .collect(services.catalog(), ViewFiles::keptByViews));
   }
 }

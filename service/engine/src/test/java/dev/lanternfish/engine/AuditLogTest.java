@@ -39,12 +39,12 @@ class AuditLogTest {
   private final InMemoryStore store =
       new InMemoryStore() {
         @Override
-        public void replace(String key, byte[] content) {
+        public void put(String key, byte[] content) {
           if (storeIsDown) {
             throw new SqlException(SqlState.IO_ERROR, "down");
           }
           beforePut.run();
-          super.replace(key, content);
+          super.put(key, content);
         }
 
         @Override
@@ -238,6 +238,24 @@ class AuditLogTest {
       IntStream.range(0, 4000).parallel().forEach(_ -> node.run(flood));
       node.coordinator.audit().flush();
       assertThat(rows(node.coordinator.audit())).isEqualTo(4000);
+    }
+  }
+
+  /** The first try of a PUT that timed out may arrive at any time, and may take its key with it. */
+  @Test
+  void noWriteOfKeptRecordsUsesAnEarlierOnesKey() {
+    try (var lost = new ScriptedCoordinator("lost", store);
+        var other = new ScriptedCoordinator("other", store)) {
+      act(lost);
+      String file = store.list("audit/").getFirst().key();
+      byte[] late = store.get(file).orElseThrow();
+      lost.coordinator.audit().save();
+      IntStream.range(0, 8).forEach(_ -> act(lost));
+
+      store.delete(file);
+      store.put(file, late);
+
+      assertThat(rows(other.coordinator.audit())).isEqualTo(9);
     }
   }
 

@@ -1,14 +1,18 @@
 package dev.lanternfish.server;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.tables.io.RangeCache;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,28 @@ final class CacheErasure {
         (_, request) -> {
           cache.erase(request.keys());
           return true;
+        });
+  }
+
+  /** A node hears of no erasure while it is no member, so it then keeps no copy. */
+  static Periodic clearWhileDropped(Cluster cluster, RangeCache cache) {
+    Membership membership = cluster.membership();
+    var dropped = new AtomicBoolean();
+    membership.onChange(
+        now -> {
+          if (cluster.joined().isDone()
+              && now.members().stream()
+                  .noneMatch(member -> member.peer().equals(now.self().peer()))) {
+            dropped.set(true);
+          }
+        });
+    return new Periodic(
+        "clear-data-cache",
+        Duration.ofSeconds(1),
+        () -> {
+          if (dropped.getAndSet(false) || membership.isCutOff()) {
+            cache.clear();
+          }
         });
   }
 

@@ -158,6 +158,7 @@ public final class Node implements AutoCloseable {
     metrics.watch(load, () -> cluster.membership().members().size());
     GatewayCounters.serve(rpc);
     CacheErasure.serve(rpc, dataCache);
+    own(CacheErasure.clearWhileDropped(cluster, dataCache));
     storage.eraseCopiesWith(keys -> CacheErasure.erase(rpc, cluster.membership(), keys));
 
     if (sql == null) {

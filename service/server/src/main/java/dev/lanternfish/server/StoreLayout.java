@@ -5,15 +5,20 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.base.Splitter;
 import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Succession;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.upgrade.Upgrade;
+import dev.lanternfish.engine.audit.KeptFiles;
 import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Migration;
 import dev.lanternfish.tables.backup.BackupLayout;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,25 +27,22 @@ import java.util.stream.Stream;
  * What a backup holds besides tables. Ledgers belong to one running cluster, and jobs' pieces and
  * proxies are made again from the answers.
  */
-public final class StoreLayout {
+public final class StoreLayout implements BackupLayout {
   private static final String ANSWERS = "answers/";
 
-  public static final BackupLayout CURRENT =
-      new BackupLayout(
-          Stream.concat(
-                  Stream.of(VectorSpace.FOLDER, JobHistory.FOLDER), AnswerFiles.FOLDERS.stream())
-              .toList(),
-          StoreLayout::isOurs,
-          StoreLayout::knownTo,
-          StoreLayout::namedBy,
-          AnswerFiles::isManifest,
-          AnswerFiles::series,
-          StoreLayout::verify,
-          Upgrade.STEPS);
+  public static final BackupLayout CURRENT = new StoreLayout();
 
   private StoreLayout() {}
 
-  private static boolean isOurs(String key) {
+  @Override
+  public List<String> folders() {
+    return Stream.concat(
+            Stream.of(VectorSpace.FOLDER, JobHistory.FOLDER), AnswerFiles.FOLDERS.stream())
+        .toList();
+  }
+
+  @Override
+  public boolean isOurs(String key) {
     return key.startsWith(ANSWERS)
         ? AnswerFiles.isOurs(key)
         : VectorSpace.isOurs(key) || JobHistory.isOurs(key);
@@ -50,7 +52,8 @@ public final class StoreLayout {
    * Apart from the history of jobs, each of our files there is in a folder that is named after its
    * namespace.
    */
-  private static Predicate<String> knownTo(CatalogSnapshot catalog) {
+  @Override
+  public Predicate<String> knownTo(CatalogSnapshot catalog) {
     Set<String> namespaces =
         Erasures.namespacesInUse(new CatalogView(catalog))
             .map(namespace -> CacheNamespace.hex(namespace.id()))
@@ -62,16 +65,57 @@ public final class StoreLayout {
             || Splitter.on('/').splitToStream(key).anyMatch(namespaces::contains);
   }
 
-  private static Set<String> namedBy(CatalogSnapshot catalog) {
+  @Override
+  public Set<String> namedBy(CatalogSnapshot catalog) {
     return JobHistory.filesInUse(new CatalogView(catalog));
   }
 
-  private static void verify(ObjectStore store, ObjectStore.Listed file) {
+  @Override
+  public boolean isListing(String key) {
+    return AnswerFiles.isManifest(key);
+  }
+
+  @Override
+  public List<String> listedIn(ObjectStore store, String listing) {
+    return AnswerFiles.listedIn(store, listing);
+  }
+
+  @Override
+  public String series(String key) {
+    return AnswerFiles.series(key);
+  }
+
+  @Override
+  public void check(ObjectStore store, ObjectStore.Listed file) {
     String key = file.key();
     if (key.startsWith(ANSWERS)) {
       AnswerFiles.verify(store, file);
-    } else {
+    } else if (isOurs(key)) {
       store.get(key).ifPresent(record -> Sealed.read(record, Object.class, store.uri(key)));
     }
+  }
+
+  /** Only answers go while the catalog still knows them. */
+  @Override
+  public Set<String> unaccountedFor(ObjectStore store, Turnover turnover) {
+    var answers = new Succession(store, turnover.earlier(), turnover.sound(), turnover.damaged());
+    return turnover.gone().stream()
+        .filter(key -> !key.startsWith(ANSWERS) || !answers.accountsFor(key))
+        .collect(toSet());
+  }
+
+  @Override
+  public Map<String, byte[]> readPending(ObjectStore store) {
+    return KeptFiles.readAll(store);
+  }
+
+  @Override
+  public void list(ObjectStore store, List<String> keys) {
+    AnswerFiles.record(store, keys);
+  }
+
+  @Override
+  public Migration upgrade() {
+    return Upgrade.STEPS;
   }
 }

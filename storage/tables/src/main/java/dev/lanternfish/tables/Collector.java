@@ -1,6 +1,8 @@
 package dev.lanternfish.tables;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.Chores;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,6 +53,9 @@ final class Collector {
 
   /** Folders of which it is not known what they need. */
   private final Set<String> unreadable = new HashSet<>();
+
+  /** Pinned folders that may be those of a bookmark which is lost, and which no pin names. */
+  private final Set<String> unexplained = new HashSet<>();
 
   /** Takes a version that the caller has just won, which alone proves that it is the newest. */
   Collector(Catalog catalog, Storage storage, CatalogSnapshot newest) {
@@ -99,6 +105,7 @@ final class Collector {
                     .filter(
                         file -> file.folder().startsWith(mark) || adopted.contains(file.folder()))
                     .filter(file -> !unreadable.contains(file.folder()))
+                    .filter(file -> !unexplained.contains(file.folder()))
                     .filter(file -> !pinned.contains(file.catalogVersion()) || !mayBeAJobs(file))
                     .filter(
                         file ->
@@ -115,15 +122,20 @@ final class Collector {
     List<String> all = store.list(FileNames.ROOT).stream().map(ObjectStore.Listed::key).toList();
     rememberAdopted(adopted, all);
     List<String> keys = all.stream().filter(garbage).toList();
-    boolean copiesErased = storage.delete(keys);
-    store.discardUploads(FileNames.ROOT, garbage);
-    catalog.deleteBookmarks(
-        version -> version < Retention.horizon(newest) && !pinned.contains(version));
-    // One horizon behind, which another coordinator's sweep may still be reading from. The
-    // horizon's own entry says how far back the past can be read.
-    catalog.pruneBefore(Math.min(formerHorizon, Math.max(0, Retention.horizon(newest) - 1)));
+    var copiesErased = new AtomicBoolean();
+    Chores.runAll(
+        () -> copiesErased.set(storage.delete(keys)),
+        () -> store.discardUploads(FileNames.ROOT, garbage),
+        () ->
+            catalog.deleteBookmarks(
+                version -> version < Retention.horizon(newest) && !pinned.contains(version)),
+        // One horizon behind, which another coordinator's sweep may still be reading from. The
+        // horizon's own entry says how far back the past can be read.
+        () ->
+            catalog.pruneBefore(
+                Math.min(formerHorizon, Math.max(0, Retention.horizon(newest) - 1))));
     Metrics.counter("lanternfish.collected.files").increment(keys.size());
-    return new Swept(newest, keys.size(), unreadable, copiesErased);
+    return new Swept(newest, keys.size(), unreadable, copiesErased.get());
   }
 
   /** A job writes to the tables in its pin, and to those that it has yet to commit. */
@@ -181,7 +193,10 @@ final class Collector {
 
   private void keep(Pin pin) {
     try {
-      CatalogSnapshot pinned = catalog.snapshotAt(pin.version());
+      CatalogSnapshot pinned = new PinnedVersions(catalog, newest).read(pin.version());
+      if (pin.bookmark() == null && pin.folders() instanceof Set<String> folders) {
+        unexplained.addAll(Sets.difference(folders, PinnedVersions.folders(pinned)));
+      }
       TableEntry.all(pinned).stream().filter(pin::holds).forEach(this::keep);
       DerivedFiles.roots(pinned).stream()
           .filter(root -> pin.holds(FileNames.parse(root).orElseThrow().folder()))

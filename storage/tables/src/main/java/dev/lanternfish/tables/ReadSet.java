@@ -3,10 +3,14 @@ package dev.lanternfish.tables;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.iceberg.FileNames;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The versions of tables that a transaction has read, whose files the collector must keep. */
 final class ReadSet {
@@ -15,13 +19,31 @@ final class ReadSet {
   private final Set<String> foldersUsed = new TreeSet<>();
   private final Set<Retention.Held> held = new LinkedHashSet<>();
 
+  private final Set<Long> jobVersions = new HashSet<>();
+
   /** The oldest version whose files it may read. */
   private long oldestRead;
+
+  private @Nullable UUID bookmark;
 
   ReadSet(Tables tables, FileNames names) {
     this.tables = tables;
     this.names = names;
     oldestRead = names.catalogVersion();
+    if (names.forJob()) {
+      jobVersions.add(names.catalogVersion());
+    }
+  }
+
+  void continueJobOf(long version) {
+    jobVersions.add(version);
+  }
+
+  List<Retention.Held> heldByOwnJob() {
+    return Retention.pins(tables.catalog().cached()).stream()
+        .filter(pin -> jobVersions.contains(pin.version()))
+        .flatMap(pin -> pin.others().stream())
+        .toList();
   }
 
   /**
@@ -60,10 +82,15 @@ final class ReadSet {
     return tables.hold(oldestRead);
   }
 
+  void bookmark(Predicate<String> keys) {
+    bookmark = tables.catalog().bookmark(names.catalogVersion(), keys);
+  }
+
   Change pin(String holder) {
     return Change.NONE.put(
         Retention.JOB_PINS + holder,
-        new Retention.Pin(names.catalogVersion(), foldersUsed, List.copyOf(held)));
+        new Retention.Pin(
+            names.catalogVersion(), foldersUsed, List.copyOf(held), List.of(), bookmark));
   }
 
   boolean has(TableEntry table) {

@@ -10,6 +10,7 @@ import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Replaced;
+import dev.lanternfish.tables.iceberg.FileNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,17 +48,23 @@ public final class Retention {
    * @param folders those of the tables that the job uses; null if that is not known
    * @param others the versions of tables that it reads besides those in its snapshot
    * @param dropped the last metadata files of those of its tables that have been dropped
+   * @param bookmark the id of the job's own; null in format 3, and after a restore, which joins
+   *     them
    */
   public record Pin(
-      long version, @Nullable Set<String> folders, List<Held> others, List<String> dropped) {
-    /** Format 2 began without the last two. */
+      long version,
+      @Nullable Set<String> folders,
+      List<Held> others,
+      List<String> dropped,
+      @Nullable UUID bookmark) {
+    /** Format 2 began without the lists. */
     public Pin {
       others = requireNonNullElse(others, List.of());
       dropped = requireNonNullElse(dropped, List.of());
     }
 
     public Pin(long version, @Nullable Set<String> folders, List<Held> others) {
-      this(version, folders, others, List.of());
+      this(version, folders, others, List.of(), null);
     }
 
     public Pin(long version, @Nullable Set<String> folders) {
@@ -68,12 +76,15 @@ public final class Retention {
           version,
           folders,
           Stream.concat(others.stream(), held.stream()).distinct().toList(),
-          Stream.concat(dropped.stream(), gone.stream()).toList());
+          Stream.concat(dropped.stream(), gone.stream()).toList(),
+          bookmark);
     }
 
-    private boolean knowsEndOf(TableEntry table) {
+    Set<String> droppedFolders() {
       return dropped.stream()
-          .anyMatch(last -> new TableEntry(table.name(), last).folder().equals(table.folder()));
+          .flatMap(last -> FileNames.parse(FileNames.key(last)).stream())
+          .map(FileNames.Parts::folder)
+          .collect(toSet());
     }
 
     public boolean holds(TableEntry table) {
@@ -166,7 +177,9 @@ public final class Retention {
       if (newest.get(JOB_PINS + holder, Pin.class).orElse(null) instanceof Pin pin
           && pin.folders() != null) {
         for (TableEntry table : TableEntry.all(log.snapshotAt(pin.version()))) {
-          if (pin.holds(table) && !live.contains(table.folder()) && !pin.knowsEndOf(table)) {
+          if (pin.holds(table)
+              && !live.contains(table.folder())
+              && !pin.droppedFolders().contains(table.folder())) {
             gone.add(table.folder());
             since = Math.min(since, pin.version());
           }
@@ -218,7 +231,8 @@ public final class Retention {
           pin.dropped().stream().filter(moved::containsKey).map(moved::get).toList();
       change =
           change.put(
-              JOB_PINS + named.getKey(), new Pin(pin.version(), pin.folders(), others, dropped));
+              JOB_PINS + named.getKey(),
+              new Pin(pin.version(), pin.folders(), others, dropped, null));
     }
     return change;
   }

@@ -7,9 +7,9 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.store.Chores;
 import dev.lanternfish.store.Exports;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.WatchedStore;
 import dev.lanternfish.tables.commit.CommitAttempt;
@@ -340,7 +340,7 @@ public final class Storage implements Scanner, AutoCloseable {
   @CanIgnoreReturnValue
   boolean delete(List<String> keys) {
     boolean confirmed = eraseCopies.test(keys);
-    Requests.forEach(keys, store::delete);
+    Chores.deleteAll(store, keys);
     return confirmed;
   }
 

@@ -117,8 +117,8 @@ public final class Tables {
     parsers.acquireUninterruptibly();
     try {
       base =
-          catalog
-              .snapshotAt(version)
+          new PinnedVersions(catalog, newest)
+              .read(version)
               .retaining(key -> OF_JOBS.stream().noneMatch(key::startsWith), newest);
     } finally {
       parsers.release();

@@ -33,9 +33,12 @@ final class TimeTravel {
   /**
    * Takes a time that has passed, for which no commit that is still on its way will count. The
    * result is the same from any snapshot.
+   *
+   * @param own the versions that the reader's job holds. Another job's may be older than the log,
+   *     which alone tells who could read them
    */
-  Held find(Instant time) {
-    return Retention.held(catalog.cached()).stream()
+  Held find(Instant time, List<Held> own) {
+    return own.stream()
         .filter(pinned -> time.equals(pinned.asOf()) && isSameTable(pinned.table()))
         .findFirst()
         .orElseGet(() -> search(catalog.snapshot(), time));

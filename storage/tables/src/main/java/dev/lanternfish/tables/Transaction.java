@@ -152,7 +152,7 @@ public final class Transaction implements AutoCloseable {
       found =
           reads.read(
               new TimeTravel(tables.catalog(), storage.metadata(), staged.base(), committed)
-                  .find(time));
+                  .find(time, reads.heldByOwnJob()));
     }
     return new Table(new TableEntry(name, found.metadataLocation()), storage.metadata(), names);
   }
@@ -173,6 +173,16 @@ public final class Transaction implements AutoCloseable {
   /** Keeps the files that it has read so far, even after it is closed. */
   public Tables.Hold hold() {
     return reads.hold();
+  }
+
+  /** Lets it read the past that its job has pinned on an earlier snapshot. */
+  public void continueJobOf(long version) {
+    reads.continueJobOf(version);
+  }
+
+  /** Stores some keys of the snapshot for a job, whose {@link #pin} then names them. */
+  public void bookmark(Predicate<String> keys) {
+    reads.bookmark(keys);
   }
 
   /** Once committed, keeps the versions of the tables that were looked up so far, for a job. */

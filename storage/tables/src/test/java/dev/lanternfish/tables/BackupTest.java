@@ -6,6 +6,7 @@ import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -13,12 +14,14 @@ import com.google.common.io.MoreFiles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.RacingCheck;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Migration;
@@ -49,16 +52,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
-  static final BackupLayout LAYOUT =
-      new BackupLayout(
-          List.of("answers/"),
-          key -> !key.endsWith(".csv"),
-          _ -> _ -> true,
-          _ -> Set.of(),
-          _ -> false,
-          key -> key.replace("+", ""),
-          (_, _) -> {},
-          Migration.NONE);
+  static final BackupLayout LAYOUT = new PlainLayout();
 
   @TempDir Path directory;
   private ObjectStore store;
@@ -68,9 +62,9 @@ class BackupTest {
   private final ObjectStore backup =
       new InMemoryStore() {
         @Override
-        public Upload createOrReplace(String key) {
+        public Upload create(String key) {
           beforeWrite.accept(key);
-          return super.createOrReplace(key);
+          return super.create(key);
         }
       };
 
@@ -345,21 +339,26 @@ class BackupTest {
   }
 
   private BackupLayout withAListOfAnswers() {
-    store.replace("answers/list", new byte[] {2});
-    return new BackupLayout(
-        LAYOUT.folders(),
-        LAYOUT.isOurs(),
-        LAYOUT.knownTo(),
-        LAYOUT.namedBy(),
-        "answers/list"::equals,
-        LAYOUT.series(),
-        (place, _) -> {
-          if (place.stat("answers/a").isEmpty()) {
-            throw new SqlException(
-                SqlState.UNDEFINED_FILE, "restore answers/a, or delete answers/list");
-          }
-        },
-        Migration.NONE);
+    store.put("answers/list", new byte[] {2});
+    return new PlainLayout() {
+      @Override
+      public boolean isListing(String key) {
+        return key.equals("answers/list");
+      }
+
+      @Override
+      public void check(ObjectStore place, ObjectStore.Listed file) {
+        if (place.stat("answers/a").isEmpty()) {
+          throw new SqlException(
+              SqlState.UNDEFINED_FILE, "restore answers/a, or delete answers/list");
+        }
+      }
+
+      @Override
+      public Set<String> unaccountedFor(ObjectStore place, BackupLayout.Turnover turnover) {
+        return turnover.gone();
+      }
+    };
   }
 
   @Test
@@ -428,15 +427,27 @@ class BackupTest {
   void aNamedFileThatTheStoreHasLostIsReportedAndStaysInTheBackup(boolean damaged) {
     String key = "history/1";
     var layout =
-        new BackupLayout(
-            List.of("history/"),
-            _ -> true,
-            _ -> _ -> true,
-            _ -> Set.of(key),
-            _ -> false,
-            name -> name,
-            (place, file) -> Sealed.read(place.get(key).orElseThrow(), Map.class, file.key()),
-            Migration.NONE);
+        new PlainLayout() {
+          @Override
+          public List<String> folders() {
+            return List.of("history/");
+          }
+
+          @Override
+          public Set<String> namedBy(CatalogSnapshot catalog) {
+            return Set.of(key);
+          }
+
+          @Override
+          public void check(ObjectStore place, ObjectStore.Listed file) {
+            Sealed.read(place.get(key).orElseThrow(), Map.class, file.key());
+          }
+
+          @Override
+          public Set<String> unaccountedFor(ObjectStore place, BackupLayout.Turnover turnover) {
+            return turnover.gone();
+          }
+        };
     byte[] content = Sealed.write(Map.of("job", "nightly"));
     store.replace(key, content);
     Backup.run(store, backup, layout);
@@ -453,9 +464,69 @@ class BackupTest {
         key);
     assertThat(backup.get(key)).hasValue(content);
     assertThat(Verification.of(store, layout).problems()).singleElement().asString().contains(key);
-    assertThat(Backup.run(store, at("empty"), layout).version())
+    Backup.Outcome first = Backup.run(store, at("empty"), layout);
+    assertThat(first.version())
         .as("a file that cannot be put back stops no backup")
         .isEqualTo(original.catalog.snapshot().version());
+    assertThat(first.warnings()).singleElement().asString().contains(key);
+    assertThat(Restore.run(store, at("moved"), layout, _ -> Change.NONE).warnings())
+        .singleElement()
+        .asString()
+        .contains(key);
+  }
+
+  @Test
+  void aRestoreFailsIfALateRequestOfTheOldClusterTakesItsHead() {
+    Backup.run(store, at("nightly"), LAYOUT);
+    original.insert(List.of(row(4L)));
+    String late = store.cell("catalog/head").orElseThrow().value();
+    ObjectStore target =
+        new InMemoryStore() {
+          @Override
+          public boolean swap(String key, Cell expected, String value) {
+            if (key.equals("catalog/head")) {
+              super.swap(key, null, late);
+            }
+            return super.swap(key, expected, value);
+          }
+        };
+
+    assertThatThrownBy(() -> Restore.run(at("nightly"), target, LAYOUT, _ -> Change.NONE))
+        .hasMessageContaining("another store's head");
+  }
+
+  @Test
+  @KnownBug("Z2002")
+  void aCollectorThatSleptThroughARestoreInPlaceDeletesNothingThere() {
+    Backup.run(store, backup, LAYOUT);
+    original.commit(transaction -> transaction.truncate(T));
+    original.storage.eraseCopiesWith(
+        _ -> {
+          assertThatNoException().isThrownBy(this::destroyOriginal);
+          restore(backup, "original");
+          return true;
+        });
+
+    var _ = catchThrowable(() -> original.collect(Instant.now().plus(Duration.ofDays(2))));
+
+    assertThat(Verification.of(at("original"), LAYOUT).problems()).isEmpty();
+  }
+
+  @Test
+  void aRestoreIsNotRepeatedFromANewerBackup() {
+    Backup.run(store, at("nightly"), LAYOUT);
+    beforeWrite =
+        _ -> {
+          throw StoreException.unclear("cut off", null);
+        };
+    assertThatThrownBy(() -> Restore.run(at("nightly"), backup, LAYOUT, _ -> Change.NONE))
+        .hasMessage("cut off");
+    beforeWrite = _ -> {};
+    original.commit(transaction -> transaction.drop(T));
+    Backup.run(store, at("nightly"), LAYOUT);
+
+    assertThatThrownBy(() -> Restore.run(at("nightly"), backup, LAYOUT, _ -> Change.NONE))
+        .hasMessageContaining("another version");
   }
 
   @Test

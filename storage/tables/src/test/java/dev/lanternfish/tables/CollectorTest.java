@@ -5,12 +5,14 @@ import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.StoreIdentity;
 import dev.lanternfish.tables.iceberg.FileNames;
@@ -21,7 +23,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -334,6 +338,33 @@ class CollectorTest {
 
     assertThat(one.tables.vacuum(one.table(), Duration.ZERO).orElseThrow()).contains("data cache");
     assertThat(dataFiles()).isZero();
+  }
+
+  @Test
+  void aFileThatCannotBeDeletedKeepsNoOther() {
+    var stuck = new AtomicReference<String>();
+    ObjectStore locking =
+        new InMemoryStore() {
+          @Override
+          public void delete(String key) {
+            if (key.equals(stuck.get())) {
+              throw StoreException.refused(SqlState.IO_ERROR, "permission denied", null);
+            }
+            super.delete(key);
+          }
+        };
+    var node = new Warehouse(locking);
+    node.create("", column("id", SqlType.BIGINT));
+    LongStream.range(0, 50).forEach(id -> node.insert(List.of(row(id))));
+    node.commit(transaction -> transaction.drop(T));
+    stuck.set(locking.list("tables/").getFirst().key());
+
+    assertThatThrownBy(() -> node.collect(Instant.now().plus(Duration.ofDays(2))))
+        .hasMessage("permission denied");
+
+    assertThat(locking.list("tables/"))
+        .extracting(ObjectStore.Listed::key)
+        .containsExactly(stuck.get());
   }
 
   private String metadataKey(Table table) {

@@ -16,7 +16,6 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
-import dev.lanternfish.store.catalog.Migration;
 import dev.lanternfish.tables.backup.Backup;
 import dev.lanternfish.tables.backup.BackupLayout;
 import dev.lanternfish.tables.backup.Restore;
@@ -36,7 +35,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,16 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table's record of the files that it has loaded. */
 class LoadRecordTest {
-  private static final BackupLayout LAYOUT =
-      new BackupLayout(
-          List.of(),
-          _ -> true,
-          _ -> _ -> true,
-          _ -> Set.of(),
-          _ -> false,
-          key -> key,
-          (_, _) -> {},
-          Migration.NONE);
+  private static final BackupLayout LAYOUT = new PlainLayout();
 
   @TempDir Path drop;
   @TempDir Path stores;

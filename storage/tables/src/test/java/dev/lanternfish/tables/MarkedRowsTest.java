@@ -41,16 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that are deleted by position, through every operation that handles a table's files. */
 class MarkedRowsTest {
-  private static final BackupLayout LAYOUT =
-      new BackupLayout(
-          List.of(),
-          _ -> true,
-          _ -> _ -> true,
-          _ -> Set.of(),
-          _ -> false,
-          key -> key,
-          (_, _) -> {},
-          Migration.NONE);
+  private static final BackupLayout LAYOUT = new PlainLayout();
 
   private record Place(long id, String file, int position) {}
 

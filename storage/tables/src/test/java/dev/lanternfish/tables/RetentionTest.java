@@ -308,6 +308,10 @@ class RetentionTest {
       assertThat(cold.read(job.tableAsOf(T, before).source())).containsExactly(row(1L));
       assertThat(cold.read(later.source())).containsExactly(row(2L));
     }
+    try (Transaction stranger = cold.tables.begin()) {
+      Warehouse.assertFails(
+          () -> stranger.tableAsOf(T, before), SqlState.INVALID_PARAMETER_VALUE, "oldest version");
+    }
   }
 
   @Test

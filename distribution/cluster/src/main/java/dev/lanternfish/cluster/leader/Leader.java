@@ -49,6 +49,7 @@ public final class Leader {
   private long writeStarted = NEVER;
   private long lastFailure = NEVER;
   private long announced = NEVER;
+  private long abstentionsDueAt;
   private boolean readingCatalog;
   private long catalogRead = NEVER;
 
@@ -142,6 +143,9 @@ public final class Leader {
       announce(current.ledger(), current.stragglers(now));
       current.lostWithSlots().forEach(peer -> noteIfEnded(current, peer));
     }
+    if (now >= abstentionsDueAt && current.awaitsVoters(now)) {
+      readAbstentions(current, now);
+    }
     if (!readingCatalog && (current.isCatalogAwaited() || now - catalogRead >= LEDGER_PERIOD)) {
       readCatalog(current, now);
     }
@@ -164,7 +168,21 @@ public final class Leader {
     LOG.info("This node is the leader, from ledger {}", first.number());
     term = new LeaderTerm(ownerCount, first, seenAt, started, environment.now());
     catalogRead = NEVER;
+    // Most voters that are alive have answered by then.
+    abstentionsDueAt = environment.now() + 2 * HEARTBEAT;
     announce(first, first.view().members().stream().map(Member::peer).toList());
+  }
+
+  private void readAbstentions(LeaderTerm asker, long now) {
+    abstentionsDueAt = Long.MAX_VALUE;
+    log.abstentions()
+        .among(List.copyOf(asker.stragglers(now)))
+        .exceptionally(_ -> List.of())
+        .thenAccept(
+            voters -> {
+              abstentionsDueAt = environment.now() + SECOND;
+              asker.abstain(voters, environment.now());
+            });
   }
 
   private void noteIfEnded(LeaderTerm asker, Peer peer) {

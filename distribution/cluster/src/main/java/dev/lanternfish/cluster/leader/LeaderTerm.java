@@ -97,6 +97,15 @@ final class LeaderTerm {
     return succession.stragglers(now);
   }
 
+  /** Whether enough stragglers are left to prolong an earlier leader's hold. */
+  boolean awaitsVoters(long now) {
+    return succession.inheritedVoters(now) != null;
+  }
+
+  void abstain(List<Peer> voters, long now) {
+    succession.voteNoMore(voters, now);
+  }
+
   /** The lost owners for whose open requests some of a max_in_flight is kept. */
   List<Peer> lostWithSlots() {
     return ledger.accounts().values().stream()

@@ -72,6 +72,10 @@ public final class LedgerLog {
         : FOLDER;
   }
 
+  public Abstentions abstentions() {
+    return new Abstentions(environment, store, folder + "stopping/");
+  }
+
   /**
    * The newest ledger, or empty if no leader has ever written one.
    *

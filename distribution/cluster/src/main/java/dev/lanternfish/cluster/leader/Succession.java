@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * When the holds of earlier leaders end. They can go on collecting votes until half of their voters
- * have adopted this leader's ledger, or are known to be dead.
+ * have adopted this leader's ledger, abstain, or are known to be dead.
  */
 final class Succession {
   private final long firstLedger;
@@ -46,7 +46,12 @@ final class Succession {
     spokenFor.stream()
         .filter(voter -> !voter.equals(peer))
         .forEach(dead -> deadSince.put(dead, now));
-    if (unheard.removeAll(spokenFor) && isFenced()) {
+    voteNoMore(spokenFor, now);
+  }
+
+  /** Takes voters whose last vote for an earlier leader was sent before now. */
+  void voteNoMore(List<Peer> some, long now) {
+    if (unheard.removeAll(some) && isFenced()) {
       oldHoldEnd = Math.min(oldHoldEnd, now + HOLD);
     }
   }

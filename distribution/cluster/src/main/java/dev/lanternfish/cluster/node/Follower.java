@@ -8,6 +8,7 @@ import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.NodeLoad;
+import dev.lanternfish.cluster.leader.Abstentions;
 import dev.lanternfish.cluster.leader.Leader;
 import dev.lanternfish.cluster.leader.LedgerLog;
 import dev.lanternfish.cluster.protocol.Environment;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,7 @@ final class Follower implements LeaderSearch.Listener {
   private final Allowances allowances;
   private final LeaderSearch search;
   private final StallMeter stalls;
+  private final Abstentions abstentions;
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private final CompletableFuture<SqlException> stranded = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -72,6 +75,7 @@ final class Follower implements LeaderSearch.Listener {
     this.allowances = new Allowances(environment::now);
     this.stalls = new StallMeter(environment);
     this.search = new LeaderSearch(environment, self, log, office, this);
+    this.abstentions = log.abstentions();
     this.lastContact = environment.now();
   }
 
@@ -107,6 +111,10 @@ final class Follower implements LeaderSearch.Listener {
   CompletableFuture<Void> drain() {
     self = self.draining();
     beat();
+    // Only a member is a voter, and any other node may be on a mere copy of the store.
+    if (joined.state() == Future.State.SUCCESS) {
+      var _ = abstentions.add(self.peer());
+    }
     return drained;
   }
 
@@ -264,7 +272,7 @@ final class Follower implements LeaderSearch.Listener {
         search.hearsLeader() && search.seesLeadersStore(),
         search.hearsLeader() && !search.readsLeadersStore(),
         search.replaced(),
-        new Message.Echo(lastAnswered, leader.equals(stampedBy) ? stamp : NEVER),
+        new Message.Echo(lastAnswered, leader.equals(stampedBy) && !isDraining() ? stamp : NEVER),
         known.view().version(),
         adopted,
         Math.min(adopted, allowances.oldestUndeliveredLedger()),

@@ -1,6 +1,7 @@
 package dev.lanternfish.cluster.node;
 
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
+import static dev.lanternfish.cluster.protocol.Timing.LONG_HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.cluster.protocol.Timing.TAKEOVER;
@@ -15,6 +16,7 @@ import dev.lanternfish.cluster.protocol.Message.Renewal;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Peer;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,11 @@ final class LeaderSearch {
   private final Listener listener;
   private final StoreProof proof = new StoreProof();
   private @Nullable Peer replaced;
+
+  /** Voters of this node's name and host, which may still be stopping. */
+  private List<Peer> earlierLives = List.of();
+
+  private long probedAt = NEVER;
   private @Nullable Refusal refusal;
   private volatile @Nullable Peer leader;
   private volatile long confirmedAt = NEVER;
@@ -154,6 +161,9 @@ final class LeaderSearch {
       learn(self.peer(), own.getAsLong());
     }
     proveWrites();
+    if (now - probedAt >= HEARTBEAT && now - readAt < LONG_HOLD) {
+      probeEarlierLives();
+    }
     if (reading || own.isPresent() || !hasReasonToRead(now) || now - readAt < period()) {
       return;
     }
@@ -265,11 +275,21 @@ final class LeaderSearch {
   /** Its vote may be needed to end an earlier leader's hold, and its name is. */
   private void lookForEarlierLife(ControlLedger ledger) {
     Peer me = self.peer();
-    for (Peer voter : ledger.voters()) {
-      if (voter.name().equals(me.name())
-          && voter.host().equals(me.host())
-          && !voter.hasAddressOf(me)
-          && !voter.equals(replaced)) {
+    earlierLives =
+        ledger.voters().stream()
+            .filter(
+                voter ->
+                    voter.name().equals(me.name())
+                        && voter.host().equals(me.host())
+                        && !voter.hasAddressOf(me))
+            .toList();
+    probeEarlierLives();
+  }
+
+  private void probeEarlierLives() {
+    probedAt = environment.now();
+    for (Peer voter : earlierLives) {
+      if (!voter.equals(replaced)) {
         environment
             .background(() -> environment.isVacant(voter))
             .thenAccept(vacant -> replaced = vacant ? voter : replaced);

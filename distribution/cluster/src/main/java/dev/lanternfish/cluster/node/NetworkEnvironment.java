@@ -22,15 +22,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -124,32 +122,20 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
     return supplyAsync(work, storeThreads).whenCompleteAsync((_, _) -> {}, this::execute);
   }
 
-  /** Only the kernel's word counts: a firewall, too, can refuse a connection. */
   @Override
   public boolean isVacant(Peer peer) {
-    return canListen(new InetSocketAddress(peer.host(), peer.port()))
-        && canListen(new InetSocketAddress(peer.port()));
+    return peer.isVacant();
   }
 
   @Override
   public CompletableFuture<Boolean> hasEnded(Peer peer) {
     return rpc.call(peer, LOADS, true)
-        .handleAsync(
-            (_, failure) ->
-                failure != null
-                    && SqlException.from(failure) instanceof PeerLostException lost
-                    && lost.hasEnded(),
-            this::execute);
-  }
-
-  private static boolean canListen(InetSocketAddress address) {
-    try (var socket = new ServerSocket()) {
-      socket.setReuseAddress(true);
-      socket.bind(address);
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
+        .handle((_, failure) -> Optional.ofNullable(failure).map(SqlException::from))
+        .thenCompose(
+            failure ->
+                background(
+                    () ->
+                        failure.orElse(null) instanceof PeerLostException lost && lost.hasEnded()));
   }
 
   @Override

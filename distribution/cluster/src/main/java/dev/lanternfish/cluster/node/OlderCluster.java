@@ -27,7 +27,7 @@ public final class OlderCluster {
   private OlderCluster() {}
 
   /**
-   * Blocks until the ports of its coordinators are closed, or it has stopped writing ledgers.
+   * Blocks until its coordinators are known to have ended, or it has stopped writing ledgers.
    *
    * @param onWait takes the reason, if it has to wait
    */

@@ -27,7 +27,7 @@ public interface Environment {
   boolean isVacant(Peer peer);
 
   /**
-   * Whether the peer's port is closed or another's, as it is not while the peer is frozen or cut
+   * Whether the peer's port is vacant or another's, as it is not while the peer is frozen or cut
    * off. The future completes on the control thread, and never fails.
    */
   CompletableFuture<Boolean> hasEnded(Peer peer);

@@ -5,7 +5,6 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -115,7 +114,6 @@ class HoldTest extends Scenario {
   }
 
   @Test
-  @KnownBug("Z1702")
   void aNodeSpeaksForAnEarlierProcessThatExitsAfterItHasJoined() {
     start(perSecond(RATE), 2, 20);
     workers().forEach(worker -> worker.oldPortHeldUntil = in(5));
@@ -125,7 +123,6 @@ class HoldTest extends Scenario {
   }
 
   @Test
-  @KnownBug("Z1703")
   void callsSoonGoOnWhenAllNodesAreStoppedAndReplaced() {
     start(perSecond(RATE), 2, 4);
     world.machines.forEach(machine -> machine.node().control.drain());
@@ -133,6 +130,20 @@ class HoldTest extends Scenario {
     world.machines.forEach(Machine::replace);
     world.machines.forEach(Machine::start);
     assertThat(lost("all stopped and replaced", 20, RATE)).isLessThan(12);
+  }
+
+  /** The old leader has a majority only with them, and the new one counts on their word. */
+  @Test
+  void nodesThatBeganToStopKeepNoCutOffLeaderInOffice() {
+    start(perSecond(RATE), 2, 5);
+    Machine first = world.leader();
+    workers().subList(0, 2).forEach(worker -> worker.node().control.drain());
+    rate(5);
+    first.toStore.cutUntil(in(90));
+    split(List.of(first, workers().get(0), workers().get(1), workers().get(2)), 90);
+    rate(20);
+
+    assertThat(rate(20)).isBetween(0.97 * RATE, 1.0 * RATE);
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The files of answers in a store. None is ever overwritten, but they are merged into others. */
 public final class AnswerFiles {
@@ -22,11 +21,6 @@ public final class AnswerFiles {
 
   public static boolean isOurs(String key) {
     return Segment.Name.parse(key).isPresent() || Manifest.isOurs(key);
-  }
-
-  /** Enters every file in its manifest. Only for a restored store, where no series still grows. */
-  public static void recordAll(ObjectStore store) {
-    record(store, FOLDERS.stream().flatMap(folder -> SegmentListing.list(store, folder).stream()));
   }
 
   /**
@@ -44,12 +38,19 @@ public final class AnswerFiles {
             .stream()
             .filter(
                 parts -> parts.size() == 1 || parts.getLast().name().createdAtMillis() < settled)
-            .flatMap(List::stream));
+            .flatMap(List::stream)
+            .map(each -> each.file().key())
+            .toList());
   }
 
-  private static void record(ObjectStore store, Stream<SegmentListing.Listed> found) {
-    found
-        .map(each -> each.file().key())
+  /**
+   * Enters the files of answers among these in their manifests. None may be of a growing series.
+   */
+  public static void record(ObjectStore store, List<String> keys) {
+    keys.stream()
+        .filter(
+            key ->
+                FOLDERS.stream().anyMatch(key::startsWith) && Segment.Name.parse(key).isPresent())
         .collect(Collectors.groupingBy(CacheNamespace::ofFile))
         .forEach(
             (namespace, files) ->
@@ -58,6 +59,11 @@ public final class AnswerFiles {
 
   public static boolean isManifest(String key) {
     return Manifest.isOurs(key);
+  }
+
+  /** The files that a manifest names: none if it is gone or damaged. */
+  public static List<String> listedIn(ObjectStore store, String manifest) {
+    return Manifest.expectedFiles(store, List.of(manifest)).orElse(List.of());
   }
 
   /**

@@ -129,6 +129,23 @@ record Manifest(List<String> files, List<Long> removed) {
     }
   }
 
+  /** An empty one if the namespace has no sound one. Blocks. */
+  static Manifest newest(ObjectStore store, long namespace) {
+    String prefix = CacheNamespace.runPrefix(namespace);
+    for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
+      List<String> versions = versions(store, prefix);
+      Manifest last = versions.isEmpty() ? EMPTY : readToReplace(store, versions.getLast());
+      if (last != null) {
+        return last;
+      }
+    }
+    throw StoreException.unclear("workers keep changing the manifest in " + prefix, null);
+  }
+
+  boolean mayHaveMerged(String key) {
+    return removed.size() >= MOST_REMOVED || removed.contains(ShardAssignment.hash(key));
+  }
+
   /** Once removals are being forgotten, only a listing can tell that a file was merged away. */
   private List<String> stillToAdd(
       ObjectStore store, long namespace, List<String> added, List<String> runs) {
@@ -177,7 +194,7 @@ record Manifest(List<String> files, List<Long> removed) {
       if (e.state() != SqlState.DATA_CORRUPTED) {
         throw e;
       }
-      LOG.warn("starting a manifest of answers afresh: {}", e.getMessage());
+      LOG.warn("passing over a manifest of answers: {}", e.getMessage());
       return EMPTY;
     }
   }

@@ -19,7 +19,7 @@ final class RunListing {
   private static final int MOST_ATTEMPTS = 100;
 
   /** A worker whose clock is ahead deletes expired runs early. */
-  private static final Duration CLOCK_SKEW = Duration.ofHours(12);
+  static final Duration CLOCK_SKEW = Duration.ofHours(12);
 
   private RunListing() {}
 

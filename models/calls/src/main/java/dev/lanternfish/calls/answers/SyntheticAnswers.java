@@ -58,15 +58,24 @@ public final class SyntheticAnswers {
 
   private void compact() {
     for (List<Listed> due = due(); !due.isEmpty(); due = due()) {
-      new RunMerge(
-              store,
-              namespace,
-              due,
-              System.currentTimeMillis(),
-              AnswerLifetime.AS_WRITTEN,
-              () -> false)
-          .run(_ -> 0);
+      merge(due);
     }
+  }
+
+  /** Makes one run of all that the namespace has, whether or not that is due. */
+  public void compactAll() {
+    merge(files());
+  }
+
+  private void merge(List<Listed> files) {
+    new RunMerge(
+            store,
+            namespace,
+            files,
+            System.currentTimeMillis(),
+            AnswerLifetime.AS_WRITTEN,
+            () -> false)
+        .run(_ -> 0);
   }
 
   public boolean isCompacted() {
@@ -74,9 +83,14 @@ public final class SyntheticAnswers {
   }
 
   private List<Listed> due() {
+    return CompactionPolicy.DEFAULT.choose(
+        files(), Segment.allShards(), System.currentTimeMillis());
+  }
+
+  private List<Listed> files() {
     List<Listed> files =
         new ArrayList<>(SegmentListing.list(store, CacheNamespace.prefix(namespace)));
     files.addAll(RunListing.list(store, namespace));
-    return CompactionPolicy.DEFAULT.choose(files, Segment.allShards(), System.currentTimeMillis());
+    return files;
   }
 }

@@ -184,7 +184,7 @@ class AnswerStoreTest {
         .filter(AnswerFiles::isManifest)
         .forEach(store::delete);
 
-    AnswerFiles.recordAll(store);
+    AnswerFiles.record(store, store.list("").stream().map(ObjectStore.Listed::key).toList());
     store.delete(segment);
 
     assertThat(Manifest.missingFiles(store, NAMESPACE.id()).orElseThrow())

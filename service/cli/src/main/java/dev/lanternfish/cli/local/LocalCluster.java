@@ -274,6 +274,23 @@ public final class LocalCluster {
         home);
   }
 
+  /**
+   * A folder from before 0.3.0 does not say where it was made. Unless it holds its store, only its
+   * user can tell it from a copy, by naming the store.
+   */
+  public void requireRememberedStoreIsOwn() throws IOException {
+    if (served().orElse(null) instanceof Saved saved && saved.folder == null) {
+      requireOriginal(saved);
+      Path store = Path.of(saved.shape.store().location());
+      checkState(
+          store.startsWith(dir)
+              || (Files.exists(store) && store.toRealPath().startsWith(dir.toRealPath())),
+          "%s is from an earlier release, and may be a copy that names its original's store: if it is the original, start it once with --store %s",
+          dir,
+          saved.shape.store().location());
+    }
+  }
+
   /** False until it has been started, or if that failed. */
   public boolean wasServed() throws IOException {
     return served().isPresent();

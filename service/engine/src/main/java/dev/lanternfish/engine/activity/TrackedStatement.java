@@ -376,7 +376,7 @@ public final class TrackedStatement {
       return false;
     }
     detach();
-    failure = error == null ? null : Failure.of(error);
+    failure = error == null ? null : Failure.of(error).withoutRow();
     ended = Instant.now();
     over.complete(null);
     return true;

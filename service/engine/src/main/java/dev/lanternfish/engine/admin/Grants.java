@@ -153,6 +153,7 @@ final class Grants {
   }
 
   private void changeLocation(String name, UnaryOperator<Access> update) {
+    scope.noteChangedLocation(name);
     scope.change(
         catalog ->
             catalog.update(

@@ -31,6 +31,7 @@ record LocationCommands(StatementScope scope) {
 
   void drop(AccessStatement.DropLocation drop) {
     if (!scope.skipsMissing(drop.ifExists(), LocationEntry.KEYSPACE, drop.name())) {
+      scope.noteChangedLocation(drop.name());
       scope.change(catalog -> catalog.remove(LocationEntry.KEYSPACE, drop.name()));
     }
   }

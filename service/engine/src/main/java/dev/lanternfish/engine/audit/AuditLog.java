@@ -15,6 +15,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
+import dev.lanternfish.engine.audit.KeptFiles.KeptFile;
 import dev.lanternfish.engine.audit.KeptRecords.Kept;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.net.Method;
@@ -44,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -84,6 +86,7 @@ public final class AuditLog {
   private final Storage storage;
   private final Coordinators coordinators;
   private final RecordBook book;
+  private final KeptFiles keptFiles;
   private final KeptRecords kept;
   private final RecordQueue queue = new RecordQueue();
   private final AtomicLong lastId = new AtomicLong();
@@ -97,7 +100,8 @@ public final class AuditLog {
     this.storage = storage;
     this.coordinators = coordinators;
     book = new RecordBook(coordinators.self().incarnation());
-    kept = new KeptRecords(storage.store(), coordinators.self().incarnation());
+    keptFiles = new KeptFiles(storage.store());
+    kept = new KeptRecords(keptFiles, coordinators.self().incarnation());
     coordinators.answer(
         FLUSH,
         _ -> {
@@ -168,6 +172,23 @@ public final class AuditLog {
         new SqlException(SqlState.IO_ERROR, "too many audit records are waiting to be saved"));
   }
 
+  /**
+   * Stores that these writes may have committed, before their commit is sent to another system.
+   * Blocks, and throws if the store does not take that.
+   */
+  public void keepAsInDoubt(Collection<PendingRecord> writes) {
+    for (PendingRecord write : writes) {
+      try {
+        write
+            .content()
+            .ifPresent(
+                record -> keepStandIn(write, record.copy().with(Field.STATE, "in_doubt")).join());
+      } catch (CompletionException e) {
+        throw SqlException.from(e);
+      }
+    }
+  }
+
   private boolean isOff() {
     return retention(new CatalogView(catalog.cached())).isZero();
   }
@@ -212,8 +233,12 @@ public final class AuditLog {
 
   /** Removes the days that are past the retention period, and merges each day's small files. */
   public void maintain(Instant now) {
+    // Only the book tells which records in a file are saved, and a restore can bring old files.
+    Set<Long> withFiles =
+        keptFiles.of(_ -> true).stream().map(KeptFile::writer).collect(Collectors.toSet());
+    LongPredicate done = gone().and(writer -> !withFiles.contains(writer));
     try (Transaction transaction = tables.begin()) {
-      Edit forget = latest -> RecordBook.forget(latest, gone(), now.minus(WRITER_MEMORY));
+      Edit forget = latest -> RecordBook.forget(latest, done, now.minus(WRITER_MEMORY));
       transaction.update(forget::changeOf);
       Duration retention = retention(new CatalogView(transaction.catalog()));
       if (retention.isZero()) {
@@ -289,10 +314,9 @@ public final class AuditLog {
 
   private void adopt(LongPredicate writers) {
     LongPredicate gone = gone();
-    List<KeptRecords.KeptFile> files = kept.filesOf(writers);
+    List<KeptFile> files = keptFiles.of(writers);
     List<Kept> left =
-        files.stream()
-            .flatMap(file -> kept.read(file).stream())
+        keptFiles.read(files).stream()
             .filter(each -> !each.isStandIn() || gone.test(each.writer()))
             .toList();
     var newest = new CatalogView(catalog.snapshot());
@@ -300,8 +324,9 @@ public final class AuditLog {
         || !RecordBook.unsaved(newest, left).isEmpty()) {
       append(seen -> RecordBook.ofOthers(seen, writers, liveRuns.apply(seen), left));
     }
-    // A member that is only slow may be adding to its files.
-    files.stream().filter(file -> gone.test(file.writer())).forEach(kept::delete);
+    // A member that is only slow still needs its stand-ins.
+    keptFiles.delete(
+        files.stream().filter(file -> gone.test(file.writer())).map(KeptFile::key).toList());
   }
 
   private static void tryTo(Runnable save) {

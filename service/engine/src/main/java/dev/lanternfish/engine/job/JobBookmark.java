@@ -6,7 +6,6 @@ import dev.lanternfish.catalog.Provenance;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.engine.query.ResolvedNames;
-import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.catalog.Change;
@@ -45,7 +44,7 @@ final class JobBookmark {
   /**
    * @param trial the transaction on that snapshot in which the job has been checked
    */
-  static void store(Services services, String name, JobDefinition job, SqlTransaction trial) {
+  static void store(String name, JobDefinition job, SqlTransaction trial) {
     Set<String> own = new HashSet<>(trial.keysOfUsedTables());
     // They say who held the job.
     own.addAll(List.of(JobEntry.KEYSPACE.key(name), Schedule.KEYSPACE.key(name)));
@@ -58,15 +57,11 @@ final class JobBookmark {
     // After a race, it looks for its sources under any name.
     boolean readsAllRelations =
         trial.hasReadBuiltInTables() || job.moves() != null || job.meanings() == null;
-    services
-        .catalog()
-        .bookmark(
-            trial.catalogVersion(),
-            key ->
-                own.contains(key)
-                    || (OF_JOBS.stream().noneMatch(key::startsWith)
-                        && (readsAllRelations
-                            || OF_RELATIONS.stream().noneMatch(key::startsWith))));
+    trial.bookmark(
+        key ->
+            own.contains(key)
+                || (OF_JOBS.stream().noneMatch(key::startsWith)
+                    && (readsAllRelations || OF_RELATIONS.stream().noneMatch(key::startsWith))));
   }
 
   /** Those that it names, and all that these use. A call is bound among all its overloads. */

@@ -127,7 +127,7 @@ public final class JobCommands {
           "search_path begins with pg_temp, so the job's table would end with this session: name its schema");
     }
     JobDefinition checked = definition.with(meanings);
-    JobBookmark.store(scope.services(), name, checked, trial);
+    JobBookmark.store(name, checked, trial);
     return checked;
   }
 

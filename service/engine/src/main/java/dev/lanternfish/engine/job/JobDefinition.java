@@ -30,6 +30,7 @@ import dev.lanternfish.sql.statement.JobStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.tables.PinnedVersions;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.Loads;
@@ -227,7 +228,7 @@ public record JobDefinition(
 
   /** The same with the roles, grants and models with which it passed at SUBMIT. */
   public void checkAsSubmitted(Services services, JobEntry job, SqlTransaction trial) {
-    CatalogSnapshot then = services.catalog().snapshotAt(catalogVersion);
+    CatalogSnapshot then = new PinnedVersions(services.catalog()).read(catalogVersion);
     var tracked = new TrackedStatement(job.user(), sql);
     var _ = check(services, job.name(), job.user(), trial, tracked, () -> then);
   }

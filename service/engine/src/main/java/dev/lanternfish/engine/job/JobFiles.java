@@ -13,6 +13,7 @@ import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.scheduler.piece.PieceLog;
+import dev.lanternfish.store.Chores;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
@@ -223,13 +224,16 @@ final class JobFiles {
     BatchEntry.all(catalog).stream()
         .filter(batch -> !batch.hasEnded())
         .forEach(batch -> unfinished.add(batch.queryId()));
-    for (String key : keys) {
-      Matcher ours = KEY.matcher(key);
-      if (ours.matches()
-          && !unfinished.contains(ours.group(1))
-          && UploadNote.settle(services.storage(), key)) {
-        store.delete(key);
-      }
-    }
+    Chores.deleteAll(
+        store,
+        keys.stream()
+            .filter(
+                key -> {
+                  Matcher ours = KEY.matcher(key);
+                  return ours.matches()
+                      && !unfinished.contains(ours.group(1))
+                      && UploadNote.settle(services.storage(), key);
+                })
+            .toList());
   }
 }

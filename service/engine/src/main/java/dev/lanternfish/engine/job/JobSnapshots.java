@@ -13,6 +13,7 @@ import dev.lanternfish.engine.query.Viewer;
 import dev.lanternfish.engine.write.ConcurrentChanges;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.ConflictException;
+import dev.lanternfish.tables.PinnedVersions;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
@@ -73,7 +74,8 @@ final class JobSnapshots {
       Services services, String name, JobDefinition job) {
     boolean moved = job.moves() != null && job.movesWhole();
     long version = moved ? job.laterVersions().getLast() : job.catalogVersion();
-    return holderIn(new CatalogView(services.catalog().snapshotAt(version)), name, job);
+    return holderIn(
+        new CatalogView(new PinnedVersions(services.catalog()).read(version)), name, job);
   }
 
   private static Optional<String> holderIn(CatalogView snapshot, String name, JobDefinition job) {
@@ -84,6 +86,7 @@ final class JobSnapshots {
 
   /** Completes a transaction on a later snapshot of the job. */
   static void showSources(Services services, JobDefinition job, SqlTransaction work) {
+    work.continueJobOf(job.catalogVersion());
     if (job.movesWhole()) {
       return;
     }

@@ -153,7 +153,7 @@ public final class Schedules {
               definition.submit(catalog, checked.run(), trial);
             }
           };
-      JobBookmark.store(services, due.name(), definition, trial);
+      JobBookmark.store(due.name(), definition, trial);
       services.catalog().commit(start::changeOf);
       LOG.info("Schedule {} was due at {}", due.name(), due.next());
       last.ifPresent(ended -> JobFiles.deleteSoon(services, ended));

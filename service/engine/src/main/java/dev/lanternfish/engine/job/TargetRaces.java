@@ -92,7 +92,7 @@ final class TargetRaces {
       var _ = JobSnapshots.concurrent(services, unchecked, trial);
       JobSnapshots.showSources(services, unchecked, trial);
       JobDefinition moved = unchecked.with(unchecked.check(services, job, trial));
-      JobBookmark.store(services, job.name(), moved, trial);
+      JobBookmark.store(job.name(), moved, trial);
       commit(
           catalog -> {
             catalog.put(JobDefinition.KEYSPACE, job.name(), moved);

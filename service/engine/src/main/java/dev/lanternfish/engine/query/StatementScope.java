@@ -4,6 +4,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
@@ -140,6 +141,14 @@ public record StatementScope(
   /** Names relations in the statement's record that it needed no privilege for. */
   public void noteChanged(List<RelationEntry> relations) {
     relations.forEach(relation -> tracked.need(new RequiredPrivilege.OnRelation(relation, null)));
+  }
+
+  /** The same for a location, if there is one of that name. */
+  public void noteChangedLocation(String name) {
+    catalog()
+        .get(LocationEntry.KEYSPACE, name)
+        .ifPresent(
+            location -> tracked.need(new RequiredPrivilege.OnLocation(name, location.url())));
   }
 
   public SqlTransaction transaction() {

@@ -24,6 +24,8 @@ import java.util.stream.LongStream;
 final class OpenTransactions implements Readers {
   private static final Method<Boolean, Long> OLDEST =
       new Method<>("transactions.oldest", Boolean.class, Long.class, Coordinators.TIMEOUT);
+  private static final Method<Peer, Boolean> IS_VACANT =
+      new Method<>("transactions.is-vacant", Peer.class, Boolean.class, Coordinators.TIMEOUT);
   private static final Pattern HOLDER = Pattern.compile("(.*)/(-?\\d+)@(.+):(\\d+)");
 
   private final Coordinators coordinators;
@@ -34,6 +36,7 @@ final class OpenTransactions implements Readers {
 
   static void share(Tables tables, Coordinators coordinators) {
     coordinators.answer(OLDEST, _ -> tables.oldestOpenVersion().orElse(Long.MAX_VALUE));
+    coordinators.answer(IS_VACANT, Peer::isVacant);
     tables.shareWith(new OpenTransactions(coordinators));
   }
 
@@ -56,7 +59,7 @@ final class OpenTransactions implements Readers {
           try {
             versions.add(answer.join());
           } catch (CompletionException e) {
-            if (e.getCause() instanceof PeerLostException lost && lost.hasEnded()) {
+            if (e.getCause() instanceof PeerLostException lost && hasEnded(lost)) {
               ended.add(holder);
             } else {
               // With no pin, it may be reading anything.
@@ -65,6 +68,12 @@ final class OpenTransactions implements Readers {
           }
         });
     return new Use(versions.build().min(), ended);
+  }
+
+  /** A coordinator on its machine can tell a closed port from a firewall. */
+  private boolean hasEnded(PeerLostException lost) {
+    return lost.hasEnded()
+        || (lost.wasRefused() && coordinators.askAll(IS_VACANT, lost.peer()).contains(true));
   }
 
   private static String holder(Peer peer) {

@@ -16,10 +16,15 @@ import java.util.function.Supplier;
 /**
  * A session's commit in another system. Nobody takes it over, so its attempts are not stored.
  *
+ * @param keepAsInDoubt stores the audit records that stand if this coordinator is lost meanwhile
  * @param stillWanted throws if the client has gone or cancelled
  */
 record OutsideSessionCommit(
-    Catalog store, TransactionBlock.Host session, StagedOutsideWrite staged, Runnable stillWanted)
+    Catalog store,
+    TransactionBlock.Host session,
+    StagedOutsideWrite staged,
+    Runnable keepAsInDoubt,
+    Runnable stillWanted)
     implements OutsideCommit.Host {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -43,6 +48,7 @@ record OutsideSessionCommit(
 
   @Override
   public void record(CommitAttempt attempt) {
+    keepAsInDoubt.run();
     store.commit(staged.beforeSending()::changeOf);
     stillWanted.run();
   }

@@ -358,7 +358,12 @@ final class TransactionBlock {
   private List<Notice> commit(SqlTransaction staged, Edit keepRecords) {
     try {
       if (staged.takeOutsideWrite().orElse(null) instanceof StagedOutsideWrite outside) {
-        return new OutsideSessionCommit(services.catalog(), host, outside, this::checkMayCommit)
+        return new OutsideSessionCommit(
+                services.catalog(),
+                host,
+                outside,
+                () -> services.audit().keepAsInDoubt(writes.records()),
+                this::checkMayCommit)
             .commit(keepRecords);
       }
       return staged.commit(

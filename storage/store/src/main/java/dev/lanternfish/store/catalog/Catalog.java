@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -220,11 +221,17 @@ public final class Catalog {
 
   /**
    * Stores some keys of a version. From then on {@link #snapshotAt} finds the keys of all its
-   * bookmarks, even after pruning, and no others.
+   * bookmarks, even after pruning, and no others. Returns the bookmark's id.
    */
-  public void bookmark(long version, Predicate<String> keys) {
+  @CanIgnoreReturnValue
+  public UUID bookmark(long version, Predicate<String> keys) {
     CatalogSnapshot whole = walkBackTo(version);
-    log.bookmark(whole.retaining(keys, whole));
+    return log.bookmark(whole.retaining(keys, whole));
+  }
+
+  /** Fails with the name of a needed bookmark that is missing or damaged. */
+  public void verifyBookmarks(long version, List<Bookmark> needed) {
+    var _ = log.requireBookmarks(version, needed);
   }
 
   public void deleteBookmarks(LongPredicate versions) {
@@ -232,18 +239,24 @@ public final class Catalog {
   }
 
   /**
-   * The catalog at an earlier version, in the store's present format. Without a bookmark, it costs
-   * a read for each commit since.
+   * The catalog at an earlier version, in the store's present format. Without all the needed
+   * bookmarks, it costs a read for each commit since, and fails once those are pruned.
    */
-  public CatalogSnapshot snapshotAt(long version) {
+  public CatalogSnapshot snapshotAt(long version, List<Bookmark> needed) {
     CatalogSnapshot old =
-        log.bookmarked(version)
+        log.bookmarked(version, needed)
             .orElseGet(
                 () ->
-                    version < reader.floor() ? log.requireBookmark(version) : walkBackTo(version));
+                    version < reader.floor()
+                        ? log.requireBookmarks(version, needed)
+                        : walkBackTo(version));
     return StoreFormat.isOld(cached())
         ? old
         : old.with(StoreFormat.upgrade(old, identity().put(), migration));
+  }
+
+  public CatalogSnapshot snapshotAt(long version) {
+    return snapshotAt(version, List.of());
   }
 
   private CatalogSnapshot walkBackTo(long version) {

@@ -11,9 +11,11 @@ import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.function.LongPredicate;
@@ -69,6 +71,12 @@ final class CatalogLog {
 
   static String bookmarkKey(long version) {
     return key(BOOKMARKS, version);
+  }
+
+  private static String bookmarkKey(long version, Bookmark bookmark) {
+    return bookmarkStem(version)
+        + (bookmark instanceof Bookmark.Named(UUID id) ? id : "*")
+        + ".json";
   }
 
   Optional<Entry> read(long number) {
@@ -174,23 +182,51 @@ final class CatalogLog {
   }
 
   /** Jobs that share a version each add a file. */
-  void bookmark(CatalogSnapshot part) {
-    store.put(bookmarkStem(part.version()) + UUID.randomUUID() + ".json", Checkpoint.seal(part));
+  UUID bookmark(CatalogSnapshot part) {
+    UUID id = UUID.randomUUID();
+    store.put(bookmarkKey(part.version(), new Bookmark.Named(id)), Checkpoint.seal(part));
+    return id;
   }
 
   private static String bookmarkStem(long version) {
     return bookmarkKey(version).replace(".json", ".");
   }
 
-  /** The keys of all of a version's bookmarks. */
-  Optional<CatalogSnapshot> bookmarked(long version) {
-    return store.list(bookmarkStem(version)).stream()
-        .flatMap(file -> readCopy(file.key(), version).stream())
-        .reduce(CatalogSnapshot::union);
+  /** What a version's bookmarks hold together, and the first needed file that is missing. */
+  private record Bookmarked(Optional<CatalogSnapshot> union, Optional<String> missing) {}
+
+  private Bookmarked readBookmarks(long version, List<Bookmark> needed) {
+    Set<String> found = new HashSet<>();
+    CatalogSnapshot union = null;
+    for (ObjectStore.Listed file : store.list(bookmarkStem(version))) {
+      if (readCopy(file.key(), version).orElse(null) instanceof CatalogSnapshot part) {
+        found.add(file.key());
+        union = union == null ? part : union.union(part);
+      }
+    }
+    Optional<CatalogSnapshot> all = Optional.ofNullable(union);
+    return new Bookmarked(
+        all,
+        needed.stream()
+            .filter(
+                bookmark ->
+                    switch (bookmark) {
+                      case Bookmark.Named _ -> !found.contains(bookmarkKey(version, bookmark));
+                      case Bookmark.Unnamed unnamed -> all.filter(unnamed.isIn()).isEmpty();
+                    })
+            .map(bookmark -> bookmarkKey(version, bookmark))
+            .findFirst());
   }
 
-  CatalogSnapshot requireBookmark(long version) {
-    return store.require(key(BOOKMARKS, version), () -> bookmarked(version));
+  /** The keys of all of a version's bookmarks, unless a needed one is missing. */
+  Optional<CatalogSnapshot> bookmarked(long version, List<Bookmark> needed) {
+    Bookmarked read = readBookmarks(version, needed);
+    return read.union().filter(_ -> read.missing().isEmpty());
+  }
+
+  CatalogSnapshot requireBookmarks(long version, List<Bookmark> needed) {
+    String key = readBookmarks(version, needed).missing().orElse(bookmarkKey(version));
+    return store.require(key, () -> bookmarked(version, needed));
   }
 
   void deleteBookmarks(LongPredicate versions) {

@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogLog.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,7 @@ public final class Installation {
       Draft chosen = Sealed.read(read(CHOSEN), Draft.class, store.uri(CHOSEN));
       chosen.keys.forEach(key -> store.put(key, read(aside(chosen.id, key))));
       Heads.create(store, new Head(chosen.version + 2, chosen.version + 1, chosen.lastEntry, null));
+      requireHeadOf(chosen);
       if (chosen.version != restored.version()) {
         throw alreadyAStore(store, "an earlier run restored version " + chosen.version + " there");
       }
@@ -73,6 +75,22 @@ public final class Installation {
       if (Heads.exist(store)) {
         store.list(DRAFTS).forEach(file -> store.delete(file.key()));
       }
+    }
+  }
+
+  /** A dead cluster's last request may arrive after its store was emptied. */
+  private void requireHeadOf(Draft chosen) {
+    String refusal = "it has another store's head, so empty it and restore again";
+    CatalogSnapshot found;
+    try {
+      found = CatalogCopies.read(store, Migration.NONE).cached();
+    } catch (SqlException e) {
+      throw StoreException.isUnclear(e)
+          ? e
+          : alreadyAStore(store, refusal + " (" + e.getMessage() + ")");
+    }
+    if (StoreIdentity.of(found).filter(it -> it.id().equals(chosen.id)).isEmpty()) {
+      throw alreadyAStore(store, refusal);
     }
   }
 

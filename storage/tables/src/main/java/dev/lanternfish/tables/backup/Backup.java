@@ -7,9 +7,9 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
-import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogCopies;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.StoreFormat;
 import dev.lanternfish.store.catalog.StoreIdentity;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.iceberg.FileNames;
@@ -25,10 +25,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.zip.CRC32C;
 
 /**
  * Copies one committed version of a store while its cluster runs. It takes no lock and no pin: the
@@ -38,62 +37,134 @@ public final class Backup {
   private static final String CLAIM = "backup/source.json";
   private static final int MAX_LISTINGS = 20;
 
-  /** Of the files that the backup now has, and of those that this run added. */
-  public record Outcome(long version, Totals held, Totals copied) {}
+  /**
+   * @param held the files that the backup now has
+   * @param copied those that this run added
+   * @param warnings a line for each file that the store lacks or has damaged, and the backup too
+   */
+  public record Outcome(long version, Totals held, Totals copied, List<String> warnings) {}
 
   private final Source source;
   private final ObjectStore target;
+  private final BackupLayout layout;
   private final Map<String, Inventory.File> previous = new HashMap<>();
   private final Set<String> previousVersions = new HashSet<>();
   private final Map<String, Long> present = new HashMap<>();
   private final Map<String, Inventory.File> held = new TreeMap<>();
   private final Queue<Inventory.File> copied = new ConcurrentLinkedQueue<>();
 
-  private Backup(Source source, ObjectStore target) {
+  private final Map<String, SqlException> flaws = new ConcurrentSkipListMap<>();
+
+  /** Whether a restore of the last backup would bring a key back. */
+  private Predicate<String> wasKnown = _ -> false;
+
+  private Backup(Source source, ObjectStore target, BackupLayout layout) {
     this.source = source;
     this.target = target;
+    this.layout = layout;
   }
 
   /** The backup that was there stays whole until this one is. */
   public static Outcome run(ObjectStore store, ObjectStore target, BackupLayout layout) {
     Instant taken = Instant.now();
     Source source = new Source(store, layout, Source::fail);
-    TargetClaim.make(CLAIM, store, target);
-    return new Backup(source, target).run(taken, layout);
+    TargetClaim.make(CLAIM, store, null, target);
+    return new Backup(source, target, layout).run(taken);
   }
 
-  private Outcome run(Instant taken, BackupLayout layout) {
+  private Outcome run(Instant taken) {
     long number = Inventory.lastNumber(target) + 1;
     restorable().ifPresent(this::carryOn);
-    // A file that the store has lost can be put back only while the last backup has it.
-    source.checkNamedFiles(previous::containsKey, Source::fail);
-    source.requireIfListed(previous.keySet());
     // Other programs may share the place, and only what is noted here is ever deleted.
     note(FileNames.ROOT, key -> FileNames.parse(key).isPresent());
     note(Inventory.FOLDER, Inventory.KEYS.asMatchPredicate());
     note(Inventory.VERSIONS, Inventory.KEYS.asMatchPredicate());
-    layout.folders().forEach(folder -> note(folder, layout.isOurs()));
+    layout.folders().forEach(folder -> note(folder, layout::isOurs));
     List<Source.File> tableFiles = source.tableFiles(Source::fail);
     if (makeRoom(number, Iterables.concat(tableFiles, source.otherFiles()))) {
       number++;
     }
 
-    source.forEachPinned(
-        version ->
-            target.replace(
-                Inventory.versionKey(source.catalog(), version.version()),
-                CatalogCopies.seal(version)));
+    Map<Long, String> versions = new TreeMap<>();
+    source.forEachPinned(version -> versions.put(version.version(), addVersion(version)));
     addAll(tableFiles);
-    addOtherFiles(layout);
+    addOtherFiles();
+    requireNothingLost();
+    Problems warnings = new Problems();
+    flaws.values().forEach(warnings);
+    source.checkNamedFiles(held.keySet(), warnings);
+    source.checkRecords(warnings);
 
     JsonNode catalog = CatalogCopies.toJson(source.catalog());
+    List<Inventory.File> files = List.copyOf(held.values());
     take(
         number,
-        Sealed.write(new Inventory(number, taken, catalog, List.of(), List.copyOf(held.values()))));
+        Sealed.write(
+            new Inventory(number, taken, catalog, List.of(), versions, source.pending(), files)));
     delete(
         Sets.difference(
-            present.keySet(), Sets.union(held.keySet(), versionKeys(source.catalog()))));
-    return new Outcome(source.catalog().version(), Totals.of(held.values()), Totals.of(copied));
+            present.keySet(), Sets.union(held.keySet(), Set.copyOf(versions.values()))));
+    return new Outcome(
+        source.catalog().version(), Totals.of(files), Totals.of(copied), warnings.lines());
+  }
+
+  private String addVersion(CatalogSnapshot version) {
+    byte[] content = CatalogCopies.seal(version);
+    String key = Inventory.newVersionKey(version.version(), content);
+    byte[] copy = target.get(key).orElse(null);
+    if (copy == null) {
+      target.put(key, content);
+    } else if (!Arrays.equals(copy, content)) {
+      target.replace(key, content);
+    }
+    return key;
+  }
+
+  /**
+   * A file that the store has lost can be put back only while the last backup has it. So a sound
+   * copy goes only once its content is known to have been merged, erased or outlived.
+   */
+  private void requireNothingLost() {
+    Set<String> gone =
+        Sets.difference(previous.keySet(), held.keySet()).stream()
+            .filter(this::isIrreplaceable)
+            .filter(wasKnown.and(layout.knownTo(source.catalog())))
+            .collect(Collectors.toSet());
+    Set<String> earlier = new HashSet<>(previous.keySet());
+    Sets.filter(previous.keySet(), layout::isListing)
+        .forEach(listing -> earlier.addAll(layout.listedIn(target, listing)));
+    Set<String> sound = Sets.difference(held.keySet(), flaws.keySet());
+    Set<String> doubtful =
+        layout.unaccountedFor(
+            source.store(), new BackupLayout.Turnover(gone, earlier, sound, flaws.keySet()));
+    if (doubtful.isEmpty()) {
+      return;
+    }
+    List<String> lost =
+        doubtful.stream()
+            // The others were erased during this run.
+            .filter(layout.knownTo(source.newestCatalog()))
+            .filter(key -> soundCopy(key).isPresent())
+            .sorted()
+            .toList();
+    if (!lost.isEmpty()) {
+      Problems causes = new Problems();
+      flaws.values().forEach(causes);
+      throw new SqlException(
+          SqlState.UNDEFINED_FILE,
+          "the store has lost what the backup holds in %s: copy that back from \"%s\", or back up to an empty place%s"
+              .formatted(
+                  String.join(", ", lost),
+                  target.uri(""),
+                  causes.lines().stream().map(line -> "\n" + line).collect(Collectors.joining())));
+    }
+  }
+
+  /** The catalog says which files of tables are needed. */
+  private boolean isIrreplaceable(String key) {
+    return FileKind.of(key) == FileKind.OUTSIDE_TABLES
+        && layout.isOurs(key)
+        && !layout.isListing(key);
   }
 
   /** Notes the files that earlier runs left in a folder, and discards their unfinished uploads. */
@@ -131,7 +202,9 @@ public final class Backup {
               + shared);
     }
     last.files().forEach(file -> previous.put(file.key(), file));
-    previousVersions.addAll(versionKeys(catalog));
+    Retention.pins(catalog)
+        .forEach(pin -> previousVersions.add(last.versionKey(catalog, pin.version())));
+    wasKnown = layout.knownTo(StoreFormat.upgraded(catalog, layout.upgrade()));
   }
 
   private SqlException refusal(String what) {
@@ -139,12 +212,6 @@ public final class Backup {
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         "\"%s\" holds a backup of %s: restore it, or choose an empty place"
             .formatted(target.uri(""), what));
-  }
-
-  private static Set<String> versionKeys(CatalogSnapshot catalog) {
-    return Retention.pins(catalog).stream()
-        .map(pin -> Inventory.versionKey(catalog, pin.version()))
-        .collect(Collectors.toSet());
   }
 
   /**
@@ -177,9 +244,9 @@ public final class Backup {
   }
 
   /** Contents move only to later folders. */
-  private void addOtherFiles(BackupLayout layout) {
+  private void addOtherFiles() {
     addAll(source.filesToCopy(""));
-    layout.folders().forEach(folder -> addFolder(folder, layout.series()));
+    layout.folders().forEach(this::addFolder);
   }
 
   /**
@@ -187,21 +254,21 @@ public final class Backup {
    * series. So all are listed twice, and after that only the series that lost a file are copied
    * again. What the others gain meanwhile is newer than the backup.
    */
-  private void addFolder(String folder, UnaryOperator<String> series) {
+  private void addFolder(String folder) {
     Predicate<String> unfinished = _ -> true;
     for (int listing = 0; listing < MAX_LISTINGS; listing++) {
       Predicate<String> wanted = unfinished;
       List<Source.File> files =
           source.filesToCopy(folder).stream()
-              .filter(file -> wanted.test(series.apply(file.key())))
-              .sorted(Comparator.comparing(file -> series.apply(file.key())))
+              .filter(file -> wanted.test(layout.series(file.key())))
+              .sorted(Comparator.comparing(file -> layout.series(file.key())))
               .toList();
       addAll(files);
       Set<String> lost =
           files.stream()
               .map(Source.File::key)
               .filter(key -> !held.containsKey(key))
-              .map(series)
+              .map(layout::series)
               .collect(Collectors.toSet());
       if (lost.isEmpty()) {
         return;
@@ -220,19 +287,7 @@ public final class Backup {
 
   private Optional<Inventory.File> add(Source.File file) {
     try {
-      if (present.getOrDefault(file.key(), -1L) == file.size()) {
-        Inventory.File known = previous.get(file.key());
-        Inventory.File wanted =
-            known != null && known.size() == file.size() && known.modified().equals(file.modified())
-                ? known
-                : source.read(file, _ -> {});
-        if (hasSoundCopy(wanted)) {
-          return Optional.of(wanted);
-        }
-      }
-      Inventory.File copy = source.copy(file, target, () -> {});
-      copied.add(copy);
-      return Optional.of(copy);
+      return Optional.of(keepOrCopy(file));
     } catch (SqlException e) {
       if (file.canBeLeftOut(e) || source.wasReplaced(file)) {
         return Optional.empty();
@@ -241,17 +296,43 @@ public final class Backup {
     }
   }
 
-  private boolean hasSoundCopy(Inventory.File file) {
-    CRC32C crc = new CRC32C();
-    try {
-      Source.readAsItIs(target, file.key(), file.size(), crc::update);
-    } catch (StoreException e) {
-      if (e.isUnclear()) {
-        throw e;
-      }
-      return false;
+  private Inventory.File keepOrCopy(Source.File file) {
+    Inventory.File last = soundCopy(file.key()).orElse(null);
+    if (last != null && new Source.File(last).equals(file)) {
+      return last;
     }
-    return (int) crc.getValue() == file.crc32c();
+    // Outside the tables, a file that cannot be put back must not stop all backups.
+    SqlException flaw = source.flawOf(source.store(), file).orElse(null);
+    boolean mustStay = last != null && isIrreplaceable(file.key());
+    if (flaw != null && (mustStay || file.kind() != FileKind.OUTSIDE_TABLES)) {
+      throw flaw;
+    }
+    Inventory.File copy =
+        present.getOrDefault(file.key(), -1L) == file.size() ? source.read(file, _ -> {}) : null;
+    if (copy == null || !Source.hasCopy(target, copy)) {
+      if (mustStay) {
+        throw new SqlException(
+            SqlState.DATA_CORRUPTED,
+            "file \"%s\" has changed: copy it back from \"%s\", or back up to an empty place"
+                .formatted(source.store().uri(file.key()), target.uri("")));
+      }
+      copy = source.copy(file, target, () -> {});
+      copied.add(copy);
+    }
+    if (flaw != null) {
+      flaws.put(file.key(), flaw);
+    }
+    return copy;
+  }
+
+  /** The last backup's, unless it was damaged then or has been since. */
+  private Optional<Inventory.File> soundCopy(String key) {
+    return Optional.ofNullable(previous.get(key))
+        .filter(
+            file ->
+                present.getOrDefault(key, file.size()) == file.size()
+                    && Source.hasCopy(target, file))
+        .filter(file -> source.flawOf(target, new Source.File(file)).isEmpty());
   }
 
   private void take(long number, byte[] content) {

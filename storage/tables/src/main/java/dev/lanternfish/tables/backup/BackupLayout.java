@@ -4,33 +4,64 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Migration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 
-/**
- * What the layers above tables keep in a store.
- *
- * @param folders those to copy besides the tables. A file in one may be replaced by another at any
- *     time, provided that the other is written first, in the same folder or a later one
- * @param isOurs whether a key in those folders is named as Lanternfish names its files
- * @param knownTo whether a catalog can reach a key in those folders. A backup lists them after it
- *     has read the catalog, and nothing would erase the others from a restored store
- * @param namedBy the keys in those folders that a catalog names. Their files never change
- * @param isListing whether a key's file only lists others, so that its check names a missing one. A
- *     backup leaves it out, since those others change while they are copied, unless one is missing
- * @param series gives a key and those of the files in its folder that may replace it one name
- * @param check reads a file of those folders, and throws if it is damaged
- * @param upgrade brings an older catalog to today's format
- */
-public record BackupLayout(
-    List<String> folders,
-    Predicate<String> isOurs,
-    Function<CatalogSnapshot, Predicate<String>> knownTo,
-    Function<CatalogSnapshot, Set<String>> namedBy,
-    Predicate<String> isListing,
-    UnaryOperator<String> series,
-    BiConsumer<ObjectStore, ObjectStore.Listed> check,
-    Migration upgrade) {}
+/** What the layers above tables keep in a store. */
+public interface BackupLayout {
+  /**
+   * How the keys in the folders differ from one backup to the next.
+   *
+   * @param gone the sound files of the last backup that the next would lack
+   * @param earlier all that the last backup has, or knows to be missing
+   * @param sound the sound files of the next
+   * @param damaged its others
+   */
+  record Turnover(Set<String> gone, Set<String> earlier, Set<String> sound, Set<String> damaged) {}
+
+  /**
+   * Those to copy besides the tables. A file in one never changes. It may be replaced by another at
+   * any time, provided that the other is written first, in the same folder or a later one.
+   */
+  List<String> folders();
+
+  /** Whether a key in those folders is named as Lanternfish names its files. */
+  boolean isOurs(String key);
+
+  /**
+   * Whether a catalog can reach a key in those folders. A backup lists them after it has read the
+   * catalog, and nothing would erase the others from a restored store.
+   */
+  Predicate<String> knownTo(CatalogSnapshot catalog);
+
+  /** The keys in those folders that a catalog names. */
+  Set<String> namedBy(CatalogSnapshot catalog);
+
+  /**
+   * Whether a key's file only lists others, so that its check names a missing one. A backup leaves
+   * it out, since those others change while they are copied, unless one is missing.
+   */
+  boolean isListing(String key);
+
+  /** The keys that such a file lists: none if it is gone or damaged. */
+  List<String> listedIn(ObjectStore store, String listing);
+
+  /** Gives one name to a key and to those of the files in its folder that may replace it. */
+  String series(String key);
+
+  /** Reads a file of those folders, and throws if it is damaged. */
+  void check(ObjectStore store, ObjectStore.Listed file);
+
+  /** Those of the files that are gone which have neither expired nor got a sound successor. */
+  Set<String> unaccountedFor(ObjectStore store, Turnover turnover);
+
+  /** Small files, by key, whose contents soon move into the catalog. So they are read before it. */
+  Map<String, byte[]> readPending(ObjectStore store);
+
+  /** Writes the listings of the files that a restore has copied. */
+  void list(ObjectStore store, List<String> keys);
+
+  /** Brings an older catalog to today's format. */
+  Migration upgrade();
+}

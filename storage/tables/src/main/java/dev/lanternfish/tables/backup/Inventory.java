@@ -1,6 +1,9 @@
 package dev.lanternfish.tables.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
 import com.google.common.io.Files;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.store.ObjectStore;
@@ -11,6 +14,7 @@ import dev.lanternfish.tables.iceberg.FileNames;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -21,15 +25,24 @@ import java.util.regex.Pattern;
  * @param catalog the version that was backed up
  * @param pinned the earlier versions that its jobs read, in an inventory of an earlier release.
  *     Each is now a file in {@link #VERSIONS}
+ * @param versions the keys of those files. Up to format 3 they were named by their numbers
+ * @param pending see {@link BackupLayout#readPending}
  */
 record Inventory(
-    long number, Instant taken, JsonNode catalog, List<JsonNode> pinned, List<File> files) {
+    long number,
+    Instant taken,
+    JsonNode catalog,
+    List<JsonNode> pinned,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, String> versions,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, byte[]> pending,
+    List<File> files) {
   static final String FOLDER = "backup/inventories/";
   static final String VERSIONS = "backup/versions/";
 
   /** The keys of inventories and of versions. */
   static final Pattern KEYS =
-      Pattern.compile("(%s\\d{20}|%s[0-9a-f]{8}\\.\\d+)\\.json".formatted(FOLDER, VERSIONS));
+      Pattern.compile(
+          "(%s\\d{20}|%s([0-9a-f]{8}|[0-9a-f]{64})\\.\\d+)\\.json".formatted(FOLDER, VERSIONS));
 
   /**
    * @param modified in the store, for a file outside the tables; otherwise the epoch
@@ -67,9 +80,14 @@ record Inventory(
                 CatalogCopies.unseal(backup.require(key, () -> backup.get(key)), backup.uri(key)));
   }
 
-  /** A restored store's versions differ from its original's of the same number. */
-  static String versionKey(CatalogSnapshot newest, long version) {
-    return VERSIONS + FileNames.storeMark(newest) + version + ".json";
+  String versionKey(CatalogSnapshot newest, long version) {
+    return versions.getOrDefault(
+        version, VERSIONS + FileNames.storeMark(newest) + version + ".json");
+  }
+
+  /** By its content, so that no run overwrites one that the last backup needs. */
+  static String newVersionKey(long version, byte[] content) {
+    return VERSIONS + Hashing.sha256().hashBytes(content) + "." + version + ".json";
   }
 
   static String key(long number) {

@@ -35,6 +35,11 @@ import org.apache.iceberg.DeleteFile;
 public final class Restore {
   private static final String CLAIM = "restoring.json";
 
+  /**
+   * @param warnings a line for each file that was missing or damaged, and is so in the new store
+   */
+  public record Outcome(Totals copied, List<String> warnings) {}
+
   private Restore() {}
 
   /**
@@ -42,7 +47,7 @@ public final class Restore {
    *
    * @param pause stops whatever would start to run by itself
    */
-  public static Totals run(
+  public static Outcome run(
       ObjectStore from,
       ObjectStore store,
       BackupLayout layout,
@@ -50,14 +55,14 @@ public final class Restore {
     Source source = new Source(from, layout, Source::fail);
     Installation.requireNoStore(store);
 
-    TargetClaim.make(CLAIM, from, store);
+    TargetClaim.make(CLAIM, from, source.catalog().version(), store);
     RacingCheck.verify(store);
 
     Map<Boolean, List<Source.File>> isPortable =
         source.tableFiles(Source::fail).stream()
-            .collect(Collectors.partitioningBy(Source.File::isPortable));
+            .collect(Collectors.partitioningBy(file -> file.kind() != FileKind.METADATA));
     Parallel.map(isPortable.getOrDefault(false, List.of()), file -> source.read(file, _ -> {}));
-    Predicate<String> isKnown = layout.knownTo().apply(source.catalog());
+    Predicate<String> isKnown = layout.knownTo(source.catalog());
     List<Source.File> files =
         Stream.concat(
                 isPortable.getOrDefault(true, List.of()).stream(),
@@ -70,6 +75,21 @@ public final class Restore {
             Parallel.map(files, file -> copy(source, file, store, stillEmpty)).stream()
                 .flatMap(Optional::stream)
                 .toList());
+
+    source
+        .pending()
+        .forEach(
+            (key, content) -> {
+              stillEmpty.run();
+              store.putIfAbsent(key, content);
+            });
+    Problems warnings = new Problems();
+    Parallel.map(files, file -> source.flawOf(from, file))
+        .forEach(flaw -> flaw.ifPresent(warnings));
+    List<String> keys = files.stream().map(Source.File::key).toList();
+    source.checkNamedFiles(Set.copyOf(keys), warnings);
+    stillEmpty.run();
+    layout.list(store, keys);
 
     CatalogSnapshot catalog = source.catalog();
     Locations copies = Locations.within(store, FileNames::key);
@@ -97,13 +117,19 @@ public final class Restore {
     installation.finish(first -> Retention.startAt(catalog, first, folders));
 
     store.delete(CLAIM);
-    return copied;
+    return new Outcome(copied, warnings.lines());
   }
 
   private static Optional<Inventory.File> copy(
       Source source, Source.File file, ObjectStore store, Runnable beforeFinish) {
     try {
-      return Optional.of(source.copy(file, store, beforeFinish));
+      // An earlier run's copy may be in use by now, and a store can lose what is overwritten.
+      return store
+          .stat(file.key())
+          .filter(present -> present.size() == file.size())
+          .map(_ -> source.read(file, _ -> {}))
+          .filter(wanted -> Source.hasCopy(store, wanted))
+          .or(() -> Optional.of(source.copy(file, store, beforeFinish)));
     } catch (SqlException e) {
       if (file.canBeLeftOut(e)) {
         return Optional.empty();

@@ -7,11 +7,13 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogCopies;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.StoreFormat;
+import dev.lanternfish.tables.PinnedVersions;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.TableEntry;
 import dev.lanternfish.tables.derived.DerivedFiles;
@@ -24,6 +26,7 @@ import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,9 +34,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.ManifestFile;
@@ -48,24 +52,25 @@ final class Source {
 
   /** A file of the source. See {@link Inventory.File}. */
   record File(String key, long size, Instant modified) {
-    /** Whether it names no location in the store, so that a restore copies it as it is. */
-    boolean isPortable() {
-      return isData() || isDerived() || key.endsWith(FileNames.LOADED_FILES);
+    File(ObjectStore.Listed listed) {
+      this(listed.key(), listed.size(), listed.modified());
+    }
+
+    File(Inventory.File copied) {
+      this(copied.key(), copied.size(), copied.modified());
+    }
+
+    FileKind kind() {
+      return FileKind.of(key);
     }
 
     boolean isDerived() {
-      return DerivedFiles.rootOf(key).isPresent();
+      return kind() == FileKind.DERIVED;
     }
 
     /** Whether a copy can go on without it, after this failure to read it. */
     boolean canBeLeftOut(SqlException failure) {
-      return isDerived()
-          && (failure.state() == SqlState.DATA_CORRUPTED
-              || failure.state() == SqlState.UNDEFINED_FILE);
-    }
-
-    boolean isData() {
-      return key.startsWith(FileNames.ROOT) && key.endsWith(".parquet");
+      return isDerived() && isLoss(failure);
     }
   }
 
@@ -73,6 +78,8 @@ final class Source {
   private final BackupLayout layout;
   private final CatalogSnapshot catalog;
   private final LongFunction<CatalogSnapshot> versions;
+  private final LongConsumer verifyVersion;
+  private final Map<String, byte[]> pending;
   private final List<String> tables;
 
   private final Optional<Map<String, Inventory.File>> inventory;
@@ -98,7 +105,10 @@ final class Source {
           version ->
               StoreFormat.upgraded(
                   backup.get().pinnedVersion(store, catalog(), version), layout.upgrade());
+      verifyVersion = _ -> {};
+      pending = backup.get().pending();
     } else {
+      pending = layout.readPending(store);
       Catalog log = CatalogCopies.read(store, layout.upgrade());
       CatalogSnapshot newest = log.cached();
       if (newest.version() == CatalogSnapshot.ABSENT) {
@@ -107,7 +117,9 @@ final class Source {
             "there is no store, and no finished backup, at \"" + store.uri("") + "\"");
       }
       catalog = StoreFormat.upgraded(newest, layout.upgrade());
-      versions = version -> StoreFormat.upgraded(log.snapshotAt(version), layout.upgrade());
+      var pinned = new PinnedVersions(log, catalog);
+      versions = version -> StoreFormat.upgraded(pinned.read(version), layout.upgrade());
+      verifyVersion = pinned::verify;
     }
     Set<String> held = new LinkedHashSet<>();
     TableEntry.all(catalog).forEach(table -> held.add(table.metadataLocation()));
@@ -135,6 +147,10 @@ final class Source {
     }
   }
 
+  private static boolean isLoss(SqlException failure) {
+    return failure.state() == SqlState.DATA_CORRUPTED || failure.state() == SqlState.UNDEFINED_FILE;
+  }
+
   ObjectStore store() {
     return store;
   }
@@ -143,12 +159,32 @@ final class Source {
     return catalog;
   }
 
+  /** A store's catalog as it is by now. */
+  CatalogSnapshot newestCatalog() {
+    return StoreFormat.upgraded(
+        CatalogCopies.read(store, layout.upgrade()).cached(), layout.upgrade());
+  }
+
+  /** See {@link BackupLayout#readPending}. */
+  Map<String, byte[]> pending() {
+    return pending;
+  }
+
+  /** Checks what a copy has in another form: jobs' bookmarks, and the pending files. */
+  void checkRecords(Consumer<SqlException> problems) {
+    pinnedVersions().forEach(version -> attempt(() -> verifyVersion.accept(version), problems));
+    pending.forEach(
+        (key, content) ->
+            attempt(() -> Sealed.read(content, Object.class, store.uri(key)), problems));
+  }
+
+  private LongStream pinnedVersions() {
+    return Retention.pins(catalog).stream().mapToLong(Retention.Pin::version).distinct();
+  }
+
   /** Reads the earlier versions that jobs read, one at a time, since each is a whole catalog. */
   void forEachPinned(Consumer<CatalogSnapshot> action) {
-    Retention.pins(catalog).stream()
-        .mapToLong(Retention.Pin::version)
-        .distinct()
-        .forEach(version -> action.accept(versions.apply(version)));
+    pinnedVersions().forEach(version -> action.accept(versions.apply(version)));
   }
 
   /** The metadata files of the tables, and of the versions of them that jobs read. */
@@ -230,63 +266,87 @@ final class Source {
         .map(
             listed ->
                 listed.values().stream()
-                    .filter(file -> !file.key().startsWith(FileNames.ROOT))
-                    .map(file -> new File(file.key(), file.size(), file.modified())))
-        .orElseGet(
-            () ->
-                layout.folders().stream()
-                    .flatMap(folder -> store.list(folder).stream())
-                    .map(file -> new File(file.key(), file.size(), file.modified())))
-        .toList();
+                    .map(File::new)
+                    .filter(file -> file.kind() == FileKind.OUTSIDE_TABLES)
+                    .toList())
+        .orElseGet(this::findOtherFiles);
+  }
+
+  /** A listing may be short, so this also asks for each file that is named and not listed. */
+  private List<File> findOtherFiles() {
+    Map<String, File> files = new LinkedHashMap<>();
+    Consumer<ObjectStore.Listed> add = file -> files.put(file.key(), new File(file));
+    layout.folders().forEach(folder -> store.list(folder).forEach(add));
+    Set<String> named = new HashSet<>(layout.namedBy(catalog));
+    Parallel.map(
+            Sets.filter(files.keySet(), layout::isListing),
+            listing -> layout.listedIn(store, listing))
+        .forEach(named::addAll);
+    named.removeAll(files.keySet());
+    Parallel.map(named, store::stat).forEach(found -> found.ifPresent(add));
+    return List.copyOf(files.values());
   }
 
   List<File> filesToCopy(String folder) {
     return otherFiles().stream()
         .filter(file -> file.key().startsWith(folder))
-        .filter(file -> !layout.isListing().test(file.key()) || lossShownBy(file).isPresent())
+        .filter(file -> !layout.isListing(file.key()) || showsLoss(file))
         .toList();
   }
 
-  /** Fails if the check of a listing file finds one of these keys missing. */
-  void requireIfListed(Set<String> keys) {
-    Set<String> contents = Sets.filter(keys, key -> !layout.isListing().test(key));
-    otherFiles().stream()
-        .filter(file -> layout.isListing().test(file.key()))
-        .flatMap(file -> lossShownBy(file).stream())
-        .filter(loss -> contents.stream().anyMatch(String.valueOf(loss.getMessage())::contains))
-        .forEach(Source::fail);
+  private boolean showsLoss(File listing) {
+    return flawOf(store, listing)
+            .filter(flaw -> flaw.state() == SqlState.UNDEFINED_FILE)
+            .isPresent()
+        && !wasReplaced(listing);
   }
 
-  private Optional<SqlException> lossShownBy(File listing) {
-    var listed = new ObjectStore.Listed(listing.key(), listing.size(), listing.modified());
-    List<SqlException> problems = new ArrayList<>();
-    attempt(() -> layout.check().accept(store, listed), problems::add);
-    return problems.stream()
-        .filter(problem -> problem.state() == SqlState.UNDEFINED_FILE && !wasReplaced(listing))
-        .findAny();
+  /** Reports the other files that the catalog names and that are not among these. */
+  void checkNamedFiles(Set<String> found, Consumer<SqlException> problems) {
+    Sets.difference(layout.namedBy(catalog), found)
+        .forEach(key -> problems.accept(StoreException.missing(store.uri(key))));
   }
 
-  /** Checks some of the other files that the catalog names. A listing would miss a lost one. */
-  void checkNamedFiles(Predicate<String> which, Consumer<SqlException> problems) {
-    for (String key : Sets.filter(layout.namedBy().apply(catalog), which::test)) {
-      attempt(
-          () -> layout.check().accept(store, store.require(key, () -> store.stat(key))), problems);
+  /** What is wrong with a file, here or in a copy, beyond what {@link #read} notices. */
+  Optional<SqlException> flawOf(ObjectStore place, File file) {
+    String key = file.key();
+    Runnable check =
+        switch (file.kind()) {
+          case OUTSIDE_TABLES ->
+              () -> layout.check(place, new ObjectStore.Listed(key, file.size(), file.modified()));
+          case LOAD_RECORD ->
+              () ->
+                  Sealed.read(
+                      place.require(key, () -> place.get(key)), Object.class, place.uri(key));
+          // These are checked whenever they are read or parsed.
+          case DATA, DERIVED, METADATA -> () -> {};
+        };
+    try {
+      check.run();
+      return Optional.empty();
+    } catch (SqlException e) {
+      if (!isLoss(e)) {
+        throw e;
+      }
+      return Optional.of(e);
     }
   }
 
   /** Whether a failure to read a file means only that the running cluster has replaced it. */
   boolean wasReplaced(File file) {
     return inventory.isEmpty()
-        && (file.isDerived() || !file.key().startsWith(FileNames.ROOT))
+        && (file.isDerived() || file.kind() == FileKind.OUTSIDE_TABLES)
         && store.stat(file.key()).filter(now -> now.size() == file.size()).isEmpty();
   }
 
-  /** Reads a file piece by piece, checking it against every checksum that there is for it. */
+  /**
+   * Reads a file piece by piece, checking data and derived files, and any against the inventory.
+   */
   Inventory.File read(File file, Consumer<byte[]> content) {
     String uri = store.uri(file.key());
     CRC32C crc = new CRC32C();
     Consumer<byte[]> summed = content.andThen(crc::update);
-    if (file.isData()) {
+    if (file.kind() == FileKind.DATA) {
       if (store.require(file.key(), () -> store.stat(file.key())).size() != file.size()) {
         throw StoreException.damaged(uri, null);
       }
@@ -307,9 +367,14 @@ final class Source {
     return read;
   }
 
-  /** Copies a file under the same key. A damaged one is not finished. */
+  /**
+   * Copies a file under the same key, which must hold no sound copy yet. A damaged one is not
+   * finished.
+   */
   Inventory.File copy(File file, ObjectStore target, Runnable beforeFinish) {
-    try (ObjectStore.Upload upload = target.createOrReplace(file.key())) {
+    String key = file.key();
+    try (ObjectStore.Upload upload =
+        target.stat(key).isPresent() ? target.createOrReplace(key) : target.create(key)) {
       Inventory.File copied = read(file, bytes -> upload.write(bytes, 0, bytes.length));
       beforeFinish.run();
       upload.finish();
@@ -317,7 +382,21 @@ final class Source {
     }
   }
 
-  static void readAsItIs(ObjectStore store, String key, long size, Consumer<byte[]> content) {
+  static boolean hasCopy(ObjectStore target, Inventory.File file) {
+    CRC32C crc = new CRC32C();
+    try {
+      readAsItIs(target, file.key(), file.size(), crc::update);
+    } catch (StoreException e) {
+      if (e.isUnclear()) {
+        throw e;
+      }
+      return false;
+    }
+    return (int) crc.getValue() == file.crc32c();
+  }
+
+  private static void readAsItIs(
+      ObjectStore store, String key, long size, Consumer<byte[]> content) {
     try (ObjectStore.Reader reader = store.open(key)) {
       for (long start = 0; start < size; start += READ_AT_ONCE) {
         byte[] bytes = new byte[(int) Math.min(READ_AT_ONCE, size - start)];

@@ -6,10 +6,17 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalogs;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Marks a place that was empty as the target of one source, so that a copy can be run again. */
-record TargetClaim(String source) {
-  static void make(String key, ObjectStore source, ObjectStore target) {
+/**
+ * Marks a place that was empty as the target of one source, so that a copy can be run again.
+ *
+ * @param version the source's, for a restore. That deletes nothing, so it could not take back what
+ *     a run from another version has copied. Null for a backup
+ */
+record TargetClaim(String source, @Nullable Long version) {
+  static void make(String key, ObjectStore source, @Nullable Long version, ObjectStore target) {
     if (source.contains(target)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -17,7 +24,7 @@ record TargetClaim(String source) {
     }
     if (target.stat(key).isEmpty()) {
       Catalogs.requireEmpty(target, List.of());
-      target.putIfAbsent(key, Sealed.write(new TargetClaim(source.uri(""))));
+      target.putIfAbsent(key, Sealed.write(new TargetClaim(source.uri(""), version)));
     }
     TargetClaim claim =
         Sealed.read(target.require(key, () -> target.get(key)), TargetClaim.class, target.uri(key));
@@ -25,6 +32,12 @@ record TargetClaim(String source) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "\"%s\" holds files from \"%s\": choose an empty place"
+              .formatted(target.uri(""), claim.source()));
+    }
+    if (!Objects.equals(version, claim.version())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "\"%s\" holds files from another version of \"%s\": choose an empty place"
               .formatted(target.uri(""), claim.source()));
     }
   }

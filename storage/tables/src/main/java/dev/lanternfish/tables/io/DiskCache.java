@@ -26,13 +26,16 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import javax.crypto.Cipher;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Ranges of objects that never change, each in a file on this node's disk. The index and checksums
- * are in memory, so nothing on the disk is trusted: any trouble with a file is a miss.
+ * are in memory, so nothing on the disk is trusted: any trouble with a file is a miss. The files
+ * are encrypted under a key that dies with the process, since no erasure reaches the files of a
+ * node that was killed.
  */
 public final class DiskCache implements RangeCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
@@ -60,6 +63,7 @@ public final class DiskCache implements RangeCache {
 
   private record Copy(long number, int crc) {}
 
+  private final Scrambler scrambler = new Scrambler();
   private final Path directory;
   private final long limitBytes;
   private final LongSupplier freeBytes;
@@ -128,12 +132,15 @@ public final class DiskCache implements RangeCache {
   }
 
   private boolean read(Copy copy, byte[] bytes) {
+    Cipher cipher = scrambler.forFile(copy.number());
+    byte[] stored = new byte[Math.min(IO_BYTES, bytes.length)];
     try (InputStream in = new FileInputStream(path(copy).toFile())) {
       for (int done = 0; done < bytes.length; done += IO_BYTES) {
         int count = Math.min(IO_BYTES, bytes.length - done);
-        if (in.readNBytes(bytes, done, count) < count) {
+        if (in.readNBytes(stored, 0, count) < count) {
           return false;
         }
+        Scrambler.apply(cipher, stored, 0, count, bytes, done);
       }
       return true;
     } catch (IOException e) {
@@ -150,9 +157,14 @@ public final class DiskCache implements RangeCache {
     }
     Copy copy = new Copy(numbers.incrementAndGet(), crc(bytes));
     diskBytes.addAndGet(range.length());
+    Cipher cipher = scrambler.forFile(copy.number());
+    byte[] stored = new byte[Math.min(IO_BYTES, bytes.length())];
     try (OutputStream out = create(path(copy))) {
       for (int done = 0; done < bytes.length(); done += IO_BYTES) {
-        bytes.getBytes(done, out, Math.min(IO_BYTES, bytes.length() - done));
+        int count = Math.min(IO_BYTES, bytes.length() - done);
+        Scrambler.apply(
+            cipher, bytes.byteArray(), bytes.byteArrayOffset() + done, count, stored, 0);
+        out.write(stored, 0, count);
       }
     } catch (IOException e) {
       warn(e);
@@ -185,7 +197,7 @@ public final class DiskCache implements RangeCache {
   }
 
   @Override
-  public void close() {
+  public void clear() {
     copies.invalidateAll();
   }
 

@@ -20,7 +20,7 @@ public interface RangeCache extends AutoCloseable {
         public void erase(Set<String> keys) {}
 
         @Override
-        public void close() {}
+        public void clear() {}
       };
 
   /** The bytes that were put for this very range, if they are still there. */
@@ -32,6 +32,10 @@ public interface RangeCache extends AutoCloseable {
   void erase(Set<String> keys);
 
   /** Deletes all copies. */
+  void clear();
+
   @Override
-  void close();
+  default void close() {
+    clear();
+  }
 }

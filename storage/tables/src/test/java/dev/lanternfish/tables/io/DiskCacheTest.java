@@ -6,6 +6,7 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -117,6 +118,16 @@ class DiskCacheTest {
 
     assertThat(cache.get("file1", 0, RANGE)).isNull();
     assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void whatAKilledNodeLeavesOnItsDiskShowsNoRow() throws IOException {
+    Slice rows = Slices.utf8Slice("an erased row, ".repeat(100));
+    cache.put("file", 0, rows);
+
+    assertThat(Files.readString(files().getFirst().toPath(), StandardCharsets.ISO_8859_1))
+        .doesNotContain("erased row");
+    assertThat(cache.get("file", 0, rows.length())).isEqualTo(rows);
   }
 
   @Test

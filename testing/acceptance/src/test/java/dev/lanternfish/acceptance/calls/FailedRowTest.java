@@ -1,10 +1,12 @@
 package dev.lanternfish.acceptance.calls;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import java.sql.DriverManager;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FailedRowTest {
@@ -31,6 +33,11 @@ class FailedRowTest {
             .hasMessageNotContaining("sécret");
         admin.run("GRANT SELECT ON t TO ana");
         assertThatThrownBy(() -> ana.rows("TABLE digest")).hasMessageContaining(row);
+      }
+      for (String table : List.of("audit", "queries")) {
+        assertThat(admin.rows("SELECT error FROM system." + table).toString())
+            .contains("failed for a row: refused")
+            .doesNotContain("sécret", "77");
       }
     }
   }

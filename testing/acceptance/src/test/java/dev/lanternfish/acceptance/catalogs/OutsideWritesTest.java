@@ -3,6 +3,7 @@ package dev.lanternfish.acceptance.catalogs;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -404,6 +406,36 @@ class OutsideWritesTest {
     assertThat(rows("WAIT FOR JOB night")).isEqualTo("night|committed|100");
     assertThat(rows("SELECT * FROM lake.support.night ORDER BY id"))
         .isEqualTo("0|theirs " + rows(DIGEST + " ORDER BY id"));
+  }
+
+  @Test
+  void aWriteWhoseCoordinatorDiesBeforeTheCatalogsReplyIsRecordedAsInDoubt() throws Exception {
+    createEmpty("unanswered");
+    var held = new CompletableFuture<IntSupplier>();
+    var reply = new CompletableFuture<Integer>();
+    nextCommit(
+        request -> {
+          held.complete(request);
+          return reply.join();
+        });
+    String write = "INSERT INTO lake.support.unanswered (id) VALUES (7)";
+    cluster.nodes().up();
+    try (var second = new Sql(cluster.nodes().connect(1))) {
+      Thread client = Thread.startVirtualThread(() -> assertThatThrownBy(() -> second.run(write)));
+      assertThat(held.get(1, TimeUnit.MINUTES).getAsInt()).isEqualTo(200);
+      cluster.nodes().nodes(Member.Role.COORDINATOR).get(1).kill();
+      client.join();
+    } finally {
+      reply.complete(504);
+      cluster.nodes().up();
+    }
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(rows("SELECT state FROM system.audit WHERE sql = '" + write + "'"))
+                    .isEqualTo("in_doubt"));
   }
 
   @Test

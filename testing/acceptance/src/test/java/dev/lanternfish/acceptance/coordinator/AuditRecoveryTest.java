@@ -8,12 +8,14 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What the audit has of a coordinator that was killed or stopped. */
 @Timeout(120)
@@ -188,6 +190,20 @@ class AuditRecoveryTest {
             survivor.number(
                 "SELECT count(*) FROM system.query_history WHERE calls > 0 AND sql LIKE '%slow%'"))
         .isEqualTo(1);
+  }
+
+  @Test
+  void aLocationThatIsGrantedOrDroppedIsNamed(@TempDir Path inbox) throws Exception {
+    doomed.run("CREATE USER guest; CREATE LOCATION inbox WITH (url = '%s')".formatted(inbox));
+    doomed.run("GRANT USAGE ON LOCATION inbox TO guest");
+    doomed.run("REVOKE USAGE ON LOCATION inbox FROM guest");
+    doomed.run("DROP LOCATION inbox");
+
+    assertThat(
+            survivor.rows(
+                "SELECT split_part(sql, ' ', 1) FROM system.audit WHERE 'location inbox' = ANY (relations) ORDER BY at"))
+        .extracting(List::getFirst)
+        .containsExactly("GRANT", "REVOKE", "DROP");
   }
 
   @Test

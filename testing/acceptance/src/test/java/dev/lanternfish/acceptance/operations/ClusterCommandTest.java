@@ -134,17 +134,41 @@ class ClusterCommandTest {
       assertThat(clusterIn(copy, "up")).isOne();
       assertThat(printed.toString()).contains("is a copy of", "lanternfish restore");
 
-      // Earlier releases did not record the folder.
-      File saved = copy.resolve("cluster.json").toFile();
-      Json.MAPPER.writeValue(
-          saved,
-          ((ObjectNode) Json.MAPPER.readTree(saved))
-              .retain("format", "shape", "secret", "adminPassword"));
+      forgetFolder(copy);
       assertThat(clusterIn(copy, "up")).isOne();
       assertThat(printed.toString()).contains("is a copy of");
     } finally {
       new LocalCluster(copy).kill();
     }
+  }
+
+  /** Releases before 0.3.0 did not record it. */
+  private static void forgetFolder(Path dir) throws IOException {
+    File saved = dir.resolve("cluster.json").toFile();
+    Json.MAPPER.writeValue(
+        saved,
+        ((ObjectNode) Json.MAPPER.readTree(saved))
+            .retain("format", "shape", "secret", "adminPassword"));
+  }
+
+  @Test
+  void anOldFolderStartsOnAStoreOutsideItOnlyIfThatIsNamed(
+      @TempDir Path copy, @TempDir Path outside) throws Exception {
+    String port = "--port=" + ClusterShape.onFreePorts(scratch.dir(), 1, 1).port();
+    assertThat(cluster("up", "--workers=1", port, "--store=" + outside)).isZero();
+    assertThat(cluster("down")).isZero();
+    forgetFolder(scratch.dir());
+    FileUtils.copyDirectory(scratch.dir().toFile(), copy.toFile());
+
+    try {
+      assertThat(clusterIn(copy, "up")).isOne();
+      assertThat(printed.toString()).contains("may be a copy", "--store " + outside);
+    } finally {
+      new LocalCluster(copy).kill();
+    }
+    assertThat(cluster("up", "--store=" + outside)).isZero();
+    assertThat(cluster("up")).isZero();
+    assertThat(cluster("down")).isZero();
   }
 
   @Test

@@ -8,9 +8,11 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +73,28 @@ class CoordinatorDrainTest {
           .containsExactly(List.of("2000", "2000"));
       assertThat(survivor.number("SELECT sum(n) FROM kept")).isEqualTo(3);
     }
+  }
+
+  @Test
+  @KnownBug("Z2024")
+  void theCallsThatAreOpenAtAHandOverAreNotSentAgain() throws Exception {
+    try (Sql leaver = connect(0);
+        Sql survivor = connect(1)) {
+      cluster.gateway().configure(Map.of("stalled", true));
+      try {
+        leaver.run("SET model_hedging = off");
+        leaver.run(
+            "SUBMIT JOB moved AS CREATE TABLE moved AS SELECT ai_complete('[tag:moved] ' || i) FROM generate_series(1, 5) i");
+        await().atMost(PATIENCE).until(() -> cluster.gateway().stats().tag("moved").arrivals > 0);
+        assertThat(stop(0).onExit()).succeedsWithin(PATIENCE);
+      } finally {
+        cluster.gateway().configure(Map.of("stalled", false));
+        survivor.run("WAIT FOR JOB moved");
+        survivor.run("DROP JOB moved");
+      }
+    }
+
+    assertThat(cluster.gateway().stats().tag("moved").arrivals).isEqualTo(5);
   }
 
   @Test

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class RestoredStoreTest {
   private static final int ROWS = 100;
+  private static final int LOGINS = 5;
   private static final String STRAY = "answers/v1/0123456789abcdef/";
 
   @TempDir private static Path folder;
@@ -45,6 +46,7 @@ class RestoredStoreTest {
     original = clusterOn("original").withModels(1000);
     try (Sql before = original.connect()) {
       before.run("CREATE USER boss SUPERUSER PASSWORD 'p'; SET model_hedging = off");
+      before.run("CREATE USER last PASSWORD 'p'");
       before.run("CREATE MODEL voter WITH (gateway = 'main', temperature = 1)");
       before.run("CREATE TABLE tickets AS SELECT generate_series(1, %d) AS id".formatted(ROWS));
       before.run("CREATE TABLE common AS SELECT ai_complete('[tag:common] ' || id) FROM tickets");
@@ -61,6 +63,10 @@ class RestoredStoreTest {
         original.nodes().nodes(Member.Role.WORKER).getFirst().process().orElseThrow();
     worker.destroy();
     await().atMost(Duration.ofMinutes(1)).until(() -> !worker.isAlive());
+    // Their records are only in the coordinator's own files, unless it happens to save just now.
+    for (int login = 0; login < LOGINS; login++) {
+      DriverManager.getConnection(original.nodes().jdbcUrl(0), "last", "p").close();
+    }
     original.nodes().kill();
     // As if a view had been made between the backup's reading of the catalog and of the answers.
     ObjectStore store = new DirectoryStore(folder.resolve("original"));
@@ -152,5 +158,11 @@ class RestoredStoreTest {
 
     assertThat(List.of(answered("common"), answered("view"))).containsOnly((long) ROWS);
     assertThat(Files.exists(folder.resolve("restored").resolve(STRAY))).isFalse();
+  }
+
+  @Test
+  void theAuditHasTheLastRecordsOfAKilledCoordinator() throws SQLException {
+    assertThat(sql.number("SELECT count(*) FROM system.audit WHERE user_name = 'last'"))
+        .isEqualTo(LOGINS);
   }
 }

@@ -1,0 +1,38 @@
+# A backup deletes only on proof
+
+## The problem
+
+A backup copied whatever the store listed, and deleted the rest of its own files. So each run made the backup as broken as the store. Z1200 and Z1264 had each closed one path.
+A tester then found three more: [a damaged file](bugs/Z2550-backup-copies-damage-over-a-sound-file.md), [a lost successor](bugs/Z2560-backup-drops-answers-whose-run-is-lost.md) and
+[an overwritten version](bugs/Z2552-interrupted-backup-spoils-the-last.md).
+
+## The design
+
+- **What should exist** comes from the catalog and the manifests of answers. A file that they name is asked for even if no listing shows it.
+- **Each kind of file has its check,** in a switch with no default. It runs on the store's file before a copy, and on the backup's copy before that is kept.
+- **Before the inventory is written,** each sound file that it would drop needs a reason: the catalog no longer knows it, it has expired, or the new backup has its successors. Otherwise the run fails.
+- **Jobs' versions are named by their content,** and the audit's last files lie in the inventory. So neither overwrites what the last backup needs.
+
+No file of answers names its inputs. `Succession` goes by what names and manifests do say. A successor has the input's shards, and expires no earlier. A run must be new since the last backup, unless the manifest remembers the merge.
+And no file that could be a successor may have been lost or damaged since.
+
+| option | why it lost |
+|---|---|
+| Keep the doubtful files, and succeed | No inventory lists them, so no restore brings them back, and the next run deletes them to make room |
+| List them in the new inventory too | It hides the store's loss from its operator for good |
+| Fail on any damage | A file that cannot be put back would stop the backups of every table |
+| Trust the manifest's list of merged keys alone | It holds 1,024, a restore empties it, and joining a series does not enter it |
+| Have each run name its inputs | It changes the format of answers, and says nothing of the stored ones |
+
+## What the generated test found
+
+`BackupFaultsTest` flips, cuts and removes each file of a real store, before and after a compaction, and kills a backup at each write, losing that key. Five of its six cases failed before the change.
+It also found [Z3100](bugs/Z3100-missing-vector-space-goes-unnoticed.md).
+
+## Cost and limits
+
+Each run parses the files of answers that it keeps or copies, so it reads them twice. That was not timed.
+
+- The loss of a file that no manifest and no backup ever had cannot be seen.
+- A later part of a growing series can pass for an earlier one's successor, if it has all of its shards.
+- A damaged copy is overwritten once the store's file is mended. If that run is killed, the last backup, which already failed `verify`, cannot be restored until a run finishes.
