@@ -1,8 +1,10 @@
 package dev.lanternfish.core;
 
+import com.google.common.base.Throwables;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** How full the heap really is. It goes by the old generation, where all that lasts ends up. */
@@ -22,7 +24,60 @@ public final class Heap {
 
   private static final double EXHAUSTED_SHARE = 0.95;
 
+  /** What all open claims hold together. */
+  private static final AtomicLong CLAIMED = new AtomicLong();
+
+  private static volatile boolean spoiled;
+
+  /**
+   * Counts something that grows with another system's input, outside any operator. All claims
+   * together get a third of the heap, and less if that is not free. For one thread.
+   */
+  public static final class Claim implements AutoCloseable {
+    private static final long STEP_BYTES = 1 << 20;
+
+    private long used;
+    private long claimed;
+
+    /** Fails with 53200 unless there is room. The first megabyte is never refused. */
+    public void add(long bytes) {
+      used += bytes;
+      long more = used - claimed;
+      if (more > STEP_BYTES) {
+        claimed = used;
+        long all = CLAIMED.addAndGet(more);
+        if (all > MAX_BYTES / 3) {
+          throw shortage(null);
+        }
+        require(more, all - more);
+      }
+    }
+
+    @Override
+    public void close() {
+      CLAIMED.addAndGet(-claimed);
+      used = 0;
+      claimed = 0;
+    }
+  }
+
   private Heap() {}
+
+  /** Notes if a class could not be initialized for lack of memory. The JVM never tries again. */
+  public static void noteFailure(Throwable failure) {
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      // Only this text is kept of the first failure.
+      if (cause instanceof ExceptionInInitializerError
+          && String.valueOf(cause.getMessage()).contains(OutOfMemoryError.class.getName())) {
+        spoiled = true;
+      }
+    }
+  }
+
+  /** Whether {@link #noteFailure} has met such a class. */
+  public static boolean hasSpoiledAClass() {
+    return spoiled;
+  }
 
   /**
    * Fails with 53200 unless there is room for this much more.

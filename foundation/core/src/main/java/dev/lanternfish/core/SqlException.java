@@ -24,6 +24,7 @@ public class SqlException extends RuntimeException {
    * The first SqlException or lack of memory or stack among the causes, or else an internal error.
    */
   public static SqlException from(Throwable failure) {
+    Heap.noteFailure(failure);
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof SqlException found) {
         return found;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.catalog.settings.Options;
@@ -18,6 +19,7 @@ import dev.lanternfish.tables.text.Loss;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -35,6 +37,18 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
    * The owner of every catalog's tables. It stands for the administrators, and never for a role.
    */
   public static final String OWNER = "pg_database_owner";
+
+  public static final String LOCATIONS = "locations";
+
+  /** A new one. Only those of earlier releases lack locations, and so may name any file. */
+  public static CatalogEntry create(String name, Map<String, String> given) {
+    Map<String, String> options = new TreeMap<>(given);
+    if (new CatalogEntry(UUID.randomUUID(), name, given).config()
+        instanceof CatalogConfig.IcebergRest) {
+      options.putIfAbsent(LOCATIONS, CatalogConfig.IcebergRest.OWN_FOLDER);
+    }
+    return new CatalogEntry(UUID.randomUUID(), name, options);
+  }
 
   /** The catalog that a schema lies in, if any. */
   public static Optional<CatalogEntry> of(CatalogView catalog, String schema) {
@@ -100,7 +114,8 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
             given
                 .optional("vended_credentials", value -> Quantities.choice(value, "on", "off"))
                 .orElse("on")
-                .equals("on"));
+                .equals("on"),
+            given.optional(LOCATIONS, CatalogEntry::locations).orElse(null));
     var _ = lossy(given);
     given.rejectUnknown();
     if (config.tokenEnv() != null && config.credentialEnv() != null) {
@@ -124,6 +139,18 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
             given.optional("connections", CatalogEntry::connections).orElse(8));
     given.rejectUnknown();
     return new CatalogConfig.Postgres(server);
+  }
+
+  private static List<String> locations(String value) {
+    List<String> folders = Splitter.on(',').trimResults().splitToList(value);
+    checkArgument(
+        folders.stream()
+            .allMatch(
+                each ->
+                    each.equals(CatalogConfig.IcebergRest.OWN_FOLDER)
+                        || each.matches("/.*|s3://.+")),
+        "expected a list of folders, such as 'table, s3://lake/imports, /mnt/lake'");
+    return folders;
   }
 
   private static int connections(String value) {

@@ -30,10 +30,13 @@ final class HeapWatch {
           if (failure instanceof OutOfMemoryError || failure instanceof Transport.ThreadLost) {
             exit(failure instanceof OutOfMemoryError ? LAST_WORDS : THREAD_LOST);
           }
+          Heap.noteFailure(failure);
           LoggerFactory.getLogger(HeapWatch.class)
               .error("Thread {} failed", thread.getName(), failure);
         });
-    for (int seconds = 0; seconds < PATIENCE_SECONDS; seconds = isExhausted() ? seconds + 1 : 0) {
+    for (int seconds = 0;
+        seconds < PATIENCE_SECONDS && !Heap.hasSpoiledAClass();
+        seconds = isExhausted() ? seconds + 1 : 0) {
       Thread.sleep(1000);
     }
     exit(LAST_WORDS);

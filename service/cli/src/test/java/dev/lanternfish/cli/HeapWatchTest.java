@@ -3,6 +3,7 @@ package dev.lanternfish.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.SqlException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -28,15 +29,42 @@ class HeapWatchTest {
     }
   }
 
+  /** Runs out of memory while a class is first used, and then uses it again. */
+  static final class Spoiled {
+    private static final class Table {
+      static final long[] CELLS = new long[1 << 28];
+    }
+
+    public static void main(String[] arguments) throws InterruptedException {
+      for (int use = 0; use < 2; use++) {
+        try {
+          System.out.println(Table.CELLS.length);
+        } catch (OutOfMemoryError | NoClassDefFoundError e) {
+          System.out.println("The statement failed with " + SqlException.from(e).state());
+        }
+      }
+      HeapWatch.run();
+    }
+  }
+
   @Test
   void onlyALackOfMemoryThatNothingHandlesEndsTheNode() throws Exception {
+    assertExits(Hungry.class);
+  }
+
+  @Test
+  void aClassThatALackOfMemoryHasSpoiledEndsTheNode() throws Exception {
+    assertExits(Spoiled.class);
+  }
+
+  private static void assertExits(Class<?> main) throws Exception {
     Process node =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx64m",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Hungry.class.getName())
+                main.getName())
             .redirectErrorStream(true)
             .start();
     try {

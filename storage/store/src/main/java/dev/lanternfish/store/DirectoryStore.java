@@ -47,6 +47,9 @@ import org.slf4j.LoggerFactory;
  * <p>No FileChannel is used, since an interrupt would close it halfway through a commit.
  */
 public final class DirectoryStore implements ObjectStore {
+  /** The JDK takes a native buffer as large as a read or write, and the allocator keeps it. */
+  static final int IO_BYTES = 64 << 10;
+
   /** Nothing for others, whatever the umask. The group is how another engine is let in. */
   static final FileAttribute<?> FILE_MODE = mode("rw-rw----");
 
@@ -413,7 +416,9 @@ public final class DirectoryStore implements ObjectStore {
     public synchronized void readFully(long position, byte[] buffer, int offset, int length) {
       try {
         file.seek(position);
-        file.readFully(buffer, offset, length);
+        for (int done = 0; done < length; done += IO_BYTES) {
+          file.readFully(buffer, offset + done, Math.min(IO_BYTES, length - done));
+        }
       } catch (EOFException e) {
         throw StoreException.damaged(path.toString(), e);
       } catch (IOException e) {

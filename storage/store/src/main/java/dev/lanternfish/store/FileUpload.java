@@ -56,7 +56,9 @@ final class FileUpload extends Exports.Upload {
   @Override
   public void write(byte[] bytes, int offset, int length) {
     try {
-      out.write(bytes, offset, length);
+      for (int done = 0; done < length; done += DirectoryStore.IO_BYTES) {
+        out.write(bytes, offset + done, Math.min(DirectoryStore.IO_BYTES, length - done));
+      }
     } catch (IOException e) {
       throw failure("write", target, e);
     }

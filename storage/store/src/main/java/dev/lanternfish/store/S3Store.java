@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -73,13 +75,49 @@ public final class S3Store implements ObjectStore {
 
   /** Takes a prefix that is empty or ends with a slash. Makes no request. */
   public S3Store(String bucket, String prefix, S3Settings settings) {
+    this(bucket, prefix, settings, client(settings));
+  }
+
+  private S3Store(String bucket, String prefix, S3Settings settings, S3Client client) {
     this.bucket = bucket;
     this.prefix = prefix;
     this.endpoint = settings.endpoint();
-    this.client = client(settings);
+    this.client = client;
+  }
+
+  /** One whose connections and timers belong to the process, so that it needs no closing. */
+  public static S3Store onSharedConnections(String bucket, S3Settings settings) {
+    S3ClientBuilder builder = builder(settings).httpClient(Shared.HTTP);
+    builder.overrideConfiguration(
+        builder.overrideConfiguration().toBuilder()
+            .scheduledExecutorService(Shared.TIMERS)
+            .build());
+    return new S3Store(bucket, "", settings, builder.build());
+  }
+
+  private static final class Shared {
+    /** So many that a bucket which hangs leaves enough for the others. */
+    static final SdkHttpClient HTTP = http().maxConnections(64 * CONNECTIONS).build();
+
+    static final ScheduledThreadPoolExecutor TIMERS =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform()
+                .name("s3-timers")
+                .daemon()
+                .inheritInheritableThreadLocals(false)
+                .factory());
+
+    static {
+      TIMERS.setRemoveOnCancelPolicy(true);
+    }
   }
 
   static S3Client client(S3Settings settings) {
+    return builder(settings).httpClientBuilder(http().maxConnections(CONNECTIONS)).build();
+  }
+
+  private static S3ClientBuilder builder(S3Settings settings) {
     S3ClientBuilder builder =
         S3Client.builder()
             .credentialsProvider(settings.credentials())
@@ -89,7 +127,6 @@ public final class S3Store implements ObjectStore {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
-            .httpClientBuilder(http().maxConnections(CONNECTIONS))
             .overrideConfiguration(
                 options ->
                     options
@@ -102,8 +139,7 @@ public final class S3Store implements ObjectStore {
                                 .retryOnException(S3Store::isOverlap)
                                 .build()));
     URI endpoint = settings.endpoint();
-    return (endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true))
-        .build();
+    return endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true);
   }
 
   /** Amazon's answer to a conditional PUT while another for the same key is undecided. */

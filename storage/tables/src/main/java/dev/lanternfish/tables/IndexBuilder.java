@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.nearest.Codebook;
@@ -13,14 +14,17 @@ import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.connector.SourcePage;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.FileScanTask;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,13 @@ public final class IndexBuilder {
 
   /** A generous bound on the heap that reading and encoding one file takes. */
   private static final long THREAD_BYTES = 128 << 20;
+
+  /** All of a node's builds share these. */
+  private static final Semaphore STEPS =
+      new Semaphore((int) Math.max(1, Runtime.getRuntime().maxMemory() / THREAD_BYTES), true);
+
+  /** One sample is held at a time. */
+  private static final Semaphore LEARNING = new Semaphore(1, true);
 
   private final Storage storage;
   private final IndexFiles files;
@@ -55,7 +66,7 @@ public final class IndexBuilder {
     this.files = storage.indexFiles();
     this.transaction = transaction;
     this.table = transaction.table(table).orElseThrow();
-    this.threads = Math.clamp(Runtime.getRuntime().maxMemory() / THREAD_BYTES, 1, threads);
+    this.threads = threads;
     this.checkNotCancelled = checkNotCancelled;
   }
 
@@ -133,7 +144,10 @@ public final class IndexBuilder {
   }
 
   private void rebuild(VectorIndex index, Predicate<CatalogSnapshot> stillWanted) {
-    String root = learn(index);
+    String root =
+        table.rows() < Codebook.FEWEST_VECTORS
+            ? null
+            : inTurn(LEARNING, () -> learn(index)).orElse(null);
     if (root != null) {
       encodeMissing(index, root);
     }
@@ -142,20 +156,28 @@ public final class IndexBuilder {
             index.isIn(newest) && stillWanted.test(newest) ? index.setCodebook(root) : Change.NONE);
   }
 
-  private @Nullable String learn(VectorIndex index) {
-    if (table.rows() < Codebook.FEWEST_VECTORS) {
-      return null;
+  private <T> T inTurn(Semaphore turns, Supplier<T> step) {
+    do {
+      checkNotCancelled.run();
+    } while (!Uninterruptibles.tryAcquireUninterruptibly(turns, Duration.ofMillis(100)));
+    try {
+      return step.get();
+    } finally {
+      turns.release();
     }
+  }
+
+  private Optional<String> learn(VectorIndex index) {
     VectorSample sample = VectorSample.of(storage, column(index), table.rows(), this::runAll);
     if (sample.vectors().size() < Codebook.FEWEST_VECTORS) {
-      return null;
+      return Optional.empty();
     }
     String root = table.newDerivedRoot();
     files.write(
         root,
         Codebook.learn(sample.vectors()),
         new IndexFiles.Provenance(table.rows(), sample.files()));
-    return root;
+    return Optional.of(root);
   }
 
   private void encodeMissing(VectorIndex index, String root) {
@@ -205,8 +227,13 @@ public final class IndexBuilder {
             () -> {
               try {
                 if (failure.get() == null) {
-                  checkNotCancelled.run();
-                  step.run();
+                  var _ =
+                      inTurn(
+                          STEPS,
+                          () -> {
+                            step.run();
+                            return true;
+                          });
                 }
               } catch (RuntimeException | Error e) {
                 failure.compareAndSet(null, e);

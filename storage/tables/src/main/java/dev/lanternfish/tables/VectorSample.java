@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -30,23 +31,31 @@ record VectorSample(List<float[]> vectors, Set<String> files) {
   private static final int PILOT_ROWS = 500;
   private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 12;
 
+  /**
+   * Longer vectors are not indexed, since their smallest sample would take a quarter of the heap.
+   */
+  private static final long LONGEST =
+      Runtime.getRuntime().maxMemory() / 4 / (2L * Codebook.FEWEST_VECTORS * Float.BYTES);
+
   /** As many as a codebook is learned from. A smaller sample first shows how many are not NULL. */
   static VectorSample of(Storage storage, Scan column, long rows, Consumer<List<Runnable>> runAll) {
     List<Split> splits = storage.splits(column);
     double rate = Math.min(1, (double) PILOT_ROWS / rows);
-    VectorSample pilot = draw(storage, column, splits, rate, runAll);
+    VectorSample pilot = draw(storage, column, splits, rate, length -> length <= LONGEST, runAll);
     while (rate < 1 && pilot.vectors.size() < PILOT_ROWS / 4) {
       rate = Math.min(1, rate * 8);
-      pilot = draw(storage, column, splits, rate, runAll);
+      pilot = draw(storage, column, splits, rate, length -> length <= LONGEST, runAll);
     }
     if (rate == 1) {
       return pilot;
     }
     double vectors = pilot.vectors.size() / rate;
-    long fitting = MOST_BYTES / Float.BYTES / pilot.vectors.getFirst().length;
+    int size = pilot.vectors.getFirst().length;
+    long fitting = MOST_BYTES / Float.BYTES / size;
     long wanted =
         Math.max(2 * Codebook.FEWEST_VECTORS, Math.min(fitting, Codebook.sampleSize(vectors)));
-    return draw(storage, column, splits, Math.min(1, wanted / vectors), runAll);
+    return draw(
+        storage, column, splits, Math.min(1, wanted / vectors), length -> length == size, runAll);
   }
 
   private static VectorSample draw(
@@ -54,6 +63,7 @@ record VectorSample(List<float[]> vectors, Set<String> files) {
       Scan column,
       List<Split> splits,
       double rate,
+      IntPredicate lengths,
       Consumer<List<Runnable>> runAll) {
     Map<Split, List<float[]>> drawn = new ConcurrentHashMap<>();
     runAll.accept(
@@ -68,6 +78,7 @@ record VectorSample(List<float[]> vectors, Set<String> files) {
                                 column,
                                 splits.get(i),
                                 rate,
+                                lengths,
                                 new SplittableRandom(i).split())))
             .toList());
     return new VectorSample(
@@ -86,14 +97,21 @@ record VectorSample(List<float[]> vectors, Set<String> files) {
   }
 
   private static List<float[]> read(
-      Storage storage, Scan column, Split split, double rate, SplittableRandom random) {
+      Storage storage,
+      Scan column,
+      Split split,
+      double rate,
+      IntPredicate lengths,
+      SplittableRandom random) {
     RoaringBitmap positions =
         RoaringBitmap.bitmapOf(
             storage.positionsIn(split).stream().filter(_ -> random.nextDouble() < rate).toArray());
     List<float[]> vectors = new ArrayList<>();
     try (PageSource pages = storage.openAt(column, split, positions)) {
       for (SourcePage page = pages.next(); page != null; page = pages.next()) {
-        vectors.addAll(Codebook.directions(column.types().getFirst(), page.getBlock(0)));
+        Codebook.directions(column.types().getFirst(), page.getBlock(0)).stream()
+            .filter(vector -> lengths.test(vector.length))
+            .forEach(vectors::add);
       }
     }
     return vectors;

@@ -2,6 +2,7 @@ package dev.lanternfish.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
@@ -11,14 +12,17 @@ import dev.lanternfish.tables.parquet.ParquetFileWriter;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
@@ -58,6 +62,23 @@ final class ExternalTable implements TableOperations {
                 .build())
         .commit();
     return store.uri(file.key());
+  }
+
+  /** Lists more files with a row each and bounds for every column, without writing them. */
+  void appendUnwritten(int files) {
+    Map<Integer, Long> counts = Maps.toMap(table.schema().idToName().keySet(), _ -> 1L);
+    Map<Integer, ByteBuffer> bounds =
+        Maps.transformValues(counts, _ -> ByteBuffer.wrap(new byte[8]));
+    AppendFiles append = table.newFastAppend();
+    for (int i = 0; i < files; i++) {
+      append.appendFile(
+          DataFiles.builder(table.spec())
+              .withPath(store.uri("theirs/" + UUID.randomUUID() + ".parquet"))
+              .withFileSizeInBytes(1000)
+              .withMetrics(new Metrics(1L, counts, counts, counts, null, bounds, bounds))
+              .build());
+    }
+    append.commit();
   }
 
   void deletePositions(List<List<Object>> rows) {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -95,6 +96,33 @@ class DriverPoolTest {
       light.done().cancel(false);
       // A thread each would give it 100.
       assertThat(lightSlices.get()).isBetween(1L, 50L);
+    }
+  }
+
+  @Test
+  @KnownBug("Z2253")
+  void driversThatWaitForTheirTurnAtTheStoreShareAFewThreads() throws Exception {
+    var turn = new CompletableFuture<Void>();
+    Set<Thread> waiting = ConcurrentHashMap.newKeySet();
+    var tooMany = new CountDownLatch(100);
+    Supplier<Page> read =
+        () -> {
+          if (waiting.add(Thread.currentThread())) {
+            tooMany.countDown();
+          }
+          Requester.current().orElseThrow().blocker().accept(turn::join);
+          return new Page(1);
+        };
+    try (DriverPool pool = new DriverPool(1)) {
+      group(
+              query("scan"),
+              new Pipeline(100)
+                  .then(_ -> new PagesSource(Stream.generate(read).limit(1).iterator())))
+          .start(pool);
+
+      assertThat(tooMany.await(60, SECONDS)).as("each has a thread").isFalse();
+    } finally {
+      turn.complete(null);
     }
   }
 

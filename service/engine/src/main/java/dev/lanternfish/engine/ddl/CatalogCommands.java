@@ -12,11 +12,11 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.outside.CatalogConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,8 +36,7 @@ final class CatalogCommands {
     if (name.contains(".") || name.startsWith("pg_") || name.equals(QualifiedName.DATABASE)) {
       throw new SqlException(SqlState.RESERVED_NAME, "unacceptable catalog name \"" + name + "\"");
     }
-    CatalogEntry entry =
-        checked(new CatalogEntry(UUID.randomUUID(), name, new TreeMap<>(create.options())));
+    CatalogEntry entry = checked(CatalogEntry.create(name, create.options()));
     scope.change(
         catalog -> {
           catalog.create(CatalogEntry.KEYSPACE, name, entry);
@@ -66,6 +65,9 @@ final class CatalogCommands {
                           SqlState.INVALID_PARAMETER_VALUE,
                           "catalog option \"" + option + "\" is not set");
                     }
+                  }
+                  if (alter.reset().contains(CatalogEntry.LOCATIONS)) {
+                    options.put(CatalogEntry.LOCATIONS, CatalogConfig.IcebergRest.OWN_FOLDER);
                   }
                   return checked(new CatalogEntry(old.id(), old.name(), options));
                 }));

@@ -2,8 +2,10 @@ package dev.lanternfish.tables.iceberg;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.ScanSource;
@@ -16,14 +18,11 @@ import dev.lanternfish.tables.parquet.RowSelection;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.Loss;
+import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.spi.connector.SourcePage;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,10 +40,14 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Reads a split without the rows that Iceberg's deletion vectors and delete files remove. */
 final class DeletingPageSource implements PageSource {
-  private static final int MAX_DELETED_KEYS = 500_000;
+  /** For as long as any open split uses them. */
+  private static final Cache<KeyFiles, DeletedKeys> SHARED =
+      Caffeine.newBuilder().weakValues().build();
+
+  private record KeyFiles(ParquetFiles reader, List<Split.DeleteFile> files, List<SqlType> types) {}
 
   /** Rows are deleted if they hold one of the keys in the channels from {@code firstChannel}. */
-  private record Keys(int firstChannel, List<SqlType> types, Set<List<@Nullable Object>> deleted) {}
+  private record Keys(int firstChannel, List<SqlType> types, DeletedKeys deleted) {}
 
   private final ParquetFiles parquet;
   private final int visibleChannels;
@@ -53,7 +56,7 @@ final class DeletingPageSource implements PageSource {
   private final boolean inverted;
 
   private final RoaringBitmap positions = new RoaringBitmap();
-  private final Map<List<Integer>, Keys> keysByFields = new HashMap<>();
+  private final List<Keys> allKeys = new ArrayList<>();
   private final PageSource rows;
 
   DeletingPageSource(
@@ -72,30 +75,27 @@ final class DeletingPageSource implements PageSource {
     visibleChannels = visible.size();
     List<Channel> channels = new ArrayList<>(visible);
     channels.add(Channel.Hidden.ROW_NUMBER);
+    ListMultimap<List<Integer>, Split.DeleteFile> byFields = ArrayListMultimap.create();
     for (Split.DeleteFile delete : split.deletes()) {
       if (delete.vector() instanceof Split.Vector vector) {
         loadVector(files, delete.file(), vector, split.file().uri());
-        continue;
-      }
-      List<Integer> fields = delete.equalityFields();
-      if (fields.isEmpty()) {
+      } else if (delete.equalityFields().isEmpty()) {
         positions.or(positionDeletes.read(delete.file(), split.file().uri()));
-        continue;
+      } else {
+        byFields.put(delete.equalityFields(), delete);
       }
-      Keys keys = keysByFields.get(fields);
-      if (keys == null) {
-        List<FileColumn> columns =
-            fields.stream().map(id -> locate.apply(split.file(), id)).toList();
-        keys =
-            new Keys(
-                channels.size(), columns.stream().map(FileColumn::type).toList(), new HashSet<>());
-        keysByFields.put(fields, keys);
-        columns.stream().map(values).map(DeletingPageSource::exact).forEach(channels::add);
-      }
-      loadKeys(
-          delete.file(),
-          fields.stream().map(id -> locate.apply(delete.file(), id)).toList(),
-          keys.deleted());
+    }
+    for (List<Integer> fields : byFields.keySet()) {
+      Function<ScanSource.File, List<FileColumn>> columnsIn =
+          file -> fields.stream().map(id -> locate.apply(file, id)).toList();
+      List<FileColumn> columns = columnsIn.apply(split.file());
+      List<SqlType> types = columns.stream().map(FileColumn::type).toList();
+      DeletedKeys deleted =
+          SHARED.get(
+              new KeyFiles(parquet, List.copyOf(byFields.get(fields)), types),
+              wanted -> loadKeys(wanted.files(), columnsIn));
+      allKeys.add(new Keys(channels.size(), types, deleted));
+      columns.stream().map(values).map(DeletingPageSource::exact).forEach(channels::add);
     }
     rows = parquet.read(split.file(), selected, channels, loss);
   }
@@ -128,20 +128,16 @@ final class DeletingPageSource implements PageSource {
     }
   }
 
-  private void loadKeys(
-      ScanSource.File file, List<FileColumn> columns, Set<List<@Nullable Object>> deleted) {
-    forEachRow(
-        file,
-        columns,
-        row -> {
-          if (deleted.add(row) && deleted.size() > MAX_DELETED_KEYS) {
-            throw new SqlException(
-                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "more than "
-                    + MAX_DELETED_KEYS
-                    + " equality deletes apply to one data file; compact the table with the engine that owns it");
-          }
-        });
+  private DeletedKeys loadKeys(
+      List<Split.DeleteFile> deletes, Function<ScanSource.File, List<FileColumn>> columnsIn) {
+    var keys =
+        new DeletedKeys(
+            deletes.stream()
+                .flatMap(delete -> parquet.footer(delete.file()).rowGroups().stream())
+                .mapToLong(BlockMetadata::rowCount)
+                .sum());
+    deletes.forEach(delete -> forEachRow(delete.file(), columnsIn.apply(delete.file()), keys::add));
+    return keys;
   }
 
   private void forEachRow(
@@ -182,7 +178,7 @@ final class DeletingPageSource implements PageSource {
   }
 
   private boolean mayHaveDeleted(SourcePage page) {
-    return !keysByFields.isEmpty()
+    return !allKeys.isEmpty()
         || positions.intersects(
             rowNumber(page, 0), rowNumber(page, page.getPositionCount() - 1) + 1L);
   }
@@ -195,7 +191,7 @@ final class DeletingPageSource implements PageSource {
     if (positions.contains(rowNumber(page, position))) {
       return true;
     }
-    for (Keys keys : keysByFields.values()) {
+    for (Keys keys : allKeys) {
       List<@Nullable Object> key = new ArrayList<>();
       for (SqlType type : keys.types()) {
         key.add(Values.read(type, page.getBlock(keys.firstChannel() + key.size()), position));

@@ -4,24 +4,38 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.lanternfish.core.Heap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.expressions.Projections;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types.NestedField;
 
 /** The data files of recent snapshots, kept parsed: decoding manifests costs more than pruning. */
 final class SnapshotFiles {
   /** Files times columns, each of which takes a few hundred bytes of heap. */
   private static final long CACHED_COLUMN_METRICS = 200_000;
+
+  private static final int FILE_BYTES = 600;
+  private static final int COLUMN_BYTES = 300;
 
   private final MetadataFiles metadata;
 
@@ -38,10 +52,14 @@ final class SnapshotFiles {
     this.metadata = metadata;
   }
 
-  /** The files that partitions and bounds do not rule out. */
-  List<FileScanTask> matching(TableMetadata table, Expression filter) {
+  /**
+   * The files that partitions and bounds do not rule out.
+   *
+   * @param read the columns whose statistics are wanted. Very many files come without them
+   */
+  List<FileScanTask> matching(TableMetadata table, Expression filter, List<NestedField> read) {
     if (!fitsInCache(table)) {
-      return TableScanner.plan(metadata, table, filter);
+      return uncached(table, filter, read);
     }
     List<FileScanTask> all =
         byManifestList.get(
@@ -60,6 +78,37 @@ final class SnapshotFiles {
                 requireNonNull(partitions.get(task.file().specId())).eval(task.file().partition())
                     && bounds.eval(task.file()))
         .toList();
+  }
+
+  static TableScan scan(MetadataFiles files, TableMetadata table, Expression filter) {
+    return new BaseTable(new StaticTableOperations(table, files), table.uuid(), _ -> {})
+        .newScan()
+        .filter(filter)
+        .planWith(MoreExecutors.newDirectExecutorService());
+  }
+
+  /** Iceberg reads far ahead, so the files are counted before their statistics are asked for. */
+  private List<FileScanTask> uncached(
+      TableMetadata table, Expression filter, List<NestedField> read) {
+    TableScan scan = scan(metadata, table, filter);
+    List<FileScanTask> bare = list(scan, 0);
+    return read.isEmpty() || (long) bare.size() * read.size() > CACHED_COLUMN_METRICS / 4
+        ? bare
+        : list(scan.includeColumnStats(Lists.transform(read, NestedField::name)), read.size());
+  }
+
+  private static List<FileScanTask> list(TableScan scan, int columns) {
+    List<FileScanTask> all = new ArrayList<>();
+    try (CloseableIterable<FileScanTask> tasks = scan.planFiles();
+        var memory = new Heap.Claim()) {
+      for (FileScanTask task : tasks) {
+        memory.add(FILE_BYTES + (long) COLUMN_BYTES * columns);
+        all.add(task);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return all;
   }
 
   private static boolean fitsInCache(TableMetadata table) {

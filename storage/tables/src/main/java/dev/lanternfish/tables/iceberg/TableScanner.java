@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
@@ -41,7 +40,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -52,7 +50,6 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
-import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expression;
@@ -117,12 +114,7 @@ public final class TableScanner implements Scanner {
   public static List<FileScanTask> plan(
       MetadataFiles files, TableMetadata table, Expression filter) {
     try (CloseableIterable<FileScanTask> tasks =
-        new BaseTable(new StaticTableOperations(table, files), table.uuid(), _ -> {})
-            .newScan()
-            .filter(filter)
-            .includeColumnStats()
-            .planWith(MoreExecutors.newDirectExecutorService())
-            .planFiles()) {
+        SnapshotFiles.scan(files, table, filter).includeColumnStats().planFiles()) {
       return Lists.newArrayList(tasks);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -133,7 +125,7 @@ public final class TableScanner implements Scanner {
     TableMetadata table = table(scan);
     Set<String> named = Pruning.files(scan).orElse(null);
     if (!isStored(scan)) {
-      return snapshots.matching(table, pruning(scan)).stream()
+      return snapshots.matching(table, pruning(scan), readFields(scan)).stream()
           .filter(task -> named == null || named.contains(task.file().location()));
     }
     ManifestIndex index = metadata.index();
@@ -235,13 +227,8 @@ public final class TableScanner implements Scanner {
       }
       tasks = requireNonNull(chained.get(false)).stream();
     }
-    TableSchema schema = TableSchema.of(table(scan));
     boolean ours = TableSchema.isOurs(table(scan));
-    List<Integer> readFields =
-        scan.columns().stream()
-            .filter(column -> column >= 0)
-            .map(column -> schema.field(column).fieldId())
-            .toList();
+    List<Integer> readFields = readFields(scan).stream().map(NestedField::fieldId).toList();
     List<Uncut> uncut =
         tasks
             .map(
@@ -272,6 +259,13 @@ public final class TableScanner implements Scanner {
       }
     }
     return splits;
+  }
+
+  private List<NestedField> readFields(Scan scan) {
+    return scan.columns().stream()
+        .filter(column -> column >= 0)
+        .map(TableSchema.of(table(scan))::field)
+        .toList();
   }
 
   private static List<Integer> partitionFields(FileScanTask task) {

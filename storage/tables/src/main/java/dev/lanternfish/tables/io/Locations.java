@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.io;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
@@ -8,8 +10,6 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.S3Store;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -20,11 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class Locations implements AutoCloseable {
   private static final Pattern S3 = Pattern.compile("s3[an]?://([^/]+)/?(.*)", Pattern.DOTALL);
   private static final ObjectStore LOCAL = new DirectoryStore(Path.of("/"));
-  private static final int MAX_BUCKETS = 64;
+  private static final int CACHED_BUCKETS = 64;
 
   private final ObjectStore own;
   private final S3Settings s3;
-  private final Map<String, ObjectStore> buckets = new ConcurrentHashMap<>();
+  private final Cache<String, ObjectStore> buckets =
+      Caffeine.newBuilder().maximumSize(CACHED_BUCKETS).build();
 
   private final @Nullable Function<String, Location> resolver;
 
@@ -106,15 +107,11 @@ public final class Locations implements AutoCloseable {
 
   /** A bucket, with the node's own credentials. */
   public ObjectStore bucket(String name) {
-    if (buckets.size() >= MAX_BUCKETS && !buckets.containsKey(name)) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "a node can use at most " + MAX_BUCKETS + " S3 buckets");
-    }
-    return buckets.computeIfAbsent(name, _ -> new S3Store(name, "", s3));
+    return buckets.get(name, _ -> S3Store.onSharedConnections(name, s3));
   }
 
   @Override
   public void close() {
-    buckets.values().forEach(ObjectStore::close);
+    buckets.asMap().values().forEach(ObjectStore::close);
   }
 }

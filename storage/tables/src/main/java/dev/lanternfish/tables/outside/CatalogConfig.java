@@ -1,9 +1,11 @@
 package dev.lanternfish.tables.outside;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lanternfish.tables.postgres.PostgresServer;
 import java.net.URI;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How to reach a catalog. It names the variables that hold secrets, and so may be stored. */
@@ -16,6 +18,7 @@ public sealed interface CatalogConfig {
    * @param credentialEnv holds {@code id:secret}, which OAuth exchanges for tokens
    * @param tokenUrl null for the catalog's own
    * @param vendedCredentials whether to ask it for the keys to each table's files
+   * @param locations the folders in which its tables' files may lie. Null for any
    */
   record IcebergRest(
       String name,
@@ -25,8 +28,12 @@ public sealed interface CatalogConfig {
       @Nullable String credentialEnv,
       @Nullable URI tokenUrl,
       @Nullable String scope,
-      boolean vendedCredentials)
-      implements CatalogConfig {}
+      boolean vendedCredentials,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> locations)
+      implements CatalogConfig {
+    /** Stands among the locations for each table's own. */
+    public static final String OWN_FOLDER = "table";
+  }
 
   record Postgres(PostgresServer server) implements CatalogConfig {
     @Override

@@ -45,17 +45,18 @@ public final class CatalogScanner implements Scanner {
 
   private final Cache<String, Parsed> parsed =
       Caffeine.newBuilder().maximumSize(CACHED_TABLES).build();
+  private final Locations files;
   private final TableScanner tables;
 
   CatalogScanner(Locations own, Confinement confinement, VendedBuckets vended) {
     // It has caches of its own, or a file that another scan had read would skip the check.
-    Locations files =
+    files =
         own.restricted(
             bucket -> {
               IcebergSnapshot table = requireNonNull(READING.get());
               return table.vended() ? vended.open(table, bucket) : own.bucket(bucket);
             },
-            confinement::check);
+            file -> Confinement.requireOf(requireNonNull(READING.get()), confinement.check(file)));
     var parquet = new ParquetFiles(files, RangeCache.NONE);
     tables =
         new TableScanner(
@@ -87,7 +88,14 @@ public final class CatalogScanner implements Scanner {
 
   @Override
   public PageSource open(Scan scan, Split split) {
-    PageSource rows = reading(scan, () -> tables.open(scan, split));
+    PageSource rows =
+        reading(
+            scan,
+            () -> {
+              // Another table may have left the file in the caches.
+              var _ = files.resolve(split.file());
+              return tables.open(scan, split);
+            });
     return new PageSource() {
       @Override
       public @Nullable SourcePage next() {

@@ -10,7 +10,6 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.commit.OutsideCommit;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -46,7 +45,6 @@ import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.exceptions.ServiceFailureException;
 import org.apache.iceberg.exceptions.ServiceUnavailableException;
-import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTCatalogProperties;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.ResourcePaths;
@@ -58,15 +56,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An Iceberg REST catalog, through Iceberg's own client. It logs in when it is first used. */
 final class IcebergRestCatalog implements OutsideCatalog {
-  private static final Map<String, String> HTTP_OPTIONS =
-      Map.of(
-          "rest.client.connection-timeout-ms",
-          "5000",
-          "rest.client.socket-timeout-ms",
-          "20000",
-          "rest.client.max-retries",
-          "2");
-
   /** Each of the statements that are refused at one time logs in for itself. */
   private static final int KEPT_TOKENS = 1_000;
 
@@ -81,7 +70,7 @@ final class IcebergRestCatalog implements OutsideCatalog {
 
   private final CatalogConfig.IcebergRest config;
   private final @Nullable String secret;
-  private final HTTPClient http;
+  private final CatalogHttp http;
   private final Queue<String> issuedTokens =
       Queues.synchronizedQueue(EvictingQueue.create(KEPT_TOKENS));
   private volatile @Nullable RESTSessionCatalog session;
@@ -91,23 +80,22 @@ final class IcebergRestCatalog implements OutsideCatalog {
     String variable = config.tokenEnv() != null ? config.tokenEnv() : config.credentialEnv();
     secret = variable == null ? null : node.secret(variable);
     http =
-        HTTPClient.builder(HTTP_OPTIONS)
-            .uri(config.uri().toString())
-            .withHeaders(
-                config.vendedCredentials()
-                    ? Map.of("X-Iceberg-Access-Delegation", "vended-credentials")
-                    : Map.of())
-            .build();
+        new CatalogHttp(
+            config.uri(),
+            config.vendedCredentials()
+                ? Map.of("X-Iceberg-Access-Delegation", "vended-credentials")
+                : Map.of());
   }
 
   @Override
   public Optional<ScanSource> table(OutsideName name) {
-    return load(name).map(table -> IcebergSnapshot.source(config, name, table));
+    return CatalogHttp.withoutHistory(() -> load(name))
+        .map(table -> IcebergSnapshot.source(config, name, table));
   }
 
   /** Fresh keys to a table's files. */
   Optional<TableConfig.Vended> vend(VendedBuckets.Table table) {
-    return load(table.name())
+    return CatalogHttp.withoutHistory(() -> load(table.name()))
         .or(() -> Optional.ofNullable(table.staged()).map(this::stageAgain))
         .flatMap(Loaded::vended);
   }
@@ -346,10 +334,6 @@ final class IcebergRestCatalog implements OutsideCatalog {
 
   @Override
   public void close() {
-    try {
-      http.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    http.disconnect();
   }
 }

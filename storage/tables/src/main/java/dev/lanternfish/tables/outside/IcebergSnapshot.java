@@ -2,6 +2,7 @@ package dev.lanternfish.tables.outside;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,11 +14,15 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.LocationUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan or a job keeps of a catalog's table. It has the metadata itself, since the catalog's
@@ -27,20 +32,27 @@ import org.apache.iceberg.TableProperties;
  * @param metadata Iceberg's, with only the current snapshot and the properties that scans and
  *     writes need
  * @param staged whether the table is yet to be created
+ * @param folders those in which its files may lie. Null for any
  */
 record IcebergSnapshot(
     CatalogConfig.IcebergRest catalog,
     OutsideName name,
     boolean vended,
     JsonNode metadata,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean staged) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean staged,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> folders) {
   static ScanSource source(
       CatalogConfig.IcebergRest catalog, OutsideName name, IcebergRestCatalog.Loaded loaded) {
     TableMetadata table = loaded.metadata();
     byte[] json =
         Json.write(
             new IcebergSnapshot(
-                catalog, name, loaded.vended().isPresent(), trimmed(table), loaded.staged()));
+                catalog,
+                name,
+                loaded.vended().isPresent(),
+                trimmed(table),
+                loaded.staged(),
+                folders(catalog, table)));
     String fullName = catalog.name() + "." + name;
     return TableSchema.foreignSource(
             table, fullName, fullName + "#" + Hashing.sha256().hashBytes(json))
@@ -51,10 +63,27 @@ record IcebergSnapshot(
     return Json.read(requireNonNull(source.outside()).getBytes(UTF_8), IcebergSnapshot.class);
   }
 
+  /** A writer may set any location, so it counts only if the catalog itself has written there. */
+  private static @Nullable List<String> folders(
+      CatalogConfig.IcebergRest catalog, TableMetadata table) {
+    String own = LocationUtil.stripTrailingSlash(table.location()) + "/";
+    boolean proved =
+        requireNonNullElse(table.metadataFileLocation(), own + "metadata/")
+            .matches(Pattern.quote(own) + "metadata/[^/]*");
+    return catalog.locations() == null
+        ? null
+        : catalog.locations().stream()
+            .flatMap(
+                folder ->
+                    folder.equals(CatalogConfig.IcebergRest.OWN_FOLDER)
+                        ? Stream.of(own).filter(_ -> proved)
+                        : Stream.of(folder))
+            .toList();
+  }
+
   private static JsonNode trimmed(TableMetadata table) {
     ObjectNode json = parse(TableMetadataParser.toJson(table));
-    json.remove(
-        List.of("refs", "snapshot-log", "metadata-log", "statistics", "partition-statistics"));
+    json.remove(CatalogReply.HISTORY);
     ArrayNode snapshots = json.putArray("snapshots");
     if (table.currentSnapshot() instanceof Snapshot current) {
       snapshots.add(parse(SnapshotParser.toJson(current)));

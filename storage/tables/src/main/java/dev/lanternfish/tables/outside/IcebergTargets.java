@@ -37,7 +37,7 @@ public final class IcebergTargets {
         table ->
             own.restricted(
                 bucket -> table.vended() ? vended.open(table, bucket) : own.bucket(bucket),
-                confinement::checkNew);
+                file -> Confinement.requireOf(table, confinement.checkNew(file)));
   }
 
   /** Has the catalog choose a new table's location. The table exists only once a write commits. */

@@ -134,7 +134,7 @@ public final class OutsideCatalogs implements AutoCloseable {
             () -> {
               try {
                 reply.complete(request.apply(clients.get(catalog)));
-              } catch (RuntimeException e) {
+              } catch (RuntimeException | Error e) {
                 reply.completeExceptionally(e);
               }
             });
@@ -165,6 +165,5 @@ public final class OutsideCatalogs implements AutoCloseable {
   @Override
   public void close() {
     clients.invalidateAll();
-    vended.close();
   }
 }

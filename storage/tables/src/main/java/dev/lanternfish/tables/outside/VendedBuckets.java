@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.outside;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Buckets that are opened with the keys that a catalog hands out for a table. Each node asks for
  * its own, so no key is ever in a plan or a job.
  */
-final class VendedBuckets implements AutoCloseable {
+final class VendedBuckets {
   private static final int MAX_CLIENTS = 256;
 
   /** Keys in use are renewed this often in the background. If that fails, the old ones serve on. */
@@ -46,10 +44,7 @@ final class VendedBuckets implements AutoCloseable {
   private final S3Settings s3;
   private final AsyncLoadingCache<Table, TableConfig.Vended> keys;
   private final Cache<Bucket, ObjectStore> clients =
-      Caffeine.newBuilder()
-          .maximumSize(MAX_CLIENTS)
-          .<Bucket, ObjectStore>removalListener((_, client, _) -> requireNonNull(client).close())
-          .build();
+      Caffeine.newBuilder().maximumSize(MAX_CLIENTS).build();
 
   VendedBuckets(S3Settings s3, Function<Table, CompletableFuture<TableConfig.Vended>> vend) {
     this.s3 = s3;
@@ -74,9 +69,8 @@ final class VendedBuckets implements AutoCloseable {
     return clients.get(
         new Bucket(table, bucket, first.endpoint(), first.region()),
         _ ->
-            new S3Store(
+            S3Store.onSharedConnections(
                 bucket,
-                "",
                 s3.withKeys(() -> current(table).keys(), first.endpoint(), first.region())));
   }
 
@@ -86,10 +80,5 @@ final class VendedBuckets implements AutoCloseable {
     } catch (CompletionException e) {
       throw SqlException.from(e);
     }
-  }
-
-  @Override
-  public void close() {
-    clients.invalidateAll();
   }
 }

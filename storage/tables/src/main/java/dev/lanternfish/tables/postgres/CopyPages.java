@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
@@ -26,11 +27,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 
-/** A query's rows, by binary COPY. They are received one page ahead, on virtual threads. */
+/**
+ * A query's rows, by binary COPY. They are received one page ahead, on virtual threads. A wide row
+ * is received only once it is asked for, and the node has room for it.
+ */
 final class CopyPages implements PageSource {
   private static final int PAGE_BYTES = 512 << 10;
   private static final int PAGE_ROWS = 8192;
@@ -40,12 +46,29 @@ final class CopyPages implements PageSource {
 
   private static final int TRAILER_BYTES = 2;
 
+  private static final int MOST_ROW_MEGABYTES = 32;
+
+  /** In megabytes of wide rows. Each takes a few times its size until its statement has used it. */
+  private static final Semaphore ROOM =
+      new Semaphore(
+          (int) Math.max(MOST_ROW_MEGABYTES, (Runtime.getRuntime().maxMemory() >> 20) / 16));
+
   private final PostgresSession session;
   private final @Nullable Snapshot snapshot;
   private final String sql;
   private final Scan scan;
   private @Nullable CopyOut copy;
   private boolean ended;
+
+  /** The room that the next row needs, if it is wide. */
+  private int announced;
+
+  /** Whether the page that is being received is awaited. */
+  private volatile boolean asked;
+
+  /** Completing it gives back the room of the last wide row. */
+  private volatile CompletableFuture<Boolean> room = new CompletableFuture<>();
+
   private CompletableFuture<List<ByteBuffer>> received;
 
   CopyPages(PostgresSession session, @Nullable Snapshot snapshot, String sql, Scan scan) {
@@ -71,6 +94,12 @@ final class CopyPages implements PageSource {
       }
       List<ByteBuffer> rows = new ArrayList<>();
       for (int bytes = 0; !ended && bytes < PAGE_BYTES && rows.size() < PAGE_ROWS; header = 0) {
+        if (announced > 0) {
+          if (!rows.isEmpty()) {
+            break;
+          }
+          awaitRoom();
+        }
         byte[] message = session.read(copy);
         if (message == null) {
           ended = true;
@@ -78,15 +107,38 @@ final class CopyPages implements PageSource {
             new SnapshotCheck(session).requireTablesUnchanged();
           }
         } else if (message.length - header > TRAILER_BYTES) {
-          // A row begins with its number of values.
-          rows.add(ByteBuffer.wrap(message).position(header + Short.BYTES));
-          bytes += message.length;
+          // A row begins with its number of values, and the length of the first.
+          ByteBuffer row = ByteBuffer.wrap(message).position(header + Short.BYTES + Integer.BYTES);
+          int wholeMegabytes = row.getInt();
+          if (wholeMegabytes > 0) {
+            announced = wholeMegabytes + 1;
+          } else {
+            rows.add(row);
+            bytes += message.length;
+          }
         }
       }
       return rows;
     } catch (SQLException e) {
       throw session.failure(e);
     }
+  }
+
+  private void awaitRoom() throws SQLException {
+    if (announced > MOST_ROW_MEGABYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a row of \"%s\" is longer than %d MB"
+              .formatted(scan.source().name(), MOST_ROW_MEGABYTES));
+    }
+    while (!asked || !ROOM.tryAcquire(announced)) {
+      session.pause(Duration.ofMillis(5));
+    }
+    int taken = announced;
+    announced = 0;
+    // A stalled server or an idle client must not keep the room from others.
+    room = new CompletableFuture<Boolean>().completeOnTimeout(true, 10, TimeUnit.SECONDS);
+    var _ = room.thenRun(() -> ROOM.release(taken));
   }
 
   /** The exporter cannot lock the tables that a view's or a policy's functions read. */
@@ -105,6 +157,7 @@ final class CopyPages implements PageSource {
 
   @Override
   public CompletableFuture<?> ready() {
+    asked = true;
     return received.exceptionally(_ -> List.of());
   }
 
@@ -115,15 +168,18 @@ final class CopyPages implements PageSource {
 
   @Override
   public @Nullable SourcePage next() {
+    asked = true;
     List<ByteBuffer> rows = awaitRows();
     if (rows.isEmpty()) {
       return null;
     }
+    asked = false;
     received = receiveSoon();
     Block[] blocks = new Block[scan.columns().size()];
     for (int i = 0; i < blocks.length; i++) {
       blocks[i] = decode(scan.source().columns().get(scan.columns().get(i)), rows);
     }
+    room.complete(true);
     return SourcePage.create(new Page(rows.size(), blocks));
   }
 
@@ -192,5 +248,6 @@ final class CopyPages implements PageSource {
   @Override
   public void close() {
     session.close();
+    var _ = received.whenComplete((_, _) -> room.complete(true));
   }
 }

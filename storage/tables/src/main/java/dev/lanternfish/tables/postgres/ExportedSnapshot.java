@@ -56,7 +56,7 @@ public final class ExportedSnapshot implements AutoCloseable {
 
   private List<ScanSource.Remote> export(List<PostgresRead> reads, ZoneId zone) {
     try {
-      session.begin(earlier);
+      session.begin(earlier, earlier == null ? ServerRoom.FOR_STATEMENT : ServerRoom.FOR_READER);
       List<Division> divisions = new ArrayList<>();
       String exported;
       do {
@@ -85,7 +85,7 @@ public final class ExportedSnapshot implements AutoCloseable {
 
   private Division lockAndDivide(PostgresRead read) throws SQLException {
     PostgresTable table = PostgresTable.of(read.source());
-    JsonNode plan = session.explain(read.sql());
+    JsonNode plan = session.explain(read.plainSql());
     requireUnchanged(read, table);
     // Each part would repeat a search of an index.
     boolean scansAll =

@@ -20,6 +20,7 @@ import dev.lanternfish.plan.ScanSource;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,9 +32,6 @@ import java.util.stream.Stream;
  */
 public record PostgresRead(
     ScanSource.Remote source, List<Integer> columns, String condition, long limit) {
-  static final String TOO_LONG = "a row is longer than 32 MB";
-  private static final int MOST_ROW_BYTES = 32 << 20;
-
   /** A value that the server stores in fewer bytes is not worth measuring. */
   private static final int SHORT_BYTES = 16 << 10;
 
@@ -112,9 +110,13 @@ public record PostgresRead(
             limitClause());
   }
 
-  /** The query for all of its rows. */
-  String sql() {
-    return sql(part(source.only(), "true"));
+  /** A query with its plan and its count of rows. */
+  String plainSql() {
+    return select("0", selected().map(PostgresRead::value).toList(), whole());
+  }
+
+  String whole() {
+    return part(source.only(), "true");
   }
 
   /** The clauses that choose those of its rows which also meet a second condition. */
@@ -124,12 +126,31 @@ public record PostgresRead(
         .formatted(only ? "ONLY " : "", table.sql(), table.identityCheck(), condition, range);
   }
 
-  /** The query for a {@link #part}. Its last column is always NULL. */
+  /**
+   * The query for a {@link #part}. Its first column is 0 in the table's rows. The driver takes in a
+   * row before we see its length, so one of over a megabyte follows a row of NULLs that has its
+   * whole megabytes there.
+   */
   String sql(String part) {
+    List<String> values = selected().map(PostgresRead::value).toList();
+    String bytes = longBytes();
+    if (bytes.isEmpty()) {
+      return select("0", values, part);
+    }
+    List<String> names = IntStream.range(0, values.size()).mapToObj(i -> "c" + i).toList();
+    return """
+        SELECT note, %s FROM (
+          SELECT unnest(array_remove(ARRAY[megabytes, 0], NULL)) AS note, * FROM (%s) r (megabytes, %s)) noted"""
+        .formatted(
+            names.stream().map("CASE note WHEN 0 THEN %s END"::formatted).collect(joining(", ")),
+            select("nullif((%s - 1) / 1048576, 0)::int4".formatted(bytes), values, part),
+            String.join(", ", names));
+  }
+
+  private String select(String first, List<String> values, String part) {
     return "SELECT %s %s%s"
         .formatted(
-            Stream.concat(selected().map(PostgresRead::value), Stream.of(lengthCheck()))
-                .collect(joining(", ")),
+            Stream.concat(Stream.of(first), values.stream()).collect(joining(", ")),
             part,
             limitClause());
   }
@@ -139,27 +160,20 @@ public record PostgresRead(
     return SqlText.cast(SqlText.identifier(column.name()), column.type());
   }
 
-  /** Fails on the server, since the driver would take in a row that is larger than our heap. */
-  private String lengthCheck() {
-    String bytes =
-        selected()
-            .filter(
-                column ->
-                    column.type().layout() == Layout.BYTES
-                        || column.type().layout() == Layout.ARRAY)
-            .map(
-                column ->
-                    "CASE WHEN pg_column_size(%1$s) > %2$d THEN octet_length(%1$s%3$s)::int8 ELSE 0 END"
-                        .formatted(
-                            SqlText.identifier(column.name()),
-                            SHORT_BYTES,
-                            column.type().kind() == Kind.BYTEA ? "" : "::text"))
-            .collect(joining(" + "));
-    // The text names a function, or the server would cast it while planning.
-    return bytes.isEmpty()
-        ? "NULL::int4"
-        : "CASE WHEN %s > %d THEN ('%s ' || pg_backend_pid())::int4 END"
-            .formatted(bytes, MOST_ROW_BYTES, TOO_LONG);
+  /** The size of a row's long values. Empty if it can have none. */
+  private String longBytes() {
+    return selected()
+        .filter(
+            column ->
+                column.type().layout() == Layout.BYTES || column.type().layout() == Layout.ARRAY)
+        .map(
+            column ->
+                "CASE WHEN pg_column_size(%1$s) > %2$d THEN octet_length(%1$s%3$s)::int8 ELSE 0 END"
+                    .formatted(
+                        SqlText.identifier(column.name()),
+                        SHORT_BYTES,
+                        column.type().kind() == Kind.BYTEA ? "" : "::text"))
+        .collect(joining(" + "));
   }
 
   Stream<Column> selected() {

@@ -82,7 +82,7 @@ public final class PostgresScanner implements Scanner {
       session.begin(null);
       return Math.max(
           1,
-          session.explain(PostgresRead.of(scan, Limit.ALL).sql()).path("Plan Rows").asDouble()
+          session.explain(PostgresRead.of(scan, Limit.ALL).plainSql()).path("Plan Rows").asDouble()
               / taken);
     } catch (SQLException e) {
       throw session.failure(e);
@@ -90,7 +90,8 @@ public final class PostgresScanner implements Scanner {
   }
 
   private PageSource first(long rows, Scan scan) {
-    return new CopyPages(session(scan), null, PostgresRead.of(scan, rows).sql(), scan);
+    PostgresRead read = PostgresRead.of(scan, rows);
+    return new CopyPages(session(scan), null, read.sql(read.whole()), scan);
   }
 
   private PostgresSession session(Scan scan) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -13,11 +15,13 @@ import java.net.URLEncoder;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -38,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class PostgresSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresSession.class);
   private static final int LOGIN_SECONDS = 10;
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String LOCK_NOT_AVAILABLE = "55P03";
 
   /**
@@ -77,7 +82,11 @@ final class PostgresSession implements AutoCloseable {
    * @param snapshot one that another session has exported, or null for a new one at each query
    */
   void begin(@Nullable String snapshot) throws SQLException {
-    BaseConnection opened = connect();
+    begin(snapshot, ServerRoom.FOR_READER);
+  }
+
+  void begin(@Nullable String snapshot, ServerRoom room) throws SQLException {
+    BaseConnection opened = connectGiven(room);
     synchronized (this) {
       if (closed) {
         opened.close();
@@ -96,6 +105,40 @@ final class PostgresSession implements AutoCloseable {
     }
     // A query that finds few rows may rightly be silent for long.
     opened.setNetworkTimeout(Runnable::run, 0);
+  }
+
+  /**
+   * Waits for room, holding no connection. Idle cursors may have it all, so in the end it goes on
+   * without.
+   */
+  private BaseConnection connectGiven(ServerRoom room) throws SQLException {
+    for (var waited = Stopwatch.createStarted(); ; ) {
+      boolean waits = waited.elapsed().compareTo(PATIENCE) < 0;
+      try {
+        BaseConnection opened = connect();
+        if (!waits || room.isLeftBy(opened)) {
+          return opened;
+        }
+        opened.close();
+      } catch (SQLException e) {
+        if (!waits || !SqlState.TOO_MANY_CONNECTIONS.code().equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+      pause(
+          Duration.ofMillis(
+              ThreadLocalRandom.current().nextLong(100, 1000 + waited.elapsed().toMillis() / 20)));
+    }
+  }
+
+  /** Fails if the session is no longer wanted. */
+  void pause(Duration time) throws SQLException {
+    Uninterruptibles.sleepUninterruptibly(time);
+    synchronized (this) {
+      if (closed || Thread.currentThread().isInterrupted()) {
+        throw new SQLException("the read was stopped");
+      }
+    }
   }
 
   private BaseConnection connect() throws SQLException {
@@ -212,9 +255,6 @@ final class PostgresSession implements AutoCloseable {
       state = SqlState.INSUFFICIENT_PRIVILEGE;
     } else if (code.equals(LOCK_NOT_AVAILABLE)) {
       message = "another session wants the table for itself: try again";
-    } else if (message.contains(PostgresRead.TOO_LONG)) {
-      state = SqlState.PROGRAM_LIMIT_EXCEEDED;
-      message = PostgresRead.TOO_LONG;
     } else if (message.contains(PostgresTable.REPLACED)) {
       state = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
       message = PostgresTable.REPLACED;

@@ -9,20 +9,23 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Futures;
 import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.LocalPorts;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -655,7 +658,6 @@ class PostgresCatalogTest {
   }
 
   @Test
-  @KnownBug(value = "Z1467", intermittent = true)
   void aStatementWaitsForAConnectionThatTheServerLacks() throws Exception {
     server.run(
         """
@@ -669,6 +671,40 @@ class PostgresCatalogTest {
           .hasSize(6);
     } finally {
       admin.run("DROP CATALOG limited");
+    }
+  }
+
+  @Test
+  void moreStatementsThanTheServerHasConnectionsAllFinish() throws Exception {
+    server.run(
+        "CREATE USER rationed PASSWORD '%s' CONNECTION LIMIT 4 IN ROLE pg_read_all_data"
+            .formatted(PASSWORD));
+    admin.run(catalogSql("rationed", uri("rationed"), "OPS_PASSWORD"));
+
+    assertThat(atOnce(8, "SELECT sum(id) FROM rationed.public.small")).containsOnly("6");
+    admin.run("DROP CATALOG rationed");
+  }
+
+  @Test
+  void manyReadsOfWideRowsTakeTurns() throws Exception {
+    server.run(
+        "CREATE TABLE wide AS SELECT repeat('x', size) AS body FROM unnest(ARRAY[25000000, 1, 25000000]) size");
+
+    assertThat(atOnce(24, "SELECT sum(octet_length(body)) FROM ops.public.wide"))
+        .containsOnly("50000001");
+  }
+
+  private static List<String> atOnce(int sessions, String query) throws InterruptedException {
+    Callable<String> read =
+        () -> {
+          try (Sql session = cluster.connect()) {
+            return CatalogChecks.rows(session, query);
+          }
+        };
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      return threads.invokeAll(Collections.nCopies(sessions, read)).stream()
+          .map(Futures::getUnchecked)
+          .toList();
     }
   }
 

@@ -172,7 +172,7 @@ class OutsideCommitSimulationTest {
     private ScanSource pin(boolean isNew) {
       var config =
           new CatalogConfig.IcebergRest(
-              "lake", URI.create(lake.uri()), null, "TOKEN", null, null, null, false);
+              "lake", URI.create(lake.uri()), null, "TOKEN", null, null, null, false, null);
       var name = new OutsideName("sim", table.name());
       if (isNew) {
         return storage.catalogs().targets().stage(config, name, COLUMNS, Map.of()).join();

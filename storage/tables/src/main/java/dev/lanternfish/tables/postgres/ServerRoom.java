@@ -1,0 +1,50 @@
+package dev.lanternfish.tables.postgres;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+
+/**
+ * How many of a server's connections a new one must leave free. The server counts for all our
+ * nodes.
+ */
+enum ServerRoom {
+  /** Half, so that those who hold snapshots can also read. */
+  FOR_STATEMENT("ours = 1 OR ours <= least(free, users_free, databases_free)"),
+
+  /** A quarter, for the server's other clients. */
+  FOR_READER("ours <= 2 OR ours <= 3 * free");
+
+  /**
+   * A pooler's idle connections may still bear our name, and are told apart by their last query.
+   */
+  private static final String QUERY =
+      """
+      SELECT %s FROM (
+        SELECT count(*) FILTER (WHERE application_name = 'lanternfish' AND usename = session_user
+            AND (state <> 'idle' OR query = '' OR query = current_query())) AS ours,
+          current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
+            - count(datid) AS free,
+          (SELECT nullif(rolconnlimit, -1) FROM pg_roles WHERE rolname = session_user)
+            - count(*) FILTER (WHERE usename = session_user) AS users_free,
+          (SELECT nullif(datconnlimit, -1) FROM pg_database WHERE datname = current_database())
+            - count(*) FILTER (WHERE datname = current_database()) AS databases_free
+        FROM pg_stat_activity) counts""";
+
+  private final String condition;
+
+  ServerRoom(String condition) {
+    this.condition = condition;
+  }
+
+  boolean isLeftBy(Connection connection) {
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery(QUERY.formatted(condition))) {
+      return row.next() && row.getBoolean(1);
+    } catch (SQLException _) {
+      // The server may hide its counts. Any other failure shows at the next query.
+      return true;
+    }
+  }
+}
