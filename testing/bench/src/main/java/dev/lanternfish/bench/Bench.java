@@ -1,5 +1,6 @@
 package dev.lanternfish.bench;
 
+import dev.lanternfish.bench.faults.CutWritesBench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.clients.PostgresBench;
 import dev.lanternfish.bench.faults.FaultsBench;
@@ -68,6 +69,7 @@ import picocli.CommandLine.Command;
       ClientsBench.class,
       PostgresBench.class,
       FaultsBench.class,
+      CutWritesBench.class,
     })
 public final class Bench {
   public static void main(String[] arguments) {

@@ -30,7 +30,6 @@ import picocli.CommandLine.Option;
     description = "Load a cluster while it suffers faults, and check every promise from outside.")
 public final class FaultsBench implements Callable<Integer> {
   private static final String LOOPBACK = "127.0.0.1";
-  private static final String INSIDE = "--inside-namespace";
 
   @Option(names = "--seed", description = "New on each run unless given.")
   long seed = ThreadLocalRandom.current().nextInt(1_000_000);
@@ -66,7 +65,7 @@ public final class FaultsBench implements Callable<Integer> {
           "Give each node a network namespace, for cuts and clients that vanish. Needs unshare, nsenter and ip.")
   boolean network;
 
-  @Option(names = INSIDE, hidden = true)
+  @Option(names = Network.INSIDE, hidden = true)
   boolean insideNamespace;
 
   @Option(
@@ -103,7 +102,7 @@ public final class FaultsBench implements Callable<Integer> {
       checkArgument(isPossible(fault), "%s needs --network, --minio or both", fault);
     }
     if (network && !insideNamespace) {
-      return Network.rerunInOwnNamespace(INSIDE);
+      return Network.rerunInOwnNamespace();
     }
     System.out.println("Seed " + seed);
     Report report = connect.isEmpty() ? checkLocal() : checkRemote();

@@ -18,6 +18,9 @@ import java.util.Map;
  * without either end being told. The clients, the gateway and the store sit on its bridge.
  */
 final class Network implements Hosts, AutoCloseable {
+  /** The option that tells a command that it is in its own namespace. */
+  static final String INSIDE = "--inside-namespace";
+
   static final String GATEWAY = "10.0.0.2";
   static final String STORE = "10.0.0.3";
   static final String VANISHING_CLIENT = "10.0.0.4";
@@ -43,13 +46,13 @@ final class Network implements Hosts, AutoCloseable {
     }
   }
 
-  /** Runs this process's command again, with one more argument, and returns its exit status. */
-  static int rerunInOwnNamespace(String marker) throws IOException, InterruptedException {
+  /** Runs this process's command again, with {@link #INSIDE}, and returns its exit status. */
+  static int rerunInOwnNamespace() throws IOException, InterruptedException {
     ProcessHandle.Info self = ProcessHandle.current().info();
     List<String> command = new ArrayList<>(List.of("unshare", "--map-root-user", "--net"));
     command.add(self.command().orElseThrow());
     command.addAll(List.of(self.arguments().orElseThrow()));
-    command.add(marker);
+    command.add(INSIDE);
     Process child = new ProcessBuilder(command).inheritIO().start();
     Runtime.getRuntime().addShutdownHook(new Thread(child::destroy));
     return child.waitFor();

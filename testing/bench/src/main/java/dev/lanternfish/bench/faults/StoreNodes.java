@@ -1,5 +1,6 @@
 package dev.lanternfish.bench.faults;
 
+import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +32,7 @@ import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException
 public final class StoreNodes implements AutoCloseable {
   static final int COUNT = 4;
 
+  private static final int MOST_PARITY = 4;
   private static final String BUCKET = "lanternfish";
   private static final String KEY = "faultcheck";
   private static final String SECRET = "faultcheck-secret";
@@ -51,6 +53,7 @@ public final class StoreNodes implements AutoCloseable {
 
   private final Path program;
   private final Path dir;
+  private final int drives;
   private final List<URI> urls = new ArrayList<>();
   private final Map<Integer, Process> running = new TreeMap<>();
 
@@ -59,6 +62,11 @@ public final class StoreNodes implements AutoCloseable {
   }
 
   public StoreNodes(Path program, Path dir, String address, int count) throws IOException {
+    this(program, dir, address, count, count);
+  }
+
+  StoreNodes(Path program, Path dir, String address, int count, int drives) throws IOException {
+    this.drives = drives;
     this.program = program;
     this.dir = Files.createDirectories(dir);
     // Below the ports of outgoing connections, so that a restart finds its own free.
@@ -88,6 +96,15 @@ public final class StoreNodes implements AutoCloseable {
     launch(node);
   }
 
+  /** Whether too few drives have an object for it to be read. The path starts with its bucket. */
+  boolean lacks(String path) {
+    long copies =
+        IntStream.range(0, drives)
+            .filter(drive -> Files.exists(dir.resolve("drive-" + drive + path + "/xl.meta")))
+            .count();
+    return drives - copies > Math.min(drives / 2, MOST_PARITY);
+  }
+
   List<ProcessHandle> processes() {
     return running.values().stream().map(Process::toHandle).toList();
   }
@@ -100,9 +117,9 @@ public final class StoreNodes implements AutoCloseable {
                 "server",
                 "--address=" + urls.get(node).getAuthority(),
                 "--certs-dir=" + dir.resolve("certs")));
-    for (int drive = 0; drive < urls.size(); drive++) {
+    for (int drive = 0; drive < drives; drive++) {
       command.add(
-          (urls.size() == 1 ? "" : urls.get(drive)) + dir.resolve("drive-" + drive).toString());
+          (urls.size() == 1 ? "" : urls.get(drive % urls.size())) + dir.resolve("drive-" + drive).toString());
     }
     ProcessBuilder process =
         new ProcessBuilder(command)
