@@ -1,5 +1,9 @@
 package dev.lanternfish.store;
 
+import java.time.Duration;
+import dev.lanternfish.knownbugs.KnownBug;
+import static org.awaitility.Awaitility.await;
+import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -136,6 +140,29 @@ class StoreGateTest {
       gate.end(turn, Kind.READ, 1);
     }
     assertThat(gate.ask(scan, PART).granted).isDone();
+  }
+
+  /** Index builds and VACUUM make such requests. */
+  @Test
+  @KnownBug("Z2030")
+  void requestsWithoutAStatementAreBoundedToo() {
+    StoreGate gate = nodes(1).getFirst();
+    var replies = new Semaphore(0);
+    int requests = 2 * AdaptiveLimit.MOST;
+    try {
+      for (int i = 0; i < requests; i++) {
+        Thread reader =
+            Thread.startVirtualThread(
+                () -> gate.pass(Kind.READ, PART, replies::acquireUninterruptibly));
+        await()
+            .pollInterval(Duration.ofMillis(1))
+            .until(() -> reader.getState() == Thread.State.WAITING);
+      }
+
+      assertThat(replies.getQueueLength()).isLessThanOrEqualTo(AdaptiveLimit.MOST);
+    } finally {
+      replies.release(requests);
+    }
   }
 
   private List<StoreGate> nodes(int count) {

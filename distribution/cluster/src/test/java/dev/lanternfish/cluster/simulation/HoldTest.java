@@ -180,7 +180,7 @@ class HoldTest extends Scenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cut off", "flipped", "all empty"})
+  @ValueSource(strings = {"cut off", "flipped", "no floor", "all empty"})
   void aDamagedLedgerDoesNotHoldUpAStart(String damage) {
     start(perSecond(RATE), 1, 4);
     world.machines.forEach(machine -> machine.kill(true));
@@ -192,6 +192,10 @@ class HoldTest extends Scenario {
     switch (damage) {
       case "cut off" -> store.replace(newest, Arrays.copyOf(bytes, bytes.length / 2));
       case "flipped" -> store.replace(newest, bytes);
+      case "no floor" -> {
+        assertThat(store.cell("keeper/floor")).isPresent();
+        store.delete("keeper/floor");
+      }
       default -> store.list("keeper/0").forEach(file -> store.replace(file.key(), new byte[0]));
     }
     world.machines.forEach(Machine::start);

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -159,6 +160,34 @@ class SilentCatalogTest {
                     () -> node.coordinator.logins().verifier(Bootstrap.ADMINISTRATOR),
                     Thread::startVirtualThread))
             .succeedsWithin(Duration.ofSeconds(5));
+      } finally {
+        catalogAnswers.complete(null);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("Z2032")
+  void aTimeoutEndsAStatementWhoseCommitMeetsASilentStore() throws Exception {
+    var silent =
+        new InMemoryStore() {
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) {
+            if (new String(content, UTF_8).contains("/late\"")) {
+              catalogAnswers.join();
+            }
+            return super.putIfAbsent(key, content);
+          }
+        };
+    try (var node = new ScriptedCoordinator("node", silent);
+        LocalSession session = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+      session.query("SET statement_timeout = '1s'");
+      catalogAnswers = new CompletableFuture<>();
+      try {
+        // On a slow machine, a try may time out before it reaches its commit.
+        while (catalogAnswers.getNumberOfDependents() == 0) {
+          assertThat(session.run("CREATE SCHEMA late", 1)).succeedsWithin(Duration.ofSeconds(4));
+        }
       } finally {
         catalogAnswers.complete(null);
       }

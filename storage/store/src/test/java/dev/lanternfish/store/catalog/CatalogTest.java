@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,12 +40,19 @@ class CatalogTest {
 
   private final Deque<Fault> faults = new ArrayDeque<>();
   private final AtomicInteger reads = new AtomicInteger();
+  private long now;
+  private long headLockedUntil;
   private final ObjectStore store =
       new InMemoryStore() {
         @Override
         public boolean putIfAbsent(String key, byte[] content) {
           BooleanSupplier put = () -> super.putIfAbsent(key, content);
           return faults.isEmpty() ? put.getAsBoolean() : faults.remove().on(put);
+        }
+
+        @Override
+        public boolean swap(String key, @Nullable Cell expected, String value) {
+          return now < headLockedUntil ? timeOut() : super.swap(key, expected, value);
         }
 
         @Override
@@ -57,8 +65,6 @@ class CatalogTest {
       new Catalog(
           store,
           new Sleeper() {
-            private long now;
-
             @Override
             public long nanoTime() {
               return now;
@@ -127,6 +133,15 @@ class CatalogTest {
   @KnownBug("K28")
   void anUnknownOutcomeIsSettledThoughItsWriterNeverReadsAgain() {
     assertSettledAfter(() -> {});
+  }
+
+  @Test
+  @KnownBug("Z2028")
+  void aCommitSucceedsThoughADeadNodeOfTheStoreHoldsTheHeadsLock() {
+    catalog.commit(CatalogTest::increment);
+    headLockedUntil = Duration.ofSeconds(116).toNanos();
+
+    assertThat(count(catalog.commit(CatalogTest::increment))).isEqualTo(2);
   }
 
   private void assertSettledAfter(Runnable takeover) {

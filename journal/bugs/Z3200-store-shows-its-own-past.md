@@ -1,0 +1,13 @@
+# Z3200. A read can miss the last commit if the store undoes both heads and denies the entry
+Status: open
+Found by: the generated test of the head's copies, at its seed 14
+Test: `LogSafetyTest.aCommitIsSeenThoughBothHeadsLoseItAndItsEntryIsDenied`
+
+It takes three faults at once, and has not been seen on real processes. Both PUTs of one raise are cut off, and their values are read and then undone. The store then wrongly denies the entry to another coordinator,
+which MinIO has done only while a node restarts. That read misses the commit. Nothing is lost: the entry is there, its number cannot be won again, and the next read finds it.
+With one head, one cut and the denial were enough.
+
+No reader can tell such a store from its past, so the generated test denies no entry in that state.
+
+**A fix to try.** A writer could acknowledge only once the store has acknowledged its own PUT of each copy, and otherwise commit an empty entry, as pruning does. That protects acknowledged commits, though not one that was only read.
+On a slow store, where readers often finish a writer's raise, it would add commits when there is least room for them.
