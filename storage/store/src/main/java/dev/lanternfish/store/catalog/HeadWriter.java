@@ -26,20 +26,17 @@ final class HeadWriter {
     return write(equal.twin(), to) && write(equal.main(), to);
   }
 
-  /** Gives a copy that is behind or missing the other's value, unless it has changed since. */
-  void level(Copy lagging, Head to) {
-    if (lagging.head() != null) {
-      write(lagging, to);
-      return;
-    }
+  /** Returns once the copy is there. False if it was not this call that wrote it. */
+  boolean create(Copy missing, Head to) {
     // A store that wrongly denies the key refuses the write too, and is waited for.
-    String key = lagging.key();
+    String key = missing.key();
     boolean written =
         store.require(
-            key, () -> write(lagging, to) ? Optional.of(true) : store.cell(key).map(_ -> false));
+            key, () -> write(missing, to) ? Optional.of(true) : store.cell(key).map(_ -> false));
     if (written) {
       LOG.warn("Wrote the missing {} from its copy, at version {}", store.uri(key), to.version());
     }
+    return written;
   }
 
   /**
@@ -50,7 +47,8 @@ final class HeadWriter {
     return Math.min(floors.getOrDefault(Heads.MAIN, 0L), floors.getOrDefault(Heads.TWIN, 0L));
   }
 
-  private boolean write(Copy copy, Head value) {
+  /** False if the copy has changed since it was read. */
+  boolean write(Copy copy, Head value) {
     boolean written = store.swap(copy.key(), copy.cell(), value.text());
     if (written) {
       floors.merge(copy.key(), value.floor(), Math::max);

@@ -78,6 +78,10 @@ record Heads(Copy main, Copy twin) {
     return main.covers(version) && twin.covers(version);
   }
 
+  Optional<Copy> missing() {
+    return Stream.of(twin, main).filter(copy -> copy.head == null).findFirst();
+  }
+
   /** The copy that must get {@link #head} next, if they differ. */
   Optional<Copy> lagging() {
     return Stream.of(twin, main).filter(copy -> !head().equals(copy.head)).findFirst();

@@ -66,20 +66,20 @@ final class LogReader {
     CatalogSnapshot start = cached();
     try {
       CatalogSnapshot end = readOn(start);
-      Optional<Heads> heads = end.lastEntry() == null ? Heads.read(store) : Optional.of(heads());
-      if (heads.isEmpty()) {
+      Optional<Heads> seen = end.lastEntry() == null ? Heads.read(store) : Optional.of(heads());
+      if (seen.isEmpty()) {
         // Format 1 has no head, and was never pruned.
         return advance(end);
       }
-      Head head = heads.get().head();
-      requireSameLog(head, start, end);
+      Heads heads = checked(seen.get(), start, end);
+      Head head = heads.head();
 
       if (head.floor() <= start.version()) {
         boolean behind = end.version() < head.version();
         while (end.version() < head.version()) {
           end = log.apply(log.require(end.version() + 1), end);
         }
-        if (confirmRead(start.version() + 1, end, behind ? headsBefore(end) : heads.get())) {
+        if (confirmRead(start.version() + 1, end, behind ? headsBefore(end) : heads)) {
           return cached();
         }
       }
@@ -113,8 +113,7 @@ final class LogReader {
   private boolean confirmRead(long firstRead, CatalogSnapshot end, Heads seen) {
     Predicate<Heads> step =
         heads -> {
-          // A node's first read comes before anything has told a store from its copy.
-          StoreIdentity.of(end).ifPresent(own -> Catalogs.requireAt(store, own.location()));
+          requireInPlace(end);
           return writes.write(() -> stepTowards(end, heads));
         };
     return seen.cover(end.version())
@@ -125,9 +124,53 @@ final class LogReader {
   /** The heads, checked to be of the log that a version is about to be taken from. */
   private Heads headsBefore(CatalogSnapshot next) {
     CatalogSnapshot known = cached();
-    Heads heads = heads();
-    requireSameLog(heads.head(), known, next);
+    return checked(heads(), known, next);
+  }
+
+  /**
+   * Returns both copies, since one alone may be a late write beside another that the store denies.
+   * All that one alone proves is that entries were pruned.
+   */
+  private Heads checked(Heads seen, CatalogSnapshot known, CatalogSnapshot end) {
+    Heads heads = seen;
+    while (heads.missing().isPresent() && heads.head().floor() <= known.version()) {
+      mend(heads.missing().get(), heads.head(), known, end);
+      heads = heads();
+    }
+    requireSameLog(heads.head(), known, end);
     return heads;
+  }
+
+  private void mend(Heads.Copy missing, Head survivor, CatalogSnapshot known, CatalogSnapshot end) {
+    requireInPlace(end);
+    try {
+      requireSameLog(survivor, known, end);
+      requireLinked(survivor, end);
+    } catch (SqlException unfit) {
+      if (StoreException.isUnclear(unfit) || !appears(missing.key())) {
+        throw unfit;
+      }
+      return;
+    }
+    writes.write(() -> writer.create(missing, survivor));
+  }
+
+  /** Waits for as long as the store may wrongly deny a key. */
+  private boolean appears(String key) {
+    try {
+      store.require(key, () -> store.cell(key));
+      return true;
+    } catch (StoreException e) {
+      if (e.state() != SqlState.UNDEFINED_FILE) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** A node's first read comes before anything has told a store from its copy. */
+  private void requireInPlace(CatalogSnapshot read) {
+    StoreIdentity.of(read).ifPresent(own -> Catalogs.requireAt(store, own.location()));
   }
 
   /**
@@ -202,7 +245,7 @@ final class LogReader {
       return writer.raise(heads, to);
     }
     requireLinked(heads.head(), known);
-    writer.level(lagging.get(), heads.head());
+    writer.write(lagging.get(), heads.head());
     return false;
   }
 

@@ -206,6 +206,17 @@ class LogSafetyTest {
   }
 
   @Test
+  void aReadGoesOnToTheCopyThatWasDeniedAtFirst() {
+    increment(catalog, 1);
+    byte[] stale = store.get(Heads.MAIN).orElseThrow();
+    increment(new Catalog(store), 1);
+    store.replace(Heads.MAIN, stale);
+    denied.addAll(Set.of(Heads.TWIN, CatalogLog.entryKey(2)));
+
+    assertThat(count(catalog.snapshot())).isEqualTo(2);
+  }
+
+  @Test
   void aStaleCopyIsNotBelievedWhileTheStoreDeniesTheOther() {
     increment(catalog, 5);
     byte[] stale = store.get(Heads.MAIN).orElseThrow();
