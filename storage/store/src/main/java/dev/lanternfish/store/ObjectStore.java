@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import dev.lanternfish.core.SqlState;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
@@ -25,6 +26,14 @@ public interface ObjectStore extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Whether a write that is cut off may leave a torn object, which only some requests find. A
+   * put-if-absent that does not find it overwrites it. A write that was acknowledged is never torn.
+   */
+  default boolean canTear() {
+    return isRemote();
+  }
+
   /** Whether this is the store whose {@code uri("")} once gave the location. */
   default boolean isAt(String location) {
     return uri("").equals(location);
@@ -40,6 +49,18 @@ public interface ObjectStore extends AutoCloseable {
   /** Repeats a read of an object that must exist, for as long as the store may wrongly deny it. */
   default <T> T require(String key, Supplier<Optional<T>> read) {
     return read.get().orElseThrow(() -> StoreException.missing(uri(key)));
+  }
+
+  /** The same for an object that may really be missing. */
+  default <T> Optional<T> find(String key, Supplier<Optional<T>> read) {
+    try {
+      return Optional.of(require(key, read));
+    } catch (StoreException e) {
+      if (e.state() != SqlState.UNDEFINED_FILE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   Optional<Listed> stat(String key);

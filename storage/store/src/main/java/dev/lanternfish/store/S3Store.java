@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -199,13 +200,14 @@ public final class S3Store implements ObjectStore {
             .bucket(bucket)
             .key(prefix + key)
             .contentMD5(md5(content, content.length));
-    boolean created =
-        createOnly(
-            uri(key),
-            condition ->
-                client.putObject(
-                    put.overrideConfiguration(condition).build(), RequestBody.fromBytes(content)));
-    if (!created && !Arrays.equals(content, require(key, () -> get(key)))) {
+    Write write =
+        condition ->
+            client.putObject(
+                put.overrideConfiguration(condition).build(), RequestBody.fromBytes(content));
+    BooleanSupplier mayBeOurs =
+        () -> get(key).map(found -> Arrays.equals(found, content)).orElse(true);
+    if (!createOnly(uri(key), write, mayBeOurs)
+        && !Arrays.equals(content, require(key, () -> get(key)))) {
       throw StoreException.exists(uri(key));
     }
   }
@@ -216,27 +218,36 @@ public final class S3Store implements ObjectStore {
   }
 
   /**
-   * Sends a write so that no attempt of it, however late, can overwrite another. False if the key
-   * exists, maybe by an attempt whose reply was lost.
+   * Sends a write under a condition, so that an attempt which arrives late overwrites nothing. If
+   * an attempt finds what an earlier one left, that may be {@linkplain #canTear torn}, and is
+   * written over.
+   *
+   * @return false if another call made the key
    */
-  static boolean createOnly(String uri, Write write) {
+  static boolean createOnly(String uri, Write write, BooleanSupplier mayBeOurs) {
     return request(
         "write",
         uri,
         () -> {
           try {
             write.send(options -> options.putHeader("If-None-Match", "*"));
+            return true;
           } catch (S3Exception e) {
-            if (e.statusCode() == PRECONDITION_FAILED) {
-              return false;
-            } else if (e.statusCode() != NOT_IMPLEMENTED) {
-              throw e;
-            }
+            boolean exists = e.statusCode() == PRECONDITION_FAILED;
             // Only the cluster's own store must have conditions, and a lake's need not.
-            write.send(_ -> {});
+            if (!exists && e.statusCode() != NOT_IMPLEMENTED) {
+              throw e;
+            } else if (exists && (wasOnlyAttempt(e) || !mayBeOurs.getAsBoolean())) {
+              return false;
+            }
           }
+          write.send(_ -> {});
           return true;
         });
+  }
+
+  private static boolean wasOnlyAttempt(S3Exception reply) {
+    return reply.numAttempts() == null || reply.numAttempts() <= 1;
   }
 
   @Override
@@ -516,7 +527,7 @@ public final class S3Store implements ObjectStore {
       return StoreException.damaged(uri, cause);
     }
     // A refusal speaks for its own attempt only: an earlier one may have landed.
-    boolean onlyAttempt = reply.numAttempts() == null || reply.numAttempts() <= 1;
+    boolean onlyAttempt = wasOnlyAttempt(reply);
     if (status == INSUFFICIENT_STORAGE && onlyAttempt) {
       return StoreException.full(uri, cause);
     }

@@ -81,7 +81,7 @@ final class S3Upload extends Exports.Upload {
         write -> {
           if (mayOverwrite) {
             send(write, _ -> {});
-          } else if (!S3Store.createOnly(uri(), write) && !isInPlace()) {
+          } else if (!S3Store.createOnly(uri(), write, /* mayBeOurs= */ () -> true)) {
             throw StoreException.unclear(
                 "could not write \"" + uri() + "\": it already exists", null);
           }

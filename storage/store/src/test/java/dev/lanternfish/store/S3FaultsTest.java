@@ -126,10 +126,10 @@ class S3FaultsTest {
   }
 
   @Test
-  void aWriteThatIsSentAgainCannotOverwriteItsFirstAttempt() {
+  void aWriteIsConditionalUntilItFindsWhatItsOwnAttemptLeft() {
     Reply lost = error(500, "InternalError");
     Reply exists = error(412, "PreconditionFailed");
-    replies.addAll(List.of(lost, exists, new Reply(200, "same"), lost, exists));
+    replies.addAll(List.of(lost, exists, new Reply(200, "same"), OK, lost, exists));
 
     store.put("key", "same".getBytes(UTF_8));
     try (ObjectStore.Upload upload = store.create("other")) {
@@ -139,7 +139,7 @@ class S3FaultsTest {
     assertThat(requests)
         .filteredOn(request -> request.getRequestMethod().equals("PUT"))
         .extracting(request -> request.getRequestHeaders().getFirst("If-None-Match"))
-        .containsExactly("*", "*", "*", "*");
+        .containsExactly("*", "*", null, "*", "*", null);
   }
 
   @Test

@@ -1,18 +1,17 @@
 package dev.lanternfish.store;
 
-import java.time.Duration;
-import dev.lanternfish.knownbugs.KnownBug;
-import static org.awaitility.Awaitility.await;
-import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.StoreGate.Kind;
 import dev.lanternfish.store.StoreGate.Turn;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,8 +1,8 @@
 package dev.lanternfish.bench;
 
-import dev.lanternfish.bench.faults.CutWritesBench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.clients.PostgresBench;
+import dev.lanternfish.bench.faults.CutWritesBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.AttachmentsBench;

@@ -307,8 +307,8 @@ public final class Catalog {
               .limit(ENTRIES_IN_MEMORY)
               .boxed()
               .toList();
-      for (Entry entry : Requests.map(numbers, log::require)) {
-        log.requireId(number, entry, id);
+      for (Entry found : Requests.map(numbers, log::require)) {
+        Entry entry = log.withId(number, found, id);
         action.accept(new Commit(log, reader, number--, entry));
         id = entry.previous();
       }
@@ -398,13 +398,16 @@ public final class Catalog {
       Entry entry = reader.entryAfter(base, combined.and(StoreIdentity.recordWriter(base, writer)));
       try {
         Race race = writes.write(() -> race(base, entry));
-        if (race.won() instanceof CatalogSnapshot result) {
+        CatalogSnapshot result =
+            race.confirmed() instanceof CatalogSnapshot own
+                ? own
+                : confirm(base, race.winner(), reader::confirmRead);
+        if (entry.id().equals(result.lastEntry())) {
           Metrics.counter("lanternfish.catalog.entries").increment();
           turns.won(start);
           checkpointIfDue(result);
           return result;
         }
-        confirm(base, race.winner(), reader::confirmRead);
       } catch (Error e) {
         settleBeforeReading(base.version() + 1);
         throw unknownOutcome(SqlException.from(e).getMessage(), e);
@@ -417,7 +420,7 @@ public final class Catalog {
   }
 
   /** The entry that took a number and, if that is ours, the catalog after it. */
-  private record Race(Entry winner, @Nullable CatalogSnapshot won) {}
+  private record Race(Entry winner, @Nullable CatalogSnapshot confirmed) {}
 
   private Race race(CatalogSnapshot base, Entry entry) {
     Entry winner = decide(base.version() + 1, entry);
@@ -440,14 +443,29 @@ public final class Catalog {
   private CatalogSnapshot confirm(
       CatalogSnapshot base, Entry winner, Predicate<CatalogSnapshot> takeUp) {
     try {
-      CatalogSnapshot result = log.apply(winner, base);
-      if (untilAnswered(new Patience(sleeper), () -> takeUp.test(result))) {
+      if (takeUp(base, winner, takeUp, LogReader.MOST_RIVALS) instanceof CatalogSnapshot result) {
         return result;
       }
     } catch (SqlException e) {
       throw unknownOutcome(e.getMessage(), e);
     }
     throw unknownOutcome("its coordinator was paused for longer than the log is kept", null);
+  }
+
+  /** The catalog after an entry, or after the rival that the head names instead. Null if pruned. */
+  private @Nullable CatalogSnapshot takeUp(
+      CatalogSnapshot base, Entry entry, Predicate<CatalogSnapshot> confirm, int rivalsLeft) {
+    Patience patience = new Patience(sleeper);
+    CatalogSnapshot result = log.apply(entry, base);
+    try {
+      return untilAnswered(patience, () -> confirm.test(result)) ? result : null;
+    } catch (CatalogLog.OverruledException e) {
+      if (rivalsLeft == 0) {
+        throw e;
+      }
+      Entry rival = untilAnswered(patience, () -> log.require(result.version(), e.other));
+      return takeUp(base, rival, reader::confirmRead, rivalsLeft - 1);
+    }
   }
 
   private static SqlException unknownOutcome(@Nullable String reason, @Nullable Throwable cause) {
@@ -484,7 +502,14 @@ public final class Catalog {
           return entry;
         }
         inDoubt = true;
-        return log.read(number).orElseThrow(() -> unreadable(number));
+        Entry found =
+            store
+                .find(CatalogLog.entryKey(number), () -> log.read(number))
+                .orElseThrow(() -> unreadable(number));
+        if (found.id().equals(entry.id())) {
+          log.keepSpare(number, entry);
+        }
+        return found;
       } catch (RuntimeException e) {
         inDoubt |= !(e instanceof StoreException refusal) || refusal.isUnclear();
         failure = SqlException.from(e);

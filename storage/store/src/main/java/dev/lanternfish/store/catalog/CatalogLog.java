@@ -55,10 +55,26 @@ final class CatalogLog {
     }
   }
 
+  /** The store names another entry for a number than the one that was read there. */
+  static final class OverruledException extends SqlException {
+    /** Null if it is of format 1. */
+    final @Nullable UUID other;
+
+    private OverruledException(String uri, @Nullable UUID other) {
+      super(
+          SqlState.DATA_CORRUPTED,
+          "\"%s\" and the entry or head beside it are from two different copies of the store"
+              .formatted(uri));
+      this.other = other;
+    }
+  }
+
   private final ObjectStore store;
+  private final SpareEntries spares;
 
   CatalogLog(ObjectStore store) {
     this.store = store;
+    spares = new SpareEntries(store);
   }
 
   static String entryKey(long number) {
@@ -91,14 +107,37 @@ final class CatalogLog {
 
   /** The entry that its successor names, unless both have format 1. */
   Entry require(long number, @Nullable UUID id) {
-    Entry entry = require(number);
-    requireId(number, entry, id);
-    return entry;
+    return withId(number, require(number), id);
   }
 
-  void requireId(long number, Entry entry, @Nullable UUID id) {
-    if (id != null && !entry.id().equals(id)) {
-      throw foreign(number);
+  /** The entry that was found if it has this id, or else the spare that has, which is put back. */
+  Entry withId(long number, Entry found, @Nullable UUID id) {
+    if (id == null || found.id().equals(id)) {
+      return found;
+    }
+    Entry spare = spares.find(number, id).orElseThrow(() -> overruled(number, found.id()));
+    if (store.canTear()) {
+      // The race may be undecided, and so neither entry may be lost.
+      spares.keep(number, found);
+      store.replace(entryKey(number), Sealed.write(spare));
+      LOG.warn("Put back {}, which a rival had overwritten", store.uri(entryKey(number)));
+    }
+    return spare;
+  }
+
+  /** See {@link SpareEntries}. */
+  void keepSpare(long number, Entry entry) {
+    spares.keep(number, entry);
+  }
+
+  /** The same for a version's last entry, unless a rival has overwritten that since it was read. */
+  void keepSpareOf(CatalogSnapshot version) {
+    if (store.canTear() && version.lastEntry() != null) {
+      Entry found = require(version.version());
+      if (!found.id().equals(version.lastEntry())) {
+        throw overruled(version.version(), found.id());
+      }
+      spares.keep(version.version(), found);
     }
   }
 
@@ -109,25 +148,19 @@ final class CatalogLog {
       id = require(number, id).previous();
     }
     if (id != null && firstId != null && !id.equals(firstId)) {
-      throw new SqlException(
-          SqlState.DATA_CORRUPTED,
-          "\"%s\" and the head are from two different copies of the store"
-              .formatted(store.uri(entryKey(last))));
+      throw overruled(first, id);
     }
   }
 
   CatalogSnapshot apply(Entry entry, CatalogSnapshot before) {
     if (!entry.follows(before)) {
-      throw foreign(before.version() + 1);
+      throw overruled(before.version() + 1, entry.previous());
     }
     return entry.applyTo(before);
   }
 
-  private SqlException foreign(long number) {
-    return new SqlException(
-        SqlState.DATA_CORRUPTED,
-        "\"%s\" and the entry beside it are from two different copies of the store"
-            .formatted(store.uri(entryKey(number))));
+  private OverruledException overruled(long number, @Nullable UUID other) {
+    return new OverruledException(store.uri(entryKey(number)), other);
   }
 
   Instant writtenAt(long number) {
@@ -245,6 +278,7 @@ final class CatalogLog {
     Requests.forEach(
         numbers(ENTRIES).stream().filter(n -> n <= floor && !blanks.contains(n)).toList(),
         number -> store.delete(entryKey(number)));
+    spares.deleteUpTo(floor);
     // Also one that is gone, as after an overwrite that was cut off.
     for (long number : blanks) {
       if (store.stat(entryKey(number)).filter(it -> it.size() == BLANK.length).isEmpty()) {

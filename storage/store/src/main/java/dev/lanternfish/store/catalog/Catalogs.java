@@ -29,7 +29,13 @@ public final class Catalogs {
     }
     // An init that was interrupted, or runs at the same time, may have written these.
     requireEmpty(
-        store, List.of(RacingCheck.FOLDER, Heads.MAIN, Heads.TWIN, CatalogLog.entryKey(1)));
+        store,
+        List.of(
+            RacingCheck.FOLDER,
+            Heads.MAIN,
+            Heads.TWIN,
+            SpareEntries.FOLDER,
+            CatalogLog.entryKey(1)));
     RacingCheck.verify(store);
     StoreIdentity identity = newIdentity(store);
     catalog.commit(

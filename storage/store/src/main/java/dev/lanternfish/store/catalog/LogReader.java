@@ -7,6 +7,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.catalog.CatalogLog.OverruledException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -29,6 +30,9 @@ final class LogReader {
 
   /** Each write that is cut off can take a copy back one version. A head further back is stale. */
   static final int MOST_UNDONE_RAISES = 8;
+
+  /** A read or commit that is overruled more often has met damage, and no race. */
+  static final int MOST_RIVALS = 8;
 
   private final ObjectStore store;
   private final CatalogLog log;
@@ -65,30 +69,15 @@ final class LogReader {
   CatalogSnapshot catchUp() {
     CatalogSnapshot start = cached();
     try {
-      CatalogSnapshot end = readOn(start);
-      Optional<Heads> seen = end.lastEntry() == null ? Heads.read(store) : Optional.of(heads());
-      if (seen.isEmpty()) {
-        // Format 1 has no head, and was never pruned.
-        return advance(end);
-      }
-      Heads heads = checked(seen.get(), start, end);
-      Head head = heads.head();
-
-      if (head.floor() <= start.version()) {
-        boolean behind = end.version() < head.version();
-        while (end.version() < head.version()) {
-          end = log.apply(log.require(end.version() + 1), end);
-        }
-        if (confirmRead(start.version() + 1, end, behind ? headsBefore(end) : heads)) {
-          return cached();
-        }
+      if (followPastRivals(start)) {
+        return cached();
       }
     } catch (SqlException e) {
       if (StoreException.isUnclear(e)) {
         throw e;
       }
       // What is wrong with a pruned entry does not matter.
-      if (floor() <= start.version()) {
+      if (floorOfBoth() <= start.version()) {
         if (e.state() == SqlState.DATA_CORRUPTED) {
           log.newestCheckpoint().ifPresent(this::requireOwn);
         }
@@ -97,6 +86,42 @@ final class LogReader {
     }
     reloadCheckpoint();
     return catchUp();
+  }
+
+  /** Reads again if an entry turns out to have lost its number to a rival. */
+  private boolean followPastRivals(CatalogSnapshot start) {
+    for (int rivals = 0; ; rivals++) {
+      try {
+        return follow(start);
+      } catch (OverruledException e) {
+        if (!store.canTear() || rivals == MOST_RIVALS) {
+          throw e;
+        }
+        // This puts back the entries that the head leads to.
+        requireLinked(headsBefore(start).head(), start);
+      }
+    }
+  }
+
+  /** Takes up the newest version. False if the entries after the start were pruned. */
+  private boolean follow(CatalogSnapshot start) {
+    CatalogSnapshot end = readOn(start);
+    Optional<Heads> seen = end.lastEntry() == null ? Heads.read(store) : Optional.of(heads());
+    if (seen.isEmpty()) {
+      // Format 1 has no head, and was never pruned.
+      advance(end);
+      return true;
+    }
+    Heads heads = checked(seen.get(), start, end);
+    Head head = heads.head();
+    if (head.floor() > start.version()) {
+      return false;
+    }
+    boolean behind = end.version() < head.version();
+    while (end.version() < head.version()) {
+      end = log.apply(log.require(end.version() + 1), end);
+    }
+    return confirmRead(start.version() + 1, end, behind ? headsBefore(end) : heads);
   }
 
   /** Takes up a version whose last entry was just won. False if that was pruned. */
@@ -114,6 +139,9 @@ final class LogReader {
     Predicate<Heads> step =
         heads -> {
           requireInPlace(end);
+          if (heads.head().version() < end.version()) {
+            log.keepSpareOf(end);
+          }
           return writes.write(() -> stepTowards(end, heads));
         };
     return seen.cover(end.version())
@@ -147,25 +175,13 @@ final class LogReader {
       requireSameLog(survivor, known, end);
       requireLinked(survivor, end);
     } catch (SqlException unfit) {
-      if (StoreException.isUnclear(unfit) || !appears(missing.key())) {
+      if (StoreException.isUnclear(unfit)
+          || store.find(missing.key(), () -> store.cell(missing.key())).isEmpty()) {
         throw unfit;
       }
       return;
     }
     writes.write(() -> writer.create(missing, survivor));
-  }
-
-  /** Waits for as long as the store may wrongly deny a key. */
-  private boolean appears(String key) {
-    try {
-      store.require(key, () -> store.cell(key));
-      return true;
-    } catch (StoreException e) {
-      if (e.state() != SqlState.UNDEFINED_FILE) {
-        throw e;
-      }
-      return false;
-    }
   }
 
   /** A node's first read comes before anything has told a store from its copy. */
@@ -216,6 +232,9 @@ final class LogReader {
 
   private boolean confirm(long firstRead, CatalogSnapshot end, Heads seen, Predicate<Heads> step) {
     for (Heads heads = seen; heads.head().floor() < firstRead; heads = headsBefore(end)) {
+      if (heads.cover(end.version())) {
+        requireLinked(heads.head(), end);
+      }
       if (heads.cover(end.version()) || step.test(heads)) {
         confirmedFloor.accumulateAndGet(heads.head().floor(), Math::max);
         advance(end);
@@ -296,6 +315,14 @@ final class LogReader {
 
   long floor() {
     return Heads.read(store).map(heads -> heads.head().floor()).orElse(CatalogSnapshot.ABSENT);
+  }
+
+  /** Waits for a copy that the store may wrongly deny. */
+  private long floorOfBoth() {
+    return store
+        .find(Heads.MAIN, () -> Heads.read(store).filter(heads -> heads.missing().isEmpty()))
+        .map(heads -> heads.head().floor())
+        .orElseGet(this::floor);
   }
 
   private CatalogSnapshot readOn(CatalogSnapshot start) {

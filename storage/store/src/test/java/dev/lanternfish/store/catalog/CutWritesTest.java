@@ -39,6 +39,9 @@ class CutWritesTest {
   /** The value that a key may yet go back to. */
   private final Map<String, String> undoable = new HashMap<>();
 
+  /** New objects whose write was cut off, and which only some requests find. */
+  private final Set<String> torn = new HashSet<>();
+
   private final Set<String> acknowledged = new HashSet<>();
   private final Random random = new Random();
   private Set<String> seen = Set.of();
@@ -96,6 +99,10 @@ class CutWritesTest {
     return Heads.read(disk).filter(heads -> heads.head().version() >= seenVersion).isPresent();
   }
 
+  private boolean isPruned(long version) {
+    return Heads.read(disk).filter(heads -> heads.head().floor() >= version).isPresent();
+  }
+
   private boolean chance(double probability) {
     return random.nextDouble() < probability;
   }
@@ -121,6 +128,7 @@ class CutWritesTest {
       }
       busy = true;
       Set<String> due = seen;
+      long version = seenVersion;
       try {
         catalog = catalog == null ? new Catalog(this, this) : catalog;
         if (chance(0.6)) {
@@ -133,7 +141,8 @@ class CutWritesTest {
           catalog.pruneBefore(Long.MAX_VALUE);
         }
       } catch (SqlException e) {
-        if (!dead && !e.getMessage().contains("paused for longer than the log is kept")) {
+        if (!dead
+            && !(e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN && isPruned(version + 1))) {
           throw new AssertionError("a live process failed", e);
         }
       }
@@ -141,8 +150,8 @@ class CutWritesTest {
     }
 
     private void beforeRequest() {
-      if (!dead && chance(0.05)) {
-        IntStream.range(0, chance(0.01) ? 800 : 2).forEach(_ -> step());
+      if (!dead && chance(0.1)) {
+        IntStream.range(0, chance(0.005) ? 800 : 2).forEach(_ -> step());
       }
       dead |= chance(0.003);
       requireAlive();
@@ -158,7 +167,7 @@ class CutWritesTest {
     public Optional<byte[]> get(String key) {
       beforeRequest();
       boolean denied = key.contains("/log/") && chance(0.03) && aHeadCoversWhatWasSeen();
-      return denied ? Optional.empty() : disk.get(key);
+      return denied || (torn.contains(key) && chance(0.3)) ? Optional.empty() : disk.get(key);
     }
 
     @Override
@@ -170,7 +179,7 @@ class CutWritesTest {
     @Override
     public <T> T require(String key, Supplier<Optional<T>> read) {
       return super.require(
-          key, () -> Stream.generate(read).limit(10).flatMap(Optional::stream).findFirst());
+          key, () -> Stream.generate(read).limit(30).flatMap(Optional::stream).findFirst());
     }
 
     @Override
@@ -213,7 +222,23 @@ class CutWritesTest {
     @Override
     public boolean putIfAbsent(String key, byte[] content) {
       beforeRequest();
-      return disk.putIfAbsent(key, content);
+      boolean created = disk.stat(key).isEmpty() || (torn.contains(key) && chance(0.5));
+      if (!created) {
+        return false;
+      }
+      disk.replace(key, content);
+      torn.remove(key);
+      if (chance(0.85)) {
+        return true;
+      }
+      torn.add(key);
+      dead = chance(0.5);
+      return putIfAbsent(key, content);
+    }
+
+    @Override
+    public boolean canTear() {
+      return true;
     }
 
     @Override

@@ -1,8 +1,5 @@
 package dev.lanternfish.bench.faults;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cli.local.LocalCluster;
@@ -21,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -48,7 +48,9 @@ public final class CutWritesBench implements Callable<Integer> {
   @Option(names = "--minio", required = true, description = "The minio program.")
   Path minio;
 
-  @Option(names = "--kills", description = "Cuts that lose their object, at which all coordinators are killed.")
+  @Option(
+      names = "--kills",
+      description = "Cuts that lose their object, at which all coordinators are killed.")
   int kills = 50;
 
   @Option(names = "--cuts", description = "Further cuts before each of those.")
@@ -78,7 +80,9 @@ public final class CutWritesBench implements Callable<Integer> {
     // In a container, MinIO refuses peers on loopback.
     try (var _ = new Network();
         var scratch = new ScratchCluster(StoreNodes.ENVIRONMENT);
-        var nodes = new StoreNodes(minio, scratch.dir().resolve("minio"), Network.STORE, StoreNodes.COUNT, drives)) {
+        var nodes =
+            new StoreNodes(
+                minio, scratch.dir().resolve("minio"), Network.STORE, StoreNodes.COUNT, drives)) {
       NodeConfig.Store store = nodes.start();
       String paths = store.location().substring("s3:/".length()) + "/" + keys;
       try (var relay = new CuttingRelay(requireNonNull(store.s3Endpoint()), paths)) {
@@ -92,7 +96,8 @@ public final class CutWritesBench implements Callable<Integer> {
     }
   }
 
-  private void loadAndCut(LocalCluster cluster, CuttingRelay relay, StoreNodes nodes) throws Exception {
+  private void loadAndCut(LocalCluster cluster, CuttingRelay relay, StoreNodes nodes)
+      throws Exception {
     try (var sql = new Sql(cluster.connect(0))) {
       sql.run("CREATE TABLE t (id bigint)");
     }
@@ -185,7 +190,8 @@ public final class CutWritesBench implements Callable<Integer> {
               .count();
     }
     System.out.printf(
-        "%d kills and %d other cuts; %d lost heads written again%n", kills, cutsMade - kills, mended);
+        "%d kills and %d other cuts; %d lost heads written again%n",
+        kills, cutsMade - kills, mended);
     System.out.printf(
         "%d rows acknowledged: %d lost, %d doubled; errors: %s%n",
         acknowledged.size(), lost, doubled, errors);

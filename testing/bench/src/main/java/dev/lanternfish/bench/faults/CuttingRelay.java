@@ -1,9 +1,8 @@
 package dev.lanternfish.bench.faults;
 
-import java.util.function.Predicate;
-import com.google.common.base.Splitter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Splitter;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -85,7 +85,10 @@ final class CuttingRelay implements AutoCloseable {
         String head = readHead(in);
         Matcher length = LENGTH.matcher(head);
         byte[] body = in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
-        Cut cut = head.startsWith(watched) && ThreadLocalRandom.current().nextInt(3) == 0 ? cuts.poll() : null;
+        Cut cut =
+            head.startsWith(watched) && ThreadLocalRandom.current().nextInt(3) == 0
+                ? cuts.poll()
+                : null;
         cutting = cut != null;
         timedSince.set(head.startsWith(watched) ? System.nanoTime() : 0);
         server.getOutputStream().write(head.getBytes(ISO_8859_1));

@@ -1,6 +1,5 @@
 package dev.lanternfish.bench.faults;
 
-import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -119,7 +119,8 @@ public final class StoreNodes implements AutoCloseable {
                 "--certs-dir=" + dir.resolve("certs")));
     for (int drive = 0; drive < drives; drive++) {
       command.add(
-          (urls.size() == 1 ? "" : urls.get(drive % urls.size())) + dir.resolve("drive-" + drive).toString());
+          (urls.size() == 1 ? "" : urls.get(drive % urls.size()))
+              + dir.resolve("drive-" + drive).toString());
     }
     ProcessBuilder process =
         new ProcessBuilder(command)
