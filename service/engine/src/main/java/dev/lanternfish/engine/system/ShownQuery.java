@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.system;
 
+import dev.lanternfish.sql.parse.SchemaPrefixes;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
@@ -60,9 +61,11 @@ final class ShownQuery {
     List<Edit> edits = new ArrayList<>();
     Set<Edit> aliases = new LinkedHashSet<>();
     for (Mention mention : SqlParser.mentions(view.sql())) {
-      shown
-          .relation(mention)
-          .ifPresent(now -> edits.add(new Edit(mention.start(), mention.sampleEnd(), now)));
+      if (shown.relation(mention).orElse(null) instanceof String now) {
+ edits.add(new Edit(mention.start(), mention.sampleEnd(), now));
+ // An alias has no schema.
+ SchemaPrefixes.of(view.sql(), mention).forEach(prefix -> edits.add(new Edit(prefix.start(), prefix.end(), "")));
+}
     }
     if (!shown.keptWhole.isEmpty()) {
       for (Wildcard wildcard : SqlParser.wildcards(view.sql())) {

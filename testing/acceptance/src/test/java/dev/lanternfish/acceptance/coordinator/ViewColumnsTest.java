@@ -197,7 +197,7 @@ class ViewColumnsTest {
   }
 
   @Test
-  @KnownBug("Z948")
+  
   void theShownDefinitionOfAColumnThatNamesItsSchemaRuns() throws Exception {
     String schema = sql.rows("SELECT current_schema").getFirst().getFirst();
 
