@@ -61,8 +61,7 @@ final class ProxyLearning {
 
   /** Tests a proxy on the rows as they are now. */
   Learner.Kept retest(ProxySite.Eligible site, Proxy proxy, KeptProxy last, long rows) {
-    return inTurn(
-        turn ->
+    return inTurn(site, turn ->
             learner(site, turn::watch)
                 .keep(
                     proxy,
@@ -90,7 +89,7 @@ final class ProxyLearning {
     if (found != null && found.calibrated()) {
       if (!found.audited()) {
         Supplier<List<Slice>> drawn =
-            () -> inTurn(turn -> draw(site, seed, Sample.count(site, subplans), turn).audit());
+            () -> inTurn(site, turn -> draw(site, seed, Sample.count(site, subplans), turn).audit());
         unaudited.add(new Unaudited(site, found, () -> auditTexts(found, drawn)));
       }
       return Optional.of(found);
@@ -103,7 +102,7 @@ final class ProxyLearning {
       report.tooFew(site);
       return Optional.empty();
     }
-    return inTurn(turn -> learn(site, turn, rows, draw(site, seed, rows, turn), found, answered));
+    return inTurn(site, turn -> learn(site, turn, rows, draw(site, seed, rows, turn), found, answered));
   }
 
   private Optional<ProxyStore.Stored> learn(
@@ -163,7 +162,7 @@ final class ProxyLearning {
             .values()
             .forEach(
                 use -> use.fellBack("an audit refuted the proxy of " + ProxyReport.name(site)));
-        store.refute(site, asker.get());
+        store.refute(site, asker.get(), each.stored);
         throw new Strategy.Refuted(
             ProxyReport.name(site)
                 + ": its proxy "
@@ -198,8 +197,8 @@ final class ProxyLearning {
         subplans.once("audit of " + stored.key(), () -> Sample.encodeTexts(draw.get())));
   }
 
-  private <T> T inTurn(Function<SampleTurn, T> sampling) {
-    try (SampleTurn turn = SampleTurn.take(subplans::checkNotCancelled)) {
+  private <T> T inTurn(ProxySite site, Function<SampleTurn, T> sampling) {
+    try (SampleTurn turn = SampleTurn.take(site.site().model().pool().gatewayNames(), subplans::checkNotCancelled)) {
       return sampling.apply(turn);
     }
   }

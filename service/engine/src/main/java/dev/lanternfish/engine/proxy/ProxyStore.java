@@ -161,9 +161,8 @@ public final class ProxyStore {
     store.put(key + AUDITED, new byte[0]);
   }
 
-  /** Forgets every proxy for the question. */
-  void refute(ProxySite.Eligible site, Asker asker) {
-    store.list(folder(site, asker)).forEach(each -> store.delete(each.key()));
+  /** Deletes a proxy. The question's others serve only the statements that have begun. */
+void refute(ProxySite.Eligible site, Asker asker, Stored refuted) { store.delete(refuted.key());
     // The mark changes the seed, or the same proxy would be learned and refuted again.
     retireAll(site, asker);
   }
