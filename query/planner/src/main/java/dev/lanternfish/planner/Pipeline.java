@@ -1,5 +1,6 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.planner.rewrite.SecretViews;
 import static dev.lanternfish.planner.Pass.each;
 import static dev.lanternfish.planner.Pass.whole;
 import static dev.lanternfish.planner.Pass.withOutputs;
@@ -120,7 +121,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
 
   private List<Pass> normalize() {
     return List.of(
-        whole("SortWindowTexts", SortWindowTexts::apply),
+        whole("SecretViews", SecretViews::apply), whole("SortWindowTexts", SortWindowTexts::apply),
         whole("ExpandWith", ExpandWith::apply),
         whole("DeferFileReads", DeferFileReads::apply),
         whole("MarkCastColumns", MarkCastColumns::apply),

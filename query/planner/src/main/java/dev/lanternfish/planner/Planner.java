@@ -1,5 +1,7 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.planner.rewrite.SecretViews;
+import dev.lanternfish.planner.cost.BlindStatistics;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.statement.StatementContext;
@@ -92,10 +94,9 @@ public final class Planner {
   public PlannedQuery plan(
       Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
     Demand demand = target == null ? Demand.ofClient(rowLimit) : Demand.ALL;
-    return planFrom(
-        List.of(RankEnums.apply(withNamedOutputs(query, target))),
-        target,
-        new Pipeline(context, new Estimator(environment), demand, smallRows));
+    Query named = RankEnums.apply(withNamedOutputs(query, target));
+StatisticsSource statistics = SecretViews.areIn(named) ? new BlindStatistics(environment) : environment;
+return planFrom(List.of(named), target, new Pipeline(context, new Estimator(statistics), demand, smallRows));
   }
 
   /** The same query, with a variable for each output, as the passes take it. */

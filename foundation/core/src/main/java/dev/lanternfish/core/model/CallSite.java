@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     argument, a float8 that tells its row from all others.
  * @param attachments whether its first argument is a {@link
  *     dev.lanternfish.core.attachment.RowInput}
+ * @param required whether a row without an answer fails the statement under any setting, since a view may withhold something by that answer
  */
 public record CallSite(
     int id,
@@ -23,7 +24,7 @@ public record CallSite(
     @Nullable String proxy,
     @Nullable Integer original,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyedByRow,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attachments) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attachments, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean required) {
   /** In the column for a failure's reason, it marks an answer as the proxy's. */
   public static final String FROM_PROXY = "proxy";
 
@@ -37,11 +38,11 @@ public record CallSite(
       Model model,
       @Nullable Agreement agreement,
       @Nullable String proxy) {
-    this(id, function, model, agreement, proxy, null, false, false);
+    this(id, function, model, agreement, proxy, null, false, false, false);
   }
 
   public CallSite asCopyOf(int first) {
-    return new CallSite(id, function, model, agreement, proxy, first, keyedByRow, attachments);
+    return new CallSite(id, function, model, agreement, proxy, first, keyedByRow, attachments, required);
   }
 
   /** The share of its answers that packing may change. */
@@ -50,20 +51,21 @@ public record CallSite(
   }
 
   public CallSite withModel(Model other) {
-    return new CallSite(id, function, other, agreement, proxy, original, keyedByRow, attachments);
+    return new CallSite(id, function, other, agreement, proxy, original, keyedByRow, attachments, required);
   }
 
   public CallSite withProxy(@Nullable String key) {
-    return new CallSite(id, function, model, agreement, key, original, keyedByRow, attachments);
+    return new CallSite(id, function, model, agreement, key, original, keyedByRow, attachments, required);
   }
 
   public CallSite withRowKeys() {
-    return new CallSite(id, function, model, agreement, proxy, original, true, attachments);
+    return new CallSite(id, function, model, agreement, proxy, original, true, attachments, required);
   }
 
   public CallSite withAttachments(boolean has) {
-    return new CallSite(id, function, model, agreement, proxy, original, keyedByRow, has);
-  }
+    return new CallSite(id, function, model, agreement, proxy, original, keyedByRow, has, required); }
+
+public CallSite withRequired(boolean is) { return new CallSite(id, function, model, agreement, proxy, original, keyedByRow, attachments, is); }
 
   public <T> List<T> withoutRowKey(List<T> arguments) {
     return keyedByRow ? arguments.subList(0, arguments.size() - 1) : arguments;

@@ -34,18 +34,18 @@ record ErrorPolicy(Route route, CallCounters counters, boolean givesNull, boolea
     if (failure.reason() == Answer.Reason.DEFERRED) {
       return false;
     }
-    if (givesNull) {
+    if (givesNull && !site.required()) {
       counters.failed(site, row.hashes == null ? 0 : row.hashes[question], failure.reason());
       return false;
     }
     row.failure =
         new SqlException(
             SqlState.EXTERNAL_ROUTINE_EXCEPTION,
-            "%s failed for a row: %s%s (SET model_error_policy = 'null' gives NULL for such rows)"
+            "%s failed for a row: %s%s (%s)"
                 .formatted(
                     site.function().sqlName(),
                     CompiledQuestion.describe(failure),
-                    route.describe(row, question)));
+                    route.describe(row, question), site.required() ? "a view decides by this answer what you may see, so it cannot become NULL" : "SET model_error_policy = 'null' gives NULL for such rows"));
     if (failsAtOnce) {
       throw row.failure;
     }

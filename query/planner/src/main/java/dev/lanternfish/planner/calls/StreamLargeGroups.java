@@ -261,7 +261,7 @@ public final class StreamLargeGroups {
         call.occurrence(),
         null,
         null,
-        call.written());
+        call.written(), call.required());
   }
 
   private Term collect(Term text, Term present, List<Ordering> order) {

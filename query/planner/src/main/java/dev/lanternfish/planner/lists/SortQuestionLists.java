@@ -124,7 +124,7 @@ public final class SortQuestionLists {
         call.occurrence(),
         call.agreement(),
         call.recall(),
-        call.written());
+        call.written(), call.required());
   }
 
   private boolean canCopy(Term term, Set<Variable> checked) {

@@ -25,16 +25,6 @@ import java.util.stream.Stream;
  */
 public record IndexMarks(
     Function<StoredColumn, Optional<String>> codebooks, double recall, Consumer<String> used) {
-  /**
-   * Whether a view that hides rows from the user measures distances. Their setting must not change
-   * what it gives.
-   */
-  public static boolean measuresInSecret(Rel plan) {
-    return allNodes(plan)
-        .filter(node -> node instanceof Rel.Barrier view && view.secret())
-        .anyMatch(IndexMarks::measures);
-  }
-
   static boolean measures(Rel rel) {
     return allNodes(rel)
         .flatMap(

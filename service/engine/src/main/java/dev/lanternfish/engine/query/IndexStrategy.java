@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.planner.rewrite.SecretViews;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.prepare.Strategy;
@@ -59,7 +60,7 @@ record IndexStrategy(StatementScope scope, Subplans subplans, Consumer<String> r
     // A materialized view holds what its query gives, whoever refreshes it.
     if (Double.parseDouble(recall) == 1
         || scope.refresh() != null
-        || IndexMarks.measuresInSecret(plan.after(Phase.NORMALIZE).rel())) {
+        || SecretViews.measureDistances(plan.after(Phase.NORMALIZE).rel())) {
       return plan;
     }
     CatalogSnapshot catalog = scope.transaction().tableCatalog();

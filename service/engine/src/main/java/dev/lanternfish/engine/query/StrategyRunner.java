@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
@@ -31,12 +32,12 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
 
   /** The stream fails at its end if a decision is refuted. */
   RowStream stream(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
-    return stream(plan, inputs, strategies(scope::remark));
+    return stream(plan, inputs, strategies(plan, scope::remark));
   }
 
   /** All the pages. If a decision is refuted, it runs the plan again without any. */
   List<Page> collect(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
-    Strategies strategies = strategies(scope::remark);
+    Strategies strategies = strategies(plan, scope::remark);
     List<Page> pages = new ArrayList<>();
     try {
       stream(plan, inputs, strategies).forEach(pages::add);
@@ -58,7 +59,7 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
    */
   List<String> explain(PlannedQuery plan, Function<PlannedQuery, List<String>> describe) {
     List<String> lines = new ArrayList<>();
-    List<Strategy> strategies = strategies(lines::add).all;
+    List<Strategy> strategies = strategies(plan, lines::add).all;
     PlannedQuery shown = plan;
     for (Strategy strategy : strategies) {
       shown = strategy.preview(shown);
@@ -155,25 +156,30 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
    */
   private record Strategies(List<Strategy> all, Supplier<Purpose> purpose) {}
 
-  private Strategies strategies(Consumer<String> remarks) {
+  private Strategies strategies(PlannedQuery plan, Consumer<String> remarks) {
     var proxies =
         new StatementProxies(
             new ProxyStore(scope.services().storage().store()),
             this,
             () -> scope.user() + "/" + scope.caller().principal().id(),
             scope.caller().now(),
-            scope.caller().settings().timeZone(),
-            remarks);
+            scope.caller().settings().timeZone(), plan.showsRows() ? remarks : withoutFigures(remarks));
     return new Strategies(
         Stream.concat(neverRefuted(remarks).stream(), Stream.of(proxies)).toList(),
         proxies::purpose);
   }
 
-  /** A second run keeps these, since it would be costly to go without them. */
+  /** A proxy's figures follow from the number of rows, which a view may hide. */
+private static Consumer<String> withoutFigures(Consumer<String> remarks) {
+  var said = new AtomicBoolean();
+  return _ -> { if (!said.getAndSet(true)) { remarks.accept("a proxy may answer for the model, within its agreement"); } };
+}
+
+/** A second run keeps these, since it would be costly to go without them. */
   private List<Strategy> neverRefuted(Consumer<String> remarks) {
     return List.of(
         new StatementEstimates(this, remarks),
-        new IndexStrategy(scope, this, remarks),
+        new SameRowsForBatches(this), new IndexStrategy(scope, this, remarks),
         new RecallJoin(this, remarks));
   }
 }

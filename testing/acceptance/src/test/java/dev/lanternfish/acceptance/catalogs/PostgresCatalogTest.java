@@ -745,4 +745,24 @@ class PostgresCatalogTest {
     CatalogChecks.assertNotKept(cluster, PASSWORD, "a-wrong-password");
     admin.run("DROP CATALOG wrong");
   }
+
+@Test
+void aHiddenRowThatCannotBeReadTellsAViewsReaderNothing() throws Exception {
+  server.run(
+      """
+      CREATE TABLE wages AS SELECT * FROM (VALUES ('eu', 10, 1.5, '1'), ('us', 50, 'NaN', 'private')) v (region, pay, bonus, phone);
+      CREATE VIEW phones AS SELECT region, phone::int FROM wages""");
+  admin.run(
+      """
+      CREATE USER lendee PASSWORD 'secret';
+      CREATE VIEW eu_wages AS SELECT pay, bonus FROM ops.public.wages WHERE lower(region) = 'eu';
+      CREATE VIEW eu_phones AS SELECT * FROM ops.public.phones WHERE lower(region) = 'eu';
+      GRANT SELECT ON eu_wages, eu_phones TO lendee""");
+  try (Sql reader = new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "lendee", "secret"))) {
+    assertThatThrownBy(() -> reader.run("TABLE eu_phones")).hasMessageContaining("22P02").hasMessageNotContaining("private");
+    for (int guess : List.of(49, 50)) {
+      assertThatThrownBy(() -> reader.run("SELECT * FROM eu_wages WHERE pay > " + guess)).hasFieldOrPropertyWithValue("SQLState", "0A000");
+    }
+  }
+}
 }
