@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -76,7 +77,8 @@ public final class TrackedStatement {
   private final List<Run> runs = new CopyOnWriteArrayList<>();
   private final Set<RequiredPrivilege> needs = ConcurrentHashMap.newKeySet();
   private final Set<RequiredPrivilege> watched = ConcurrentHashMap.newKeySet();
-  private final List<String> remarks = new CopyOnWriteArrayList<>();
+  private final Set<String> planLines = new CopyOnWriteArraySet<>();
+private final List<String> remarks = new CopyOnWriteArrayList<>();
   private volatile @Nullable Execution running;
   private volatile @Nullable Supplier<Progress> awaited;
   private volatile Consumer<PlannedQuery> planListener = _ -> {};
@@ -481,11 +483,14 @@ public final class TrackedStatement {
         samples = CallStats.ZERO;
       }
     }
-    lines.addAll(remarks);
+    lines.addAll(planLines); lines.addAll(remarks);
     return lines;
   }
 
-  /** Adds a line to the analyzed plan. */
+  /** Adds a line, which may hold values of rows, to the analyzed plan alone. */
+public void addToPlan(String line) { planLines.add(line); }
+
+/** Adds a line to the analyzed plan, and to the provenance of what the statement writes. */
   public void remark(String remark) {
     remarks.add(remark);
   }

@@ -82,8 +82,9 @@ record JobCaller(
     }
   }
 
-  @Override
-  public int processId() {
+  @Override public boolean keepsWhatItReads() { return true; }
+
+@Override public int processId() {
     return job.processId();
   }
 

@@ -97,7 +97,10 @@ public interface Caller extends Submitter {
     return Optional.empty();
   }
 
-  default AdvancePurchase advancePurchase() {
+  /** Whether it is a job, whose later runs read the files and outside rows of its first. */
+default boolean keepsWhatItReads() { return false; }
+
+default AdvancePurchase advancePurchase() {
     return AdvancePurchase.NONE;
   }
 

@@ -57,8 +57,7 @@ record RemoteReads(StatementScope scope) {
       return plan;
     }
     describe(plan)
-        .filter(line -> !scope.tracked().remarks().contains(line))
-        .forEach(scope.tracked()::remark);
+        .forEach(scope.tracked()::addToPlan);
     // A statement that is queued must hold nothing on the server.
     scope.services().admission().enter(scope.tracked(), scope.workload());
     Map<ScanSource, ScanSource.Remote> pinned =

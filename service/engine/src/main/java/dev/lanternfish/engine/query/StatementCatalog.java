@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import java.util.stream.Stream;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
@@ -52,7 +53,13 @@ public final class StatementCatalog implements BinderCatalog {
   /** Whether the way here leads through a view that is not the user's own. */
   private final boolean inOthersView;
 
-  private final BindingEffects effects;
+  /** The plain views on the way here. */
+private final List<RelationEntry> views;
+
+/** Whether this is the body of a function such as {@code has_table_privilege}. */
+private boolean testsPrivilege;
+
+private final BindingEffects effects;
   private final Set<Dependency> used = new LinkedHashSet<>();
   private final Map<List<Object>, Integer> fileCalls = new LinkedHashMap<>();
   private boolean readsThePast;
@@ -62,15 +69,14 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   StatementCatalog(StatementScope scope, BindingEffects effects) {
-    this(scope, scope.refreshing().orElse(null), null, false, effects);
+    this(scope, scope.refreshing().orElse(null), null, false, List.of(), effects);
   }
 
   private StatementCatalog(
       StatementScope scope,
       @Nullable RelationEntry inside,
       @Nullable RelationEntry foreign,
-      boolean inOthersView,
-      BindingEffects effects) {
+      boolean inOthersView, List<RelationEntry> views, BindingEffects effects) { this.views = views;
     this.scope = scope;
     this.effects = effects;
     this.inside = inside;
@@ -88,7 +94,7 @@ public final class StatementCatalog implements BinderCatalog {
         scope,
         entry,
         foreign != null || trusted ? foreign : entry,
-        inOthersView || othersView,
+        inOthersView || othersView, entry.body() instanceof RelationEntry.View ? Stream.concat(views.stream(), Stream.of(entry)).toList() : views,
         effects);
   }
 
@@ -281,7 +287,7 @@ public final class StatementCatalog implements BinderCatalog {
     if (scope.principal().administrator()) {
       scope.require(scope.forCurrentUser(SystemCatalog.SIGHT_OF_ALL));
     } else if (inOthersView) {
-      new TestedPrivileges(scope).requireGroups();
+      new TestedPrivileges(scope).requireGroups(); if (!testsPrivilege) { new TestedPrivileges(scope).requireShownBy(name); }
     }
   }
 
@@ -367,9 +373,10 @@ public final class StatementCatalog implements BinderCatalog {
     if (inOthersView) {
       new TestedPrivileges(scope).requireTestedBy(name);
     }
-    return foreign != null && SystemCatalog.testsPrivilege(name)
-        ? new StatementCatalog(scope, inside, null, inOthersView, effects)
-        : this;
+    if (!SystemCatalog.testsPrivilege(name)) { return this; }
+var test = new StatementCatalog(scope, inside, null, inOthersView, views, effects);
+test.testsPrivilege = true;
+return test;
   }
 
   @Override
@@ -392,7 +399,7 @@ public final class StatementCatalog implements BinderCatalog {
     scope.require(
         inside == null || inside.routine().isPresent()
             ? scope.forCurrentUser(need)
-            : new RequiredPrivilege.InView(handedOn(inside), need));
+            : new RequiredPrivilege.InView(handedOn(inside), need)); StaleViews.refuse(scope, views, need);
   }
 
   /**

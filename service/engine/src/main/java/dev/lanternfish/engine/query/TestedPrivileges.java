@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import com.google.common.collect.Streams;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
@@ -17,7 +19,9 @@ import java.util.stream.Stream;
  * the view tests can depend on its rows, so all of that kind count.
  */
 final class TestedPrivileges {
-  private final StatementScope scope;
+  private static final Set<String> ONLY_OF_ROLES = Set.of("pg_roles", "pg_user", "pg_group", "pg_auth_members", "enabled_roles", "applicable_roles");
+
+private final StatementScope scope;
   private final CatalogView snapshot;
   private final Principal reader;
 
@@ -39,7 +43,12 @@ final class TestedPrivileges {
                         role, "read a view as role " + role + " without belonging to it")));
   }
 
-  /** For a view that calls this catalog function. */
+  /** For a view that reads this built-in table, whose rows may follow from its reader's grants. */
+void requireShownBy(QualifiedName table) {
+  if (!ONLY_OF_ROLES.contains(table.name())) { require(Streams.concat(onRelations(false), onRelations(true), onSchemas())); }
+}
+
+/** For a view that calls this catalog function. */
   void requireTestedBy(String function) {
     switch (function) {
       case "has_table_privilege", "has_any_column_privilege" -> require(onRelations(false));

@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.outside;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Optional;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
@@ -26,7 +29,9 @@ import java.util.regex.Pattern;
  * files.
  */
 public final class ConfinedFiles implements LocationFiles {
-  // Past these, S3 or MinIO refuses the request as it would for a fault of the whole bucket.
+  private static final Logger LOG = LoggerFactory.getLogger(ConfinedFiles.class);
+
+// Past these, S3 or MinIO refuses the request as it would for a fault of the whole bucket.
   private static final int MAX_PATH_BYTES = 1024;
   private static final int MAX_NAME_BYTES = 255;
 
@@ -73,7 +78,7 @@ public final class ConfinedFiles implements LocationFiles {
     }
     Location place = isBucket(file.url()) ? inBucket(file) : inFolder(file);
     ObjectStore.Listed listed =
-        place.store().stat(place.key()).orElseThrow(() -> notFound(file, place));
+        stat(file, place).orElseThrow(() -> notFound(file, place));
     long size = listed.size();
     if (size > Attachment.MAX_BYTES) {
       throw new UnusableFile(SqlState.PROGRAM_LIMIT_EXCEEDED, file, "is larger than 25 MB");
@@ -81,7 +86,18 @@ public final class ConfinedFiles implements LocationFiles {
     return new Found((int) size, listed.tag(), () -> read(file, place, (int) size));
   }
 
-  /** Only a read tells a missing bucket, which fails the statement, from a missing object. */
+  private static Optional<ObjectStore.Listed> stat(AttachmentSource.File file, Location place) {
+  try { return place.store().stat(place.key()); } catch (StoreException e) { throw withoutPath(file, e); }
+}
+
+/** A view may hide both the location's URL and the path. */
+private static StoreException withoutPath(AttachmentSource.File file, StoreException failure) {
+  LOG.warn("Location {}: {}", file.location(), failure.getMessage());
+  String message = "could not read a file of location \"%s\": the nodes' logs say why".formatted(file.location());
+  return StoreException.isUnclear(failure) ? StoreException.unclear(message, null) : StoreException.refused(failure.state(), message, null);
+}
+
+/** Only a read tells a missing bucket, which fails the statement, from a missing object. */
   private static UnusableFile notFound(AttachmentSource.File file, Location place) {
     if (place.isRemote()) {
       var _ = read(file, place, 1);
@@ -144,7 +160,7 @@ public final class ConfinedFiles implements LocationFiles {
       throw switch (e.state()) {
         case UNDEFINED_FILE -> missing(file);
         case DATA_CORRUPTED -> UnusableFile.changed(file);
-        default -> e;
+        default -> withoutPath(file, e);
       };
     }
   }

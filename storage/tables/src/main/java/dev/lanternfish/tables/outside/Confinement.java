@@ -78,8 +78,7 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
   boolean isOwn(Path realPath) {
     return (!Location.isRemote(store)
             && realPath.startsWith(realPath(Locations.localPath(store.uri("")))))
-        || Stream.iterate(realPath.getParent(), Objects::nonNull, Path::getParent)
-            .anyMatch(node.isNodeDirectory());
+        || node.isOwnFile().test(realPath);
   }
 
   private static Path normalized(String s3Uri) {

@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  * What a node has, and must keep from a catalog.
  *
  * @param ownSecrets the variables that no option may name
- * @param isNodeDirectory whether a directory is that of any node
+ * @param isOwnFile whether a real path belongs to any node, or holds one of the cluster's secrets
  */
 public record NodeEnvironment(
     Function<String, @Nullable String> variables,
     Set<String> ownSecrets,
-    Predicate<Path> isNodeDirectory) {
+    Predicate<Path> isOwnFile) {
   public static final NodeEnvironment NONE = new NodeEnvironment(_ -> null, Set.of(), _ -> false);
 
   String secret(String variable) {

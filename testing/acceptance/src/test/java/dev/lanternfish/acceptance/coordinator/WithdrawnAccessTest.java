@@ -1,0 +1,84 @@
+package dev.lanternfish.acceptance.coordinator;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import java.sql.DriverManager;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Timeout;
+import java.util.List;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import dev.lanternfish.cli.demo.Sql;
+import org.postgresql.PGConnection;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.lanternfish.acceptance.TestCluster;
+import java.io.StringReader;
+import org.junit.jupiter.api.AutoClose;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+/** Files and rows reach nobody by a way round their grants. */
+@Timeout(180)
+class WithdrawnAccessTest {
+  private static final String DENIED = "42501";
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1).withModels(1000);
+  @AutoClose private final Sql admin = cluster.connect();
+  @AutoClose private final Sql ana = login("ana");
+
+  WithdrawnAccessTest() throws Exception {}
+
+  private static Sql login(String user) throws Exception { return new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), user, "secret")); }
+
+  @BeforeAll
+  static void define() throws Exception {
+    Files.writeString(cluster.dir().resolve("memo"), "memo");
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE USER ana PASSWORD 'secret'; CREATE USER bo PASSWORD 'secret'");
+      sql.run("CREATE LOCATION around WITH (url = '%s'); GRANT USAGE ON LOCATION around TO ana; GRANT USAGE ON MODEL small TO ana".formatted(cluster.dir()));
+    }
+  }
+
+  @Test
+  void aLocationGivesNoneOfTheClustersSecrets() throws Exception {
+    Path key = Files.writeString(cluster.dir().resolve("key"), "sk-of-the-gateway");
+    admin.run("CREATE GATEWAY keyed WITH (url = '%s', requests_per_second = 1, api_key_file = '%s')".formatted(cluster.gateway().url(), key));
+    for (String path : List.of("env", "cluster.json", "key")) {
+      assertFails(ana, "SELECT read_file('around', '%s')".formatted(path), DENIED);
+    }
+    assertThat(ana.number("SELECT length(read_file('around', 'memo'))")).isEqualTo(4);
+  }
+
+  @Test
+  void aDefaultPassesOnNoFileWhileSharingIsOff() throws Exception {
+    String column = " bytea DEFAULT read_file('around', 'memo')";
+    ana.run("CREATE TABLE filled (id int, a%s); INSERT INTO filled VALUES (1, NULL); GRANT SELECT ON filled TO bo".formatted(column));
+    admin.run("ALTER SYSTEM SET users_may_share = off");
+    try {
+      assertFails(ana, "ALTER TABLE filled ADD b" + column, DENIED);
+      assertThatThrownBy(() -> ana.connection().unwrap(PGConnection.class).getCopyAPI().copyIn("COPY filled (id) FROM STDIN", new StringReader("2\n"))).hasMessageContaining("users_may_share");
+    } finally { admin.run("ALTER SYSTEM SET users_may_share = on"); }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP VIEW inner_memo CASCADE", "CREATE OR REPLACE VIEW inner_memo AS SELECT ''::bytea AS content"})
+  void aTransactionReadsNoFileThroughAViewThatIsGone(String change) throws Exception {
+    admin.run("CREATE OR REPLACE VIEW inner_memo AS SELECT read_file('around', 'memo') AS content; CREATE OR REPLACE VIEW memo AS TABLE inner_memo; GRANT SELECT ON memo TO bo");
+    try (Sql bo = login("bo")) {
+      bo.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE memo");
+      admin.run(change);
+      assertFails(bo, "TABLE memo", "40001");
+    }
+  }
+
+  @Test
+  void aRevokeStopsAJobWhoseViewSeesTheGrantInACatalog() throws Exception {
+    admin.run("CREATE TABLE marker (n int); CREATE VIEW marked AS SELECT 'secret' AS body WHERE EXISTS (SELECT FROM information_schema.tables WHERE table_name = 'marker'); GRANT SELECT ON marker, marked TO ana");
+    cluster.gateway().configure(Map.of("stalled", true));
+    try {
+      ana.run("SUBMIT JOB copying AS CREATE TABLE copied AS SELECT body, ai_summarize(body) FROM marked");
+      admin.run("REVOKE SELECT ON marker FROM ana");
+    } finally { cluster.gateway().configure(Map.of("stalled", false)); }
+    assertFails(ana, "WAIT FOR JOB copying", DENIED);
+  }
+}
