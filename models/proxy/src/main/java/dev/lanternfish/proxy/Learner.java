@@ -1,5 +1,6 @@
 package dev.lanternfish.proxy;
 
+import java.util.function.ToIntFunction;
 import static java.util.Comparator.comparingDouble;
 
 import com.google.common.primitives.Doubles;
@@ -173,7 +174,17 @@ public final class Learner {
         .apply(proxy, labelled);
   }
 
-  private record Fitted(List<Example> examples, LinearModel model) {}
+  /** The hashes of those of these texts that are labelled rightly only because they were sampled. */
+public List<Long> corrected(Proxy proxy, List<Slice> sample) {
+  List<Slice> texts = sample.stream().filter(proxy::wasTestedOn).distinct().toList();
+  int[] answers = texts.isEmpty() ? new int[0] : ask(texts);
+  ToIntFunction<Slice> unaided = proxy.untestedClassifier();
+  return IntStream.range(0, texts.size())
+      .filter(i -> { int label = unaided.applyAsInt(texts.get(i)); return label != Proxy.UNSURE && label != answers[i]; })
+      .mapToObj(i -> Proxy.hash(texts.get(i))).toList();
+}
+
+private record Fitted(List<Example> examples, LinearModel model) {}
 
   /**
    * Fills in the first texts' answers. It trains meanwhile, once enough of the training rows have

@@ -31,7 +31,7 @@ public final class TextSet {
     hashes.put(hash);
   }
 
-  boolean contains(long hash) {
+  public boolean contains(long hash) {
     return hashes.mightContain(hash);
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -73,8 +74,15 @@ public final class RowSampler {
    */
   public PlannedQuery sample(List<Draw> draws) {
     Variable id = new Variable("row", SqlType.BYTEA);
-    RowOrigins.Traced from =
-        traced.orElseGet(() -> new RowOrigins.Traced(new Rel.Numbered(rows, id), List.of(id)));
+    return sample(draws, traced.orElseGet(() -> new RowOrigins.Traced(new Rel.Numbered(rows, id), List.of(id)))); }
+
+/** The same, but a later statement draws the same rows even if they have no origin. Those are sorted for it. */
+public PlannedQuery lastingSample(List<Draw> draws) {
+  Term digest = new Term.Call("row_digest", List.copyOf(Rels.variables(rows)), SqlType.BYTEA);
+  return sample(draws, traced.orElseGet(() -> RowOrigins.byContents(rows, digest)));
+}
+
+private PlannedQuery sample(List<Draw> draws, RowOrigins.Traced from) {
     List<Assignment> drawn = new ArrayList<>();
     List<Term> taken = new ArrayList<>();
     List<Term> outputs = new ArrayList<>(List.of(text.variable()));

@@ -185,17 +185,10 @@ record Population(
   }
 
   private RowOrigins.Traced numberedCopies() {
-    Assignment values =
-        Assignment.of(
-            "values",
+    return RowOrigins.byContents(rows,
             hash(
                 Stream.concat(stratumKeys().stream(), Terms.variables(sampledTerms()).stream())
                     .<Term>map(used -> new Term.Call("quote_nullable", List.of(used), SqlType.TEXT))
                     .toList()));
-    Variable copy = new Variable("copy", SqlType.BIGINT);
-    return new RowOrigins.Traced(
-        RowNumbers.add(
-            new Rel.Compute(rows, List.of(values)), List.of(values.variable()), List.of(), copy),
-        List.of(values.variable(), copy));
-  }
+}
 }

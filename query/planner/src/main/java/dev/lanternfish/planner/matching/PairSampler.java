@@ -75,13 +75,7 @@ public final class PairSampler {
         Sets.intersection(Terms.variables(condition), Rels.variables(side)).stream()
             .<Term>map(column -> new Term.Call("quote_nullable", List.of(column), SqlType.TEXT))
             .toList();
-    Assignment values = Assignment.of("values", new Term.Call("concat", read, SqlType.TEXT));
-    Variable copy = new Variable("copy", SqlType.BIGINT);
-    return new RowOrigins.Traced(
-        RowNumbers.add(
-            new Rel.Compute(side, List.of(values)), List.of(values.variable()), List.of(), copy),
-        List.of(values.variable(), copy));
-  }
+return RowOrigins.byContents(side, new Term.Call("concat", read, SqlType.TEXT)); }
 
   public static Query count(Rel rows) {
     Variable count = new Variable("count", SqlType.BIGINT);

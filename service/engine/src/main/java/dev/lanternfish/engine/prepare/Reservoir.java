@@ -33,8 +33,8 @@ public final class Reservoir {
   /** Fills them all in one scan. */
   public static void fill(
       List<Reservoir> samples, RowSampler rows, Subplans subplans, Purpose purpose) {
-    subplans.runWithReplay(
-        rows.sample(samples.stream().map(sample -> sample.wanted).toList()),
+    List<RowSampler.Draw> draws = samples.stream().map(sample -> sample.wanted).toList();
+subplans.runWithReplay(subplans.view().isPresent() ? rows.lastingSample(draws) : rows.sample(draws),
         purpose,
         () -> samples.forEach(Reservoir::clear),
         page -> {

@@ -69,7 +69,12 @@ final class ProxyLearning {
                     last.texts().asSet()));
   }
 
-  ProxyStore.Stored add(ProxySite.Eligible site, Proxy proxy) {
+  /** See {@link KeptProxy#corrected}. The answers that it takes are stored. */
+List<Long> corrected(ProxySite.Eligible site, Proxy proxy, int seed, long rows) {
+  return inTurn(site, turn -> learner(site, turn::watch).corrected(proxy, draw(site, seed, rows, turn).calibration()));
+}
+
+ProxyStore.Stored add(ProxySite.Eligible site, Proxy proxy) {
     return store.add(site, asker.get(), proxy);
   }
 

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.proxy;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.engine.prepare.ViewDecisions;
 import dev.lanternfish.planner.ProxySite;
@@ -48,8 +50,7 @@ final class ViewProxies {
     var texts =
         KeptProxy.Texts.of(
             site, learning.rowsOf(site), last == null ? null : last.texts(), subplans);
-    int seed;
-    Optional<ProxyStore.Stored> proxy;
+    int seed;  Optional<ProxyStore.Stored> proxy;
     if (last == null) {
       seed = learning.seed(site);
       proxy = learning.obtain(site, seed, null);
@@ -57,21 +58,23 @@ final class ViewProxies {
       seed = learning.seed(site);
       proxy = obtainForNewTexts(site, seed, last.texts(), texts);
     } else if (store.kept(last.key()).orElse(null) instanceof ProxyStore.Stored stored) {
-      seed = last.seed();
-      proxy =
-          texts.digest().equals(last.texts().digest())
-              ? Optional.of(stored)
-              : retest(site, stored, last, texts.count());
+      boolean same = texts.digest().equals(last.texts().digest());
+KeptProxy tested = same ? last : last.toTestOn(texts);
+proxy = same ? Optional.of(stored) : retest(site, stored, tested, texts.count());
+keep(name, new KeptProxy(texts, keyOf(proxy), tested.seed(), tested.corrected()));
+return proxy;
     } else {
       report.remark(site, "the view's proxy is lost, so rows that it had labelled may change");
       seed = learning.seed(site);
       proxy = learning.obtain(site, seed, null);
     }
-    var decision = new KeptProxy(texts, proxy.map(ProxyStore.Stored::key).orElse(null), seed);
-    kept.put(name, decision);
-    view.put(name, decision);
-    return proxy;
-  }
+    List<Long> corrected = proxy.filter(_ -> texts.members() != null).map(found -> learning.corrected(site, found.proxy(), seed, texts.count())).orElse(null);
+keep(name, new KeptProxy(texts, keyOf(proxy), seed, corrected));
+return proxy; }
+
+private void keep(String name, KeptProxy decision) { kept.put(name, decision); view.put(name, decision); }
+
+private static @Nullable String keyOf(Optional<ProxyStore.Stored> proxy) { return proxy.map(ProxyStore.Stored::key).orElse(null); }
 
   /** For a view whose texts so far all have the model's own labels. */
   private Optional<ProxyStore.Stored> obtainForNewTexts(
