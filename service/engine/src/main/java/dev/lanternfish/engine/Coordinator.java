@@ -1,5 +1,6 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.engine.job.Leftovers;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.batch.BatchTask;
@@ -402,10 +403,9 @@ public final class Coordinator implements Backend, AutoCloseable {
         services.usage()::expire,
         () -> services.catalog().commit(forgetBatches::changeOf),
         jobs::deleteUnusedFiles,
-        () -> new ViewFiles(services).collect(Instant.now(), JobOwners::viewsBeingMade),
-        () -> StagedGenerations.retire(services.catalog(), _ -> false),
-        () ->
-            new ProxyStore(services.storage().store())
-                .collect(services.catalog(), ViewFiles::keptByViews));
+        () -> collectLeftovers(Instant.now()),
+        () -> StagedGenerations.retire(services.catalog(), _ -> false));
   }
+
+public void collectLeftovers(Instant now) { Leftovers.collect(services, now); }
 }

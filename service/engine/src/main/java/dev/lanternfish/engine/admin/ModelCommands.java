@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.admin;
 
+import java.time.Instant;
+import dev.lanternfish.catalog.CatalogEntry;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.Access;
@@ -188,7 +190,7 @@ public final class ModelCommands {
       long generation = newGeneration();
       var model =
           ModelEntry.ofNew(
-              create.name(), create.options(), generation, Access.ownedBy(scope.user()));
+              create.name(), create.options(), generation, Access.ownedBy(CatalogEntry.OWNER));
       scope.change(
           catalog -> {
             StagedGenerations.requireNotErased(catalog, generation);
@@ -309,7 +311,7 @@ public final class ModelCommands {
     scope.transaction().afterCommit(_ -> onceRetired.run());
     scope
         .transaction()
-        .afterCommit(_ -> proxies.collect(services.catalog(), ViewFiles::keptByViews));
+        .afterCommit(_ -> proxies.collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN));
   }
 
   /** Random, so that a model never finds the answers of a dropped one with its name. */

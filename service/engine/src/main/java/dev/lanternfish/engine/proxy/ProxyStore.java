@@ -172,8 +172,8 @@ void refute(ProxySite.Eligible site, Asker asker, Stored refuted) { store.delete
    *
    * @param inViews gives a model as each materialized view uses it, whose proxies last as its
    *     answers do
-   */
-  public void collect(Catalog catalog, BiFunction<ModelEntry, CatalogView, List<Model>> inViews) {
+   * @param time by which one must have expired
+ */ public void collect(Catalog catalog, BiFunction<ModelEntry, CatalogView, List<Model>> inViews, Instant time) {
     // Listed first, so that the catalog is no older than any of them.
     List<ObjectStore.Listed> all = store.list(ROOT);
     CatalogView now = new CatalogView(catalog.snapshot());
@@ -189,7 +189,7 @@ void refute(ProxySite.Eligible site, Asker asker, Stored refuted) { store.delete
       Duration life = lives.get(path[1]);
       boolean ours = path.length == 4 && path[1].matches("[0-9a-f]{32}");
       if (ours
-          && (life == null || each.modified().plus(life).plus(GRACE).isBefore(Instant.now()))) {
+          && (life == null || each.modified().plus(life).plus(GRACE).isBefore(time))) {
         store.delete(each.key());
       }
     }

@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.tables.ConflictException;
+import java.util.function.Consumer;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -153,11 +156,28 @@ public final class ViewFiles {
    * @param own its transaction's catalog, in which a CLEAR may not have committed yet
    */
   public long claimAnswers(QualifiedName view, Instant now, CatalogView own) {
+  return generationIn(log.commit(claim(view, now, own)::changeOf), view);
+}
+
+/** What {@link #claimAnswers} would give. It changes nothing. */
+public long previewClaim(QualifiedName view, Instant now, CatalogView own) {
+  CatalogSnapshot catalog = log.cached();
+  return generationIn(catalog.with(claim(view, now, own).changeOf(catalog)), view);
+}
+
+private static long generationIn(CatalogSnapshot catalog, QualifiedName view) {
+  return new CatalogView(catalog).require(Answers.KEYSPACE, RelationEntry.key(view)).generation();
+}
+
+/** For the commit of a view that has just claimed it. Once collected, it could keep no answer. */
+public Consumer<CatalogSnapshot> stillClaimed(long generation) { long claimed = log.cached().version(); return catalog -> { if (catalog.version() >= claimed && new CatalogView(catalog).list(Answers.KEYSPACE).stream().noneMatch(answers -> answers.generation() == generation)) {
+    throw new ConflictException("could not serialize access: the answers of this new view were erased after a day"); } }; }
+
+private static Edit claim(QualifiedName view, Instant now, CatalogView own) {
     String key = RelationEntry.key(view);
     // A model's own generations are never negative.
     long fresh = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
-    Edit claim =
-        catalog -> {
+    return catalog -> {
           catalog
               .get(Answers.KEYSPACE, key)
               .filter(
@@ -174,7 +194,7 @@ public final class ViewFiles {
               new Answers(
                   key, generation, Instant.now(), askers, kept.map(Answers::byRow).orElse(true)));
         };
-    return new CatalogView(log.commit(claim::changeOf)).require(Answers.KEYSPACE, key).generation();
+    
   }
 
   boolean keysAnswersByRow(RelationEntry.Materialized view) {

@@ -20,27 +20,28 @@ public final class MaterializedViews {
   private MaterializedViews() {}
 
   /** Empty for a CREATE that is skipped. */
-  static Optional<Refresh> refreshOf(StatementScope scope, DataStatement.Materializing statement) {
-    return switch (statement) {
+  static Optional<Refresh> refreshOf(StatementScope scope, DataStatement.Materializing statement) { return refreshOf(scope, statement, false); }
+
+private static Optional<Refresh> refreshOf(StatementScope scope, DataStatement.Materializing statement, boolean preview) { return switch (statement) {
       case DataStatement.Refresh refresh -> {
         RelationEntry view = scope.names().require(refresh.name());
         scope.require(new RequiredPrivilege.OnRelation(view, null));
         yield Optional.of(new Refresh(scope, view));
       }
       case DataStatement.CreateMaterializedView create ->
-          create(scope, create).map(view -> new Refresh(scope, view));
+          create(scope, create, preview).map(view -> new Refresh(scope, view));
     };
   }
 
   public static List<String> explain(StatementScope scope, DataStatement.Materializing statement) {
     SqlTransaction.Mark before = scope.transaction().mark();
-    List<String> lines = refreshOf(scope, statement).map(Refresh::explain).orElse(List.of());
+    List<String> lines = refreshOf(scope, statement, true).map(Refresh::explain).orElse(List.of());
     scope.transaction().rollbackTo(before);
     return lines;
   }
 
   private static Optional<RelationEntry> create(
-      StatementScope scope, DataStatement.CreateMaterializedView create) {
+      StatementScope scope, DataStatement.CreateMaterializedView create, boolean preview) {
     QualifiedName name = scope.names().forCreation(create.name(), false);
     var relations = new RelationCommands(scope);
     if (relations.skipsExisting(create.ifNotExists(), name)) {
@@ -51,7 +52,11 @@ public final class MaterializedViews {
       throw SqlException.unsupported("a materialized view of temporary tables or views");
     }
     var files = new ViewFiles(scope.services());
-    long answers = files.claimAnswers(name, scope.caller().now(), scope.catalog());
+    long answers;
+if (preview) { answers = files.previewClaim(name, scope.caller().now(), scope.catalog()); } else {
+  answers = files.claimAnswers(name, scope.caller().now(), scope.catalog());
+  scope.transaction().changeTables().require(files.stillClaimed(answers));
+}
     String asker = files.earlierAsker(name, scope.ownAsker());
     relations.createStored(
         name,

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.tables.ConflictException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.calls.answers.CacheNamespace;
@@ -106,4 +108,22 @@ class ViewFilesTest {
     collect(later);
     assertThat(erased).contains(CacheNamespace.of(ViewFiles.keepingAnswers(model, remade)));
   }
+
+@Test
+void aViewCannotCommitAnswersThatWereCollected() {
+  Instant now = Instant.now();
+  var check = files.stillClaimed(claim(new QualifiedName("public", "slow"), now));
+  check.accept(catalog.snapshot());
+  collect(now.plus(Duration.ofDays(2)));
+  assertThatThrownBy(() -> check.accept(catalog.snapshot())).isInstanceOf(ConflictException.class);
+}
+
+@Test
+void aPreviewLeavesAStoppedJobItsAnswers() {
+  var view = new QualifiedName("public", "stopped");
+  Instant submitted = Instant.now();
+  long paid = claim(view, submitted);
+  assertThat(files.previewClaim(view, submitted.plus(Duration.ofDays(2)), new CatalogView(catalog.cached()))).isNotEqualTo(paid);
+  assertThat(claim(view, submitted)).isEqualTo(paid);
+}
 }

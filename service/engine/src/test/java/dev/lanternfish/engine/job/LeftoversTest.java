@@ -1,0 +1,36 @@
+package dev.lanternfish.engine.job;
+
+import java.util.UUID;
+import java.time.Instant;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.CompletableFuture;
+import dev.lanternfish.store.InMemoryStore;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import static org.assertj.core.api.Assertions.assertThat;
+@Timeout(120)
+class LeftoversTest {
+  private final InMemoryStore store = new InMemoryStore();
+  @AutoClose private final ScriptedCoordinator first = new ScriptedCoordinator("first", store);
+  @AutoClose private final ScriptedCoordinator second = new ScriptedCoordinator("second", store);
+
+  @Test
+  void aStatementThatStillRunsKeepsItsViewsAnswersAndRows() throws Exception {
+    first.joinAndStart(second);
+    var create = CompletableFuture.runAsync(() -> second.run("CREATE MATERIALIZED VIEW slow AS SELECT generate_series(1, 9)"));
+    ScriptedCoordinator.Plan plan = second.nextPlan();
+    String folder = "views/" + plan.context.id() + "/";
+store.put(folder + "rows-" + UUID.randomUUID(), new byte[1]);
+    Instant later = Instant.now().plus(Duration.ofDays(2));
+
+    first.coordinator.collectLeftovers(later);
+    assertThat(store.list(folder)).hasSize(1);
+    plan.end.complete(null);
+    create.join();
+
+    first.coordinator.collectLeftovers(later);
+    assertThat(store.list(folder)).isEmpty();
+    assertThat(first.catalog.snapshot().containsAny("view-answers/")).isTrue();
+  }
+}
