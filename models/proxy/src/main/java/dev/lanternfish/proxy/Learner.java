@@ -1,6 +1,5 @@
 package dev.lanternfish.proxy;
 
-import java.util.function.ToIntFunction;
 import static java.util.Comparator.comparingDouble;
 
 import com.google.common.primitives.Doubles;
@@ -21,6 +20,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.apache.commons.statistics.distribution.BinomialDistribution;
 import org.jspecify.annotations.Nullable;
@@ -174,17 +174,24 @@ public final class Learner {
         .apply(proxy, labelled);
   }
 
-  /** The hashes of those of these texts that are labelled rightly only because they were sampled. */
-public List<Long> corrected(Proxy proxy, List<Slice> sample) {
-  List<Slice> texts = sample.stream().filter(proxy::wasTestedOn).distinct().toList();
-  int[] answers = texts.isEmpty() ? new int[0] : ask(texts);
-  ToIntFunction<Slice> unaided = proxy.untestedClassifier();
-  return IntStream.range(0, texts.size())
-      .filter(i -> { int label = unaided.applyAsInt(texts.get(i)); return label != Proxy.UNSURE && label != answers[i]; })
-      .mapToObj(i -> Proxy.hash(texts.get(i))).toList();
-}
+  /**
+   * The hashes of those of these texts that are labelled rightly only because they were sampled.
+   */
+  public List<Long> corrected(Proxy proxy, List<Slice> sample) {
+    List<Slice> texts = sample.stream().filter(proxy::wasTestedOn).distinct().toList();
+    int[] answers = texts.isEmpty() ? new int[0] : ask(texts);
+    ToIntFunction<Slice> unaided = proxy.untestedClassifier();
+    return IntStream.range(0, texts.size())
+        .filter(
+            i -> {
+              int label = unaided.applyAsInt(texts.get(i));
+              return label != Proxy.UNSURE && label != answers[i];
+            })
+        .mapToObj(i -> Proxy.hash(texts.get(i)))
+        .toList();
+  }
 
-private record Fitted(List<Example> examples, LinearModel model) {}
+  private record Fitted(List<Example> examples, LinearModel model) {}
 
   /**
    * Fills in the first texts' answers. It trains meanwhile, once enough of the training rows have

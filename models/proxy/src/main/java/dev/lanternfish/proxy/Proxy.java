@@ -98,13 +98,19 @@ public final class Proxy {
     return classifier(sampled.get());
   }
 
-  /** Whether the text gets the model's answer for having been in a sample that tested this proxy. */
-public boolean wasTestedOn(Slice text) { return sampled.get().contains(hash(text)) && !wasTrainedOn(hash(text)); }
+  /**
+   * Whether the text gets the model's answer for having been in a sample that tested this proxy.
+   */
+  public boolean wasTestedOn(Slice text) {
+    return sampled.get().contains(hash(text)) && !wasTrainedOn(hash(text));
+  }
 
-/** What it would answer if it had been tested on no text. */
-ToIntFunction<Slice> untestedClassifier() { return classifier(setOf(trained)); }
+  /** What it would answer if it had been tested on no text. */
+  ToIntFunction<Slice> untestedClassifier() {
+    return classifier(setOf(trained));
+  }
 
-/** What it would answer if no row were audited. */
+  /** What it would answer if no row were audited. */
   ToIntFunction<Slice> auditedClassifier() {
     return classifier(setOf(trained, calibrated));
   }

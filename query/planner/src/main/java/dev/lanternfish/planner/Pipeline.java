@@ -1,6 +1,5 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.planner.rewrite.SecretViews;
 import static dev.lanternfish.planner.Pass.each;
 import static dev.lanternfish.planner.Pass.whole;
 import static dev.lanternfish.planner.Pass.withOutputs;
@@ -54,6 +53,7 @@ import dev.lanternfish.planner.rewrite.OrderJoins;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
 import dev.lanternfish.planner.rewrite.PushDownLimits;
 import dev.lanternfish.planner.rewrite.SealViews;
+import dev.lanternfish.planner.rewrite.SecretViews;
 import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
 import dev.lanternfish.planner.subquery.CheckRowCounts;
@@ -121,7 +121,8 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
 
   private List<Pass> normalize() {
     return List.of(
-        whole("SecretViews", SecretViews::apply), whole("SortWindowTexts", SortWindowTexts::apply),
+        whole("SecretViews", SecretViews::apply),
+        whole("SortWindowTexts", SortWindowTexts::apply),
         whole("ExpandWith", ExpandWith::apply),
         whole("DeferFileReads", DeferFileReads::apply),
         whole("MarkCastColumns", MarkCastColumns::apply),

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.planner.rewrite.SecretViews;
-import dev.lanternfish.planner.cost.BlindStatistics;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.statement.StatementContext;
@@ -18,6 +16,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.Demand;
+import dev.lanternfish.planner.cost.BlindStatistics;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.SampledStatistics;
 import dev.lanternfish.planner.cost.StatisticsSource;
@@ -33,6 +32,7 @@ import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
 import dev.lanternfish.planner.rewrite.RankEnums;
+import dev.lanternfish.planner.rewrite.SecretViews;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -95,8 +95,12 @@ public final class Planner {
       Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
     Demand demand = target == null ? Demand.ofClient(rowLimit) : Demand.ALL;
     Query named = RankEnums.apply(withNamedOutputs(query, target));
-StatisticsSource statistics = SecretViews.areIn(named) ? new BlindStatistics(environment) : environment;
-return planFrom(List.of(named), target, new Pipeline(context, new Estimator(statistics), demand, smallRows));
+    StatisticsSource statistics =
+        SecretViews.areIn(named) ? new BlindStatistics(environment) : environment;
+    return planFrom(
+        List.of(named),
+        target,
+        new Pipeline(context, new Estimator(statistics), demand, smallRows));
   }
 
   /** The same query, with a variable for each output, as the passes take it. */

@@ -1,6 +1,5 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -9,6 +8,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.OriginDraws;
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowOrigins;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,15 +74,21 @@ public final class RowSampler {
    */
   public PlannedQuery sample(List<Draw> draws) {
     Variable id = new Variable("row", SqlType.BYTEA);
-    return sample(draws, traced.orElseGet(() -> new RowOrigins.Traced(new Rel.Numbered(rows, id), List.of(id)))); }
+    return sample(
+        draws,
+        traced.orElseGet(() -> new RowOrigins.Traced(new Rel.Numbered(rows, id), List.of(id))));
+  }
 
-/** The same, but a later statement draws the same rows even if they have no origin. Those are sorted for it. */
-public PlannedQuery lastingSample(List<Draw> draws) {
-  Term digest = new Term.Call("row_digest", List.copyOf(Rels.variables(rows)), SqlType.BYTEA);
-  return sample(draws, traced.orElseGet(() -> RowOrigins.byContents(rows, digest)));
-}
+  /**
+   * The same, but a later statement draws the same rows even if they have no origin. Those are
+   * sorted for it.
+   */
+  public PlannedQuery lastingSample(List<Draw> draws) {
+    Term digest = new Term.Call("row_digest", List.copyOf(Rels.variables(rows)), SqlType.BYTEA);
+    return sample(draws, traced.orElseGet(() -> RowOrigins.byContents(rows, digest)));
+  }
 
-private PlannedQuery sample(List<Draw> draws, RowOrigins.Traced from) {
+  private PlannedQuery sample(List<Draw> draws, RowOrigins.Traced from) {
     List<Assignment> drawn = new ArrayList<>();
     List<Term> taken = new ArrayList<>();
     List<Term> outputs = new ArrayList<>(List.of(text.variable()));

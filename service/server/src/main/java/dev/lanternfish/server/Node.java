@@ -121,7 +121,8 @@ public final class Node implements AutoCloseable {
             ? own(new DiskCache(directory.data(), config.dataDiskBytes()))
             : RangeCache.NONE;
     var environment =
-        new NodeEnvironment(config.secrets().apiKeys()::get, Secrets.OWN, new OwnFiles(config, catalog));
+        new NodeEnvironment(
+            config.secrets().apiKeys()::get, Secrets.OWN, new OwnFiles(config, catalog));
     Storage storage = own(new Storage(store, s3, dataCache, environment));
     LocationFiles.OF_THIS_NODE.set(storage.locationFiles());
     StoreIdentity.firstLocation(catalog.cached()).ifPresent(storage::wasFirstAt);

@@ -37,9 +37,13 @@ public final class Secrets {
 
   public Secrets(Map<String, String> environment) throws IOException {
     this.environment = environment;
-    clusterSecrets = new Reloaded<>(files(), this::parse); }
+    clusterSecrets = new Reloaded<>(files(), this::parse);
+  }
 
-List<Path> files() { String file = variable(CLUSTER_SECRET_FILE); return file.isEmpty() ? List.of() : List.of(Path.of(file)); }
+  List<Path> files() {
+    String file = variable(CLUSTER_SECRET_FILE);
+    return file.isEmpty() ? List.of() : List.of(Path.of(file));
+  }
 
   /** One, or more during a change. */
   Reloaded<List<String>> clusterSecrets() {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     argument, a float8 that tells its row from all others.
  * @param attachments whether its first argument is a {@link
  *     dev.lanternfish.core.attachment.RowInput}
- * @param required whether a row without an answer fails the statement under any setting, since a view may withhold something by that answer
+ * @param required whether a row without an answer fails the statement under any setting, since a
+ *     view may withhold something by that answer
  */
 public record CallSite(
     int id,
@@ -24,7 +25,8 @@ public record CallSite(
     @Nullable String proxy,
     @Nullable Integer original,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyedByRow,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attachments, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean required) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attachments,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean required) {
   /** In the column for a failure's reason, it marks an answer as the proxy's. */
   public static final String FROM_PROXY = "proxy";
 
@@ -42,7 +44,8 @@ public record CallSite(
   }
 
   public CallSite asCopyOf(int first) {
-    return new CallSite(id, function, model, agreement, proxy, first, keyedByRow, attachments, required);
+    return new CallSite(
+        id, function, model, agreement, proxy, first, keyedByRow, attachments, required);
   }
 
   /** The share of its answers that packing may change. */
@@ -51,21 +54,28 @@ public record CallSite(
   }
 
   public CallSite withModel(Model other) {
-    return new CallSite(id, function, other, agreement, proxy, original, keyedByRow, attachments, required);
+    return new CallSite(
+        id, function, other, agreement, proxy, original, keyedByRow, attachments, required);
   }
 
   public CallSite withProxy(@Nullable String key) {
-    return new CallSite(id, function, model, agreement, key, original, keyedByRow, attachments, required);
+    return new CallSite(
+        id, function, model, agreement, key, original, keyedByRow, attachments, required);
   }
 
   public CallSite withRowKeys() {
-    return new CallSite(id, function, model, agreement, proxy, original, true, attachments, required);
+    return new CallSite(
+        id, function, model, agreement, proxy, original, true, attachments, required);
   }
 
   public CallSite withAttachments(boolean has) {
-    return new CallSite(id, function, model, agreement, proxy, original, keyedByRow, has, required); }
+    return new CallSite(id, function, model, agreement, proxy, original, keyedByRow, has, required);
+  }
 
-public CallSite withRequired(boolean is) { return new CallSite(id, function, model, agreement, proxy, original, keyedByRow, attachments, is); }
+  public CallSite withRequired(boolean is) {
+    return new CallSite(
+        id, function, model, agreement, proxy, original, keyedByRow, attachments, is);
+  }
 
   public <T> List<T> withoutRowKey(List<T> arguments) {
     return keyedByRow ? arguments.subList(0, arguments.size() - 1) : arguments;

@@ -45,7 +45,10 @@ record ErrorPolicy(Route route, CallCounters counters, boolean givesNull, boolea
                 .formatted(
                     site.function().sqlName(),
                     CompiledQuestion.describe(failure),
-                    route.describe(row, question), site.required() ? "a view decides by this answer what you may see, so it cannot become NULL" : "SET model_error_policy = 'null' gives NULL for such rows"));
+                    route.describe(row, question),
+                    site.required()
+                        ? "a view decides by this answer what you may see, so it cannot become NULL"
+                        : "SET model_error_policy = 'null' gives NULL for such rows"));
     if (failsAtOnce) {
       throw row.failure;
     }

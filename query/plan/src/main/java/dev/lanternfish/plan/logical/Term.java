@@ -42,7 +42,9 @@ public sealed interface Term
               mapped,
               call.occurrence(),
               call.agreement(),
-              call.recall(), call.written(), call.required());
+              call.recall(),
+              call.written(),
+              call.required());
       case ModelError _ -> new ModelError(mapped.getFirst());
       case Let let -> new Let(let.variable(), mapped.getFirst(), mapped.getLast());
     };
@@ -66,7 +68,7 @@ public sealed interface Term
    * @param recall null unless a join on this filter may rank its pairs
    * @param written numbers the statement's distinct calls from 1, and stays with each copy that the
    *     planner makes. It takes no part in equality.
- * @param required as in {@link dev.lanternfish.core.model.CallSite}
+   * @param required as in {@link dev.lanternfish.core.model.CallSite}
    */
   record ModelAnswer(
       ModelFunction function,
@@ -75,7 +77,9 @@ public sealed interface Term
       int occurrence,
       @Nullable Agreement agreement,
       @Nullable Recall recall,
-      int written, boolean required) implements Term {
+      int written,
+      boolean required)
+      implements Term {
     /**
      * The occurrence of a call in {@code ai_error}, which is the first random answer that is like
      * it.
@@ -93,7 +97,8 @@ public sealed interface Term
     }
 
     public ModelAnswer withRecall(@Nullable Recall promise) {
-      return new ModelAnswer(function, model, arguments, occurrence, agreement, promise, written, required);
+      return new ModelAnswer(
+          function, model, arguments, occurrence, agreement, promise, written, required);
     }
 
     /** Whether a join on it may leave out pairs that it would pass. */
@@ -107,19 +112,26 @@ public sealed interface Term
     }
 
     public ModelAnswer withOccurrence(int number) {
-      return new ModelAnswer(function, model, arguments, number, agreement, recall, written, required);
+      return new ModelAnswer(
+          function, model, arguments, number, agreement, recall, written, required);
     }
 
     public ModelAnswer writtenAs(int number) {
-      return new ModelAnswer(function, model, arguments, occurrence, agreement, recall, number, required); }
+      return new ModelAnswer(
+          function, model, arguments, occurrence, agreement, recall, number, required);
+    }
 
-public ModelAnswer asRequired() { return new ModelAnswer(function, model, arguments, occurrence, agreement, recall, written, true); }
+    public ModelAnswer asRequired() {
+      return new ModelAnswer(
+          function, model, arguments, occurrence, agreement, recall, written, true);
+    }
 
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof ModelAnswer call
           && function == call.function
-          && occurrence == call.occurrence && required == call.required
+          && occurrence == call.occurrence
+          && required == call.required
           && model.equals(call.model)
           && arguments.equals(call.arguments)
           && Objects.equals(agreement, call.agreement);

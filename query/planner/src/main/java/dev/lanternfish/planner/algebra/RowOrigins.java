@@ -168,14 +168,20 @@ public final class RowOrigins {
     };
   }
 
-  /** For rows that have no origin: a value that stands for a row's contents, and a number for each copy. */
-public static Traced byContents(Rel rows, Term contents) {
-  Assignment values = Assignment.of("values", contents);
-  Variable copy = new Variable("copy", SqlType.BIGINT);
-  return new Traced(RowNumbers.add(new Rel.Compute(rows, List.of(values)), List.of(values.variable()), List.of(), copy), List.of(values.variable(), copy));
-}
+  /**
+   * For rows that have no origin: a value that stands for a row's contents, and a number for each
+   * copy.
+   */
+  public static Traced byContents(Rel rows, Term contents) {
+    Assignment values = Assignment.of("values", contents);
+    Variable copy = new Variable("copy", SqlType.BIGINT);
+    return new Traced(
+        RowNumbers.add(
+            new Rel.Compute(rows, List.of(values)), List.of(values.variable()), List.of(), copy),
+        List.of(values.variable(), copy));
+  }
 
-/** A VALUES list with the position of each row. */
+  /** A VALUES list with the position of each row. */
   public static Traced numbered(Rel.Rows rows) {
     List<Variable> keys = List.of(position());
     List<List<Term>> numbered =

@@ -81,7 +81,8 @@ public final class LiftCalls {
                     _ ->
                         new CallSite(
                                 sites.size(), call.function(), call.model(), call.agreement(), null)
-                            .withAttachments(call.hasAttachments()).withRequired(call.required())));
+                            .withAttachments(call.hasAttachments())
+                            .withRequired(call.required())));
     if (steady instanceof Rel.Filter filter) {
       CostlyConditions conditions = CostlyConditions.of(filter.condition());
       List<Term> cheap = new ArrayList<>(conditions.cheap());
@@ -97,7 +98,11 @@ public final class LiftCalls {
   /** The parts of a large group and the group itself are asked about at one site. */
   private static Object siteKey(Term.ModelAnswer call) {
     return call.function() == ModelFunction.AGGREGATE
-        ? List.of(call.model(), call.occurrence(), call.required(), call.arguments().stream().skip(1).toList())
+        ? List.of(
+            call.model(),
+            call.occurrence(),
+            call.required(),
+            call.arguments().stream().skip(1).toList())
         : call;
   }
 

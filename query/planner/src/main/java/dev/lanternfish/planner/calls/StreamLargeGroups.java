@@ -261,7 +261,8 @@ public final class StreamLargeGroups {
         call.occurrence(),
         null,
         null,
-        call.written(), call.required());
+        call.written(),
+        call.required());
   }
 
   private Term collect(Term text, Term present, List<Ordering> order) {

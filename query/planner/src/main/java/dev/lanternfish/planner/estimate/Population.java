@@ -12,7 +12,6 @@ import dev.lanternfish.planner.algebra.CostlyConditions;
 import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Sharing;
@@ -185,10 +184,11 @@ record Population(
   }
 
   private RowOrigins.Traced numberedCopies() {
-    return RowOrigins.byContents(rows,
-            hash(
-                Stream.concat(stratumKeys().stream(), Terms.variables(sampledTerms()).stream())
-                    .<Term>map(used -> new Term.Call("quote_nullable", List.of(used), SqlType.TEXT))
-                    .toList()));
-}
+    return RowOrigins.byContents(
+        rows,
+        hash(
+            Stream.concat(stratumKeys().stream(), Terms.variables(sampledTerms()).stream())
+                .<Term>map(used -> new Term.Call("quote_nullable", List.of(used), SqlType.TEXT))
+                .toList()));
+  }
 }

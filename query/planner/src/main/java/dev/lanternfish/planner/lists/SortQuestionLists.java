@@ -124,7 +124,8 @@ public final class SortQuestionLists {
         call.occurrence(),
         call.agreement(),
         call.recall(),
-        call.written(), call.required());
+        call.written(),
+        call.required());
   }
 
   private boolean canCopy(Term term, Set<Variable> checked) {

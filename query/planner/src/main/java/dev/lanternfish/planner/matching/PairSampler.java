@@ -11,7 +11,6 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.OriginDraws;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
@@ -75,7 +74,8 @@ public final class PairSampler {
         Sets.intersection(Terms.variables(condition), Rels.variables(side)).stream()
             .<Term>map(column -> new Term.Call("quote_nullable", List.of(column), SqlType.TEXT))
             .toList();
-return RowOrigins.byContents(side, new Term.Call("concat", read, SqlType.TEXT)); }
+    return RowOrigins.byContents(side, new Term.Call("concat", read, SqlType.TEXT));
+  }
 
   public static Query count(Rel rows) {
     Variable count = new Variable("count", SqlType.BIGINT);

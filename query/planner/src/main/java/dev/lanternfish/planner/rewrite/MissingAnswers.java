@@ -1,28 +1,28 @@
 package dev.lanternfish.planner.rewrite;
 
-import java.util.Map;
-import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Rels;
-import java.util.stream.IntStream;
-import dev.lanternfish.plan.logical.Ordering;
-import dev.lanternfish.planner.algebra.Logic;
-import java.util.function.IntPredicate;
-import java.util.HashMap;
-import com.google.common.collect.Lists;
-import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.SharedQuery;
-import java.util.List;
-import dev.lanternfish.plan.logical.Assignment;
-import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.JoinKind;
-import java.util.stream.Stream;
-import java.util.Collection;
-import java.util.Set;
-import dev.lanternfish.expr.library.Functions;
-import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.planner.algebra.Terms;
-
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.SharedQuery;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Follows what a view would give if one of its calls were NULL for lack of an answer. */
 final class MissingAnswers {
   /** What that does to a value, from least to worst. */
@@ -33,10 +33,13 @@ final class MissingAnswers {
     /** It is another value, which shows no more by itself, as {@code coalesce(answer, '')}. */
     DIFFERS;
 
-    Effect or(Effect other) { return Comparators.max(this, other); }
+    Effect or(Effect other) {
+      return Comparators.max(this, other);
+    }
   }
 
-  private static final Set<String> JOIN_TEXTS = Set.of("||", "concat", "concat_ws", "json_build_object", "jsonb_build_object");
+  private static final Set<String> JOIN_TEXTS =
+      Set.of("||", "concat", "concat_ws", "json_build_object", "jsonb_build_object");
 
   private final Map<Variable, Effect> effects = new HashMap<>();
   private final Map<SharedQuery, Boolean> shared = new HashMap<>();
@@ -44,7 +47,9 @@ final class MissingAnswers {
 
   private MissingAnswers() {}
 
-  /** False only if the view then surely gives no row or value that an answer could have withheld. */
+  /**
+   * False only if the view then surely gives no row or value that an answer could have withheld.
+   */
   static boolean mayShowMore(Rel view) {
     var answers = new MissingAnswers();
     var _ = answers.losesRows(view);
@@ -78,11 +83,17 @@ final class MissingAnswers {
       case Rel.Aggregate _, Rel.Window _ -> {
         boolean differs = ofTerms(node) != Effect.NONE || loses;
         define(Rels.defined(node), differs ? Effect.DIFFERS : Effect.NONE);
-        if (node instanceof Rel.Aggregate groups) { assign(groups.keys()); }
+        if (node instanceof Rel.Aggregate groups) {
+          assign(groups.keys());
+        }
         yield differs;
       }
       case Rel.SetOperation set -> {
-        set.branches().forEach(branch -> set.columnsOf(branch).forEach((column, value) -> define(List.of(column), of(value))));
+        set.branches()
+            .forEach(
+                branch ->
+                    set.columnsOf(branch)
+                        .forEach((column, value) -> define(List.of(column), of(value))));
         boolean isUnion = set.kind() == Rel.SetKind.UNION_ALL || set.kind() == Rel.SetKind.UNION;
         showsMoreIf(!isUnion && (loses || ofTerms(set) != Effect.NONE));
         yield loses;
@@ -106,8 +117,14 @@ final class MissingAnswers {
 
   private boolean ofJoin(Rel.Join join, boolean leftLoses, boolean rightLoses) {
     boolean losesPairs = decides(of(join.condition()));
-    if ((losesPairs || rightLoses) && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL)) { define(Rels.variables(join.right()), Effect.NULL); }
-    if ((losesPairs || leftLoses) && (join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)) { define(Rels.variables(join.left()), Effect.NULL); }
+    if ((losesPairs || rightLoses)
+        && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL)) {
+      define(Rels.variables(join.right()), Effect.NULL);
+    }
+    if ((losesPairs || leftLoses)
+        && (join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)) {
+      define(Rels.variables(join.left()), Effect.NULL);
+    }
     return losesPairs || leftLoses || rightLoses;
   }
 
@@ -117,15 +134,25 @@ final class MissingAnswers {
     return condition != Effect.NONE;
   }
 
-  private void showsMoreIf(boolean condition) { showsMore |= condition; }
+  private void showsMoreIf(boolean condition) {
+    showsMore |= condition;
+  }
 
-  private void assign(List<Assignment> values) { values.forEach(one -> effects.put(one.variable(), of(one.value()))); }
+  private void assign(List<Assignment> values) {
+    values.forEach(one -> effects.put(one.variable(), of(one.value())));
+  }
 
-  private void define(Collection<Variable> variables, Effect effect) { variables.forEach(variable -> effects.merge(variable, effect, Effect::or)); }
+  private void define(Collection<Variable> variables, Effect effect) {
+    variables.forEach(variable -> effects.merge(variable, effect, Effect::or));
+  }
 
-  private Effect ofTerms(Rel node) { return of(Rels.terms(node)); }
+  private Effect ofTerms(Rel node) {
+    return of(Rels.terms(node));
+  }
 
-  private Effect of(List<Term> terms) { return terms.stream().map(this::of).reduce(Effect.NONE, Effect::or); }
+  private Effect of(List<Term> terms) {
+    return terms.stream().map(this::of).reduce(Effect.NONE, Effect::or);
+  }
 
   private Effect of(Term term) {
     return switch (term) {
@@ -137,7 +164,10 @@ final class MissingAnswers {
         effects.put(let.variable(), of(let.value()));
         yield of(let.body());
       }
-      case Term.Subquery subquery -> losesRows(subquery.query()) ? of(subquery.value()).or(Effect.DIFFERS) : of(subquery.value());
+      case Term.Subquery subquery ->
+          losesRows(subquery.query())
+              ? of(subquery.value()).or(Effect.DIFFERS)
+              : of(subquery.value());
       case Term.Call _, Term.Special _ -> ofFunction(term);
     };
   }
@@ -146,22 +176,38 @@ final class MissingAnswers {
     List<Term> parts = term.arguments();
     List<Effect> each = parts.stream().map(this::of).toList();
     Effect worst = each.stream().reduce(Effect.NONE, Effect::or);
-    if (worst == Effect.NONE || (worst == Effect.NULL && treatsNullAsUnknown(term))) { return worst; }
+    if (worst == Effect.NONE || (worst == Effect.NULL && treatsNullAsUnknown(term))) {
+      return worst;
+    }
     IntPredicate isData = i -> !isConstant(parts.get(i));
     if (Logic.is(term, Expr.Form.CASE)) {
       IntPredicate isResult = i -> i % 2 == 1 || i == parts.size() - 1;
-      if (IntStream.range(0, parts.size()).allMatch(isResult.or(i -> each.get(i) == Effect.NONE))) { return worst; }
+      if (IntStream.range(0, parts.size()).allMatch(isResult.or(i -> each.get(i) == Effect.NONE))) {
+        return worst;
+      }
       showsMoreIf(IntStream.range(0, parts.size()).anyMatch(isResult.and(isData)));
     } else if (!(term instanceof Term.Call call && JOIN_TEXTS.contains(call.function()))) {
-      showsMoreIf(IntStream.range(0, parts.size()).anyMatch(isData.and(i -> each.get(i) == Effect.NONE)));
+      showsMoreIf(
+          IntStream.range(0, parts.size()).anyMatch(isData.and(i -> each.get(i) == Effect.NONE)));
     }
     return Effect.DIFFERS;
   }
 
-  private static boolean isConstant(Term term) { return Terms.variables(term).isEmpty() && !Terms.hasSubquery(term); }
+  private static boolean isConstant(Term term) {
+    return Terms.variables(term).isEmpty() && !Terms.hasSubquery(term);
+  }
 
   private static boolean treatsNullAsUnknown(Term term) {
-    return term instanceof Term.Call call ? Functions.resolve(call.function(), Terms.types(call.arguments())).strict() || call.function().equals("= any")
-        : Stream.of(Expr.Form.AND, Expr.Form.OR, Expr.Form.NOT, Expr.Form.IN, Expr.Form.CAST, Expr.Form.ASSIGN).anyMatch(form -> Logic.is(term, form));
+    return term instanceof Term.Call call
+        ? Functions.resolve(call.function(), Terms.types(call.arguments())).strict()
+            || call.function().equals("= any")
+        : Stream.of(
+                Expr.Form.AND,
+                Expr.Form.OR,
+                Expr.Form.NOT,
+                Expr.Form.IN,
+                Expr.Form.CAST,
+                Expr.Form.ASSIGN)
+            .anyMatch(form -> Logic.is(term, form));
   }
 }

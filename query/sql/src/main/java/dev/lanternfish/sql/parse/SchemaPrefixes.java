@@ -1,8 +1,9 @@
 package dev.lanternfish.sql.parse;
 
-import java.util.List;
 import dev.lanternfish.sql.Mention;
 import java.util.ArrayList;
+import java.util.List;
+
 /** Finds where a query's columns name a table's schema, as in {@code sales.orders.id}. */
 public final class SchemaPrefixes {
   private SchemaPrefixes() {}
@@ -13,9 +14,17 @@ public final class SchemaPrefixes {
     List<CallPlaces.Span> prefixes = new ArrayList<>();
     for (int i = 0; i < tokens.size(); i++) {
       Token name = tokens.get(i);
-      if (!name.isWordOrName() || !name.text().equals(table.name().name()) || (name.start() >= table.start() && name.start() < table.end())) { continue; }
-      if (!tokens.get(i + 1).is(".")) { return List.of(); }
-      if (tokens.get(i - 1).is(".")) { prefixes.add(new CallPlaces.Span(tokens.get(i - 2).start(), name.start())); }
+      if (!name.isWordOrName()
+          || !name.text().equals(table.name().name())
+          || (name.start() >= table.start() && name.start() < table.end())) {
+        continue;
+      }
+      if (!tokens.get(i + 1).is(".")) {
+        return List.of();
+      }
+      if (tokens.get(i - 1).is(".")) {
+        prefixes.add(new CallPlaces.Span(tokens.get(i - 2).start(), name.start()));
+      }
     }
     return prefixes;
   }

@@ -25,7 +25,11 @@ public final class Upgrade {
           ErasureUpgrade::changeOf, UsageUpgrade::changeOf, _ -> Change.NONE.put(UNFINISHED, true));
 
   private static final List<Migration> TO_FORMAT_4 =
-      List.of(_ -> Change.NONE.put(UNFINISHED, true));
+      List.of(
+          OwnersUpgrade::changeOf,
+          VolatilityUpgrade::changeOf,
+          ProvenanceUpgrade::changeOf,
+          _ -> Change.NONE.put(UNFINISHED, true));
 
   public static final Migration STEPS =
       Migration.of(

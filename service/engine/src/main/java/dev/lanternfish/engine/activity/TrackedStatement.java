@@ -78,7 +78,7 @@ public final class TrackedStatement {
   private final Set<RequiredPrivilege> needs = ConcurrentHashMap.newKeySet();
   private final Set<RequiredPrivilege> watched = ConcurrentHashMap.newKeySet();
   private final Set<String> planLines = new CopyOnWriteArraySet<>();
-private final List<String> remarks = new CopyOnWriteArrayList<>();
+  private final List<String> remarks = new CopyOnWriteArrayList<>();
   private volatile @Nullable Execution running;
   private volatile @Nullable Supplier<Progress> awaited;
   private volatile Consumer<PlannedQuery> planListener = _ -> {};
@@ -483,14 +483,17 @@ private final List<String> remarks = new CopyOnWriteArrayList<>();
         samples = CallStats.ZERO;
       }
     }
-    lines.addAll(planLines); lines.addAll(remarks);
+    lines.addAll(planLines);
+    lines.addAll(remarks);
     return lines;
   }
 
   /** Adds a line, which may hold values of rows, to the analyzed plan alone. */
-public void addToPlan(String line) { planLines.add(line); }
+  public void addToPlan(String line) {
+    planLines.add(line);
+  }
 
-/** Adds a line to the analyzed plan, and to the provenance of what the statement writes. */
+  /** Adds a line to the analyzed plan, and to the provenance of what the statement writes. */
   public void remark(String remark) {
     remarks.add(remark);
   }

@@ -3,6 +3,7 @@ package dev.lanternfish.engine.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.settings.Options;
 import dev.lanternfish.engine.query.StatementScope;
@@ -18,7 +19,7 @@ record LocationCommands(StatementScope scope) {
     String url = given.required("url", LocationCommands::url);
     given.rejectUnknown();
     scope.services().storage().locationFiles().checkUrl(url);
-    var entry = new LocationEntry(create.name(), url, Access.ownedBy(scope.user()));
+    var entry = new LocationEntry(create.name(), url, Access.ownedBy(CatalogEntry.OWNER));
     scope.change(catalog -> catalog.create(LocationEntry.KEYSPACE, entry.name(), entry));
   }
 

@@ -1,10 +1,9 @@
 package dev.lanternfish.engine.admin;
 
-import java.time.Instant;
-import dev.lanternfish.catalog.CatalogEntry;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
@@ -36,6 +35,7 @@ import dev.lanternfish.sql.statement.ModelStatement.DropModel;
 import dev.lanternfish.sql.statement.ModelStatement.SetDefaultModel;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

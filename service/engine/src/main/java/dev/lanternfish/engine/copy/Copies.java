@@ -57,7 +57,8 @@ public final class Copies {
     BoundStatement.Append load =
         new Queries(scope)
             .binder()
-            .bindLoad(StatementCatalog.stored(table), new ScanSource.Coordinator(INPUT, columns)); scope.requireCopyInto(scope.names().require(copy.table()));
+            .bindLoad(StatementCatalog.stored(table), new ScanSource.Coordinator(INPUT, columns));
+    scope.requireCopyInto(scope.names().require(copy.table()));
     try (InputStream input =
             open(copy.path(), columns.size(), text.isPresent() ? Format.TEXT : Format.BINARY);
         PageSource reader = text.map(format -> format.reader(input, targets)).orElse(null)) {

@@ -34,7 +34,8 @@ final class TableRewrites {
   void rewriteAll(Table before, Table after) {
     Query rows = queries.binder().bindLoad(StatementCatalog.stored(after), before.source()).query();
     List<String> files = before.files();
-    if (!files.isEmpty()) { scope.requireCopyInto(scope.names().require(StatementCatalog.stored(after).name()));
+    if (!files.isEmpty()) {
+      scope.requireCopyInto(scope.names().require(StatementCatalog.stored(after).name()));
       List<WrittenFile> written = queries.write(RowOrigins.withIdentity(rows), after, Map.of());
       scope.transaction().changeTables().replace(after.name(), files, written);
     }

@@ -82,9 +82,13 @@ record JobCaller(
     }
   }
 
-  @Override public boolean keepsWhatItReads() { return true; }
+  @Override
+  public boolean keepsWhatItReads() {
+    return true;
+  }
 
-@Override public int processId() {
+  @Override
+  public int processId() {
     return job.processId();
   }
 

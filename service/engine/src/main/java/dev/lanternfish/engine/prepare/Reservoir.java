@@ -34,7 +34,8 @@ public final class Reservoir {
   public static void fill(
       List<Reservoir> samples, RowSampler rows, Subplans subplans, Purpose purpose) {
     List<RowSampler.Draw> draws = samples.stream().map(sample -> sample.wanted).toList();
-subplans.runWithReplay(subplans.view().isPresent() ? rows.lastingSample(draws) : rows.sample(draws),
+    subplans.runWithReplay(
+        subplans.view().isPresent() ? rows.lastingSample(draws) : rows.sample(draws),
         purpose,
         () -> samples.forEach(Reservoir::clear),
         page -> {

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.proxy;
 
-import java.util.List;
 import static io.trino.spi.type.BigintType.BIGINT;
 
 import dev.lanternfish.core.type.SqlType;
@@ -8,6 +7,7 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.planner.ProxySite;
 import dev.lanternfish.proxy.TextSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key its proxy's, in the store, or null if the model was asked about every row
  * @param seed that of its samples, so that a later check finds their answers stored
- * @param corrected the hashes of the sample's texts that the view labels rightly only because they were sampled, or null if those are not known
+ * @param corrected the hashes of the sample's texts that the view labels rightly only because they
+ *     were sampled, or null if those are not known
  */
 record KeptProxy(Texts texts, @Nullable String key, int seed, @Nullable List<Long> corrected) {
 
@@ -66,13 +67,18 @@ record KeptProxy(Texts texts, @Nullable String key, int seed, @Nullable List<Lon
   }
 
   KeptProxy withoutProxy() {
-    return new KeptProxy(texts, null, seed, null); }
+    return new KeptProxy(texts, null, seed, null);
+  }
 
-/**
- * A delete by the view's labels treats the corrected texts unlike the proxy's other errors, for which they stand. So once one is gone, a test needs a sample that the view has never shown.
- */
-KeptProxy toTestOn(Texts now) {
-  TextSet present = now.asSet();
-  return corrected != null && corrected.stream().allMatch(hash -> present != null && present.contains(hash)) ? this : new KeptProxy(texts, key, ~seed, List.of());
-}
+  /**
+   * A delete by the view's labels treats the corrected texts unlike the proxy's other errors, for
+   * which they stand. So once one is gone, a test needs a sample that the view has never shown.
+   */
+  KeptProxy toTestOn(Texts now) {
+    TextSet present = now.asSet();
+    return corrected != null
+            && corrected.stream().allMatch(hash -> present != null && present.contains(hash))
+        ? this
+        : new KeptProxy(texts, key, ~seed, List.of());
+  }
 }

@@ -61,7 +61,9 @@ final class ProxyLearning {
 
   /** Tests a proxy on the rows as they are now. */
   Learner.Kept retest(ProxySite.Eligible site, Proxy proxy, KeptProxy last, long rows) {
-    return inTurn(site, turn ->
+    return inTurn(
+        site,
+        turn ->
             learner(site, turn::watch)
                 .keep(
                     proxy,
@@ -70,11 +72,15 @@ final class ProxyLearning {
   }
 
   /** See {@link KeptProxy#corrected}. The answers that it takes are stored. */
-List<Long> corrected(ProxySite.Eligible site, Proxy proxy, int seed, long rows) {
-  return inTurn(site, turn -> learner(site, turn::watch).corrected(proxy, draw(site, seed, rows, turn).calibration()));
-}
+  List<Long> corrected(ProxySite.Eligible site, Proxy proxy, int seed, long rows) {
+    return inTurn(
+        site,
+        turn ->
+            learner(site, turn::watch)
+                .corrected(proxy, draw(site, seed, rows, turn).calibration()));
+  }
 
-ProxyStore.Stored add(ProxySite.Eligible site, Proxy proxy) {
+  ProxyStore.Stored add(ProxySite.Eligible site, Proxy proxy) {
     return store.add(site, asker.get(), proxy);
   }
 
@@ -94,7 +100,8 @@ ProxyStore.Stored add(ProxySite.Eligible site, Proxy proxy) {
     if (found != null && found.calibrated()) {
       if (!found.audited()) {
         Supplier<List<Slice>> drawn =
-            () -> inTurn(site, turn -> draw(site, seed, Sample.count(site, subplans), turn).audit());
+            () ->
+                inTurn(site, turn -> draw(site, seed, Sample.count(site, subplans), turn).audit());
         unaudited.add(new Unaudited(site, found, () -> auditTexts(found, drawn)));
       }
       return Optional.of(found);
@@ -107,7 +114,8 @@ ProxyStore.Stored add(ProxySite.Eligible site, Proxy proxy) {
       report.tooFew(site);
       return Optional.empty();
     }
-    return inTurn(site, turn -> learn(site, turn, rows, draw(site, seed, rows, turn), found, answered));
+    return inTurn(
+        site, turn -> learn(site, turn, rows, draw(site, seed, rows, turn), found, answered));
   }
 
   private Optional<ProxyStore.Stored> learn(
@@ -203,7 +211,8 @@ ProxyStore.Stored add(ProxySite.Eligible site, Proxy proxy) {
   }
 
   private <T> T inTurn(ProxySite site, Function<SampleTurn, T> sampling) {
-    try (SampleTurn turn = SampleTurn.take(site.site().model().pool().gatewayNames(), subplans::checkNotCancelled)) {
+    try (SampleTurn turn =
+        SampleTurn.take(site.site().model().pool().gatewayNames(), subplans::checkNotCancelled)) {
       return sampling.apply(turn);
     }
   }

@@ -162,7 +162,8 @@ public final class ProxyStore {
   }
 
   /** Deletes a proxy. The question's others serve only the statements that have begun. */
-void refute(ProxySite.Eligible site, Asker asker, Stored refuted) { store.delete(refuted.key());
+  void refute(ProxySite.Eligible site, Asker asker, Stored refuted) {
+    store.delete(refuted.key());
     // The mark changes the seed, or the same proxy would be learned and refuted again.
     retireAll(site, asker);
   }
@@ -173,7 +174,9 @@ void refute(ProxySite.Eligible site, Asker asker, Stored refuted) { store.delete
    * @param inViews gives a model as each materialized view uses it, whose proxies last as its
    *     answers do
    * @param time by which one must have expired
- */ public void collect(Catalog catalog, BiFunction<ModelEntry, CatalogView, List<Model>> inViews, Instant time) {
+   */
+  public void collect(
+      Catalog catalog, BiFunction<ModelEntry, CatalogView, List<Model>> inViews, Instant time) {
     // Listed first, so that the catalog is no older than any of them.
     List<ObjectStore.Listed> all = store.list(ROOT);
     CatalogView now = new CatalogView(catalog.snapshot());
@@ -188,8 +191,7 @@ void refute(ProxySite.Eligible site, Asker asker, Stored refuted) { store.delete
       String[] path = each.key().split("/", -1);
       Duration life = lives.get(path[1]);
       boolean ours = path.length == 4 && path[1].matches("[0-9a-f]{32}");
-      if (ours
-          && (life == null || each.modified().plus(life).plus(GRACE).isBefore(time))) {
+      if (ours && (life == null || each.modified().plus(life).plus(GRACE).isBefore(time))) {
         store.delete(each.key());
       }
     }

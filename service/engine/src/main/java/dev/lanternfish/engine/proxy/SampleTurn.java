@@ -1,28 +1,29 @@
 package dev.lanternfish.engine.proxy;
 
-import java.util.Collections;
-import java.util.Collection;
-import java.util.Set;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.proxy.Learner;
 import io.airlift.slice.Slice;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The right to hold a sample. One takes a large share of the heap, so a coordinator holds one at a
- * time. While all that it holds wait long for their gateways, a few smaller ones may pass them. The last of those are kept for gateways that have none, so that one which is down cannot take all.
+ * time. While all that it holds wait long for their gateways, a few smaller ones may pass them. The
+ * last of those are kept for gateways that have none, so that one which is down cannot take all.
  */
 final class SampleTurn implements AutoCloseable {
   static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private static final int MOST_SMALLER = 4;
   private static final int MOST_FOR_ANY_GATEWAY = 3;
-private static final long SMALLER_BYTES = MEMORY_BYTES / 8;
+  private static final long SMALLER_BYTES = MEMORY_BYTES / 8;
   private static final long STALLED_AFTER = Duration.ofSeconds(3).toNanos();
   private static final long LONG_WAIT = Duration.ofSeconds(30).toNanos();
   private static final Duration POLL = Duration.ofMillis(50);
@@ -34,10 +35,14 @@ private static final long SMALLER_BYTES = MEMORY_BYTES / 8;
 
   private final Ticket ticket;
 
-private record Ticket(Object id, Set<String> gateways) {
- boolean isPassedOver() { return HELD.size() >= MOST_FOR_ANY_GATEWAY && HELD.stream().anyMatch(turn -> !Collections.disjoint(turn.ticket.gateways, gateways)); } }
+  private record Ticket(Object id, Set<String> gateways) {
+    boolean isPassedOver() {
+      return HELD.size() >= MOST_FOR_ANY_GATEWAY
+          && HELD.stream().anyMatch(turn -> !Collections.disjoint(turn.ticket.gateways, gateways));
+    }
+  }
 
-/** How far the current round of asking has come. */
+  /** How far the current round of asking has come. */
   private record Round(long beganAt, long lastAnswerAt, int answered, int texts) {
     boolean isSlow(long now) {
       long elapsed = now - beganAt;
@@ -49,12 +54,14 @@ private record Ticket(Object id, Set<String> gateways) {
 
   private volatile @Nullable Round round;
 
-  private SampleTurn(Ticket ticket, long bytes) { this.ticket = ticket;
+  private SampleTurn(Ticket ticket, long bytes) {
+    this.ticket = ticket;
     this.bytes = bytes;
   }
 
   /** Blocks. Turns are given in the order of asking. */
-  static SampleTurn take(Collection<String> gateways, Runnable checkNotCancelled) { var ticket = new Ticket(new Object(), Set.copyOf(gateways));
+  static SampleTurn take(Collection<String> gateways, Runnable checkNotCancelled) {
+    var ticket = new Ticket(new Object(), Set.copyOf(gateways));
     synchronized (HELD) {
       QUEUE.add(ticket);
     }
@@ -81,7 +88,7 @@ private record Ticket(Object id, Set<String> gateways) {
               && (HELD.size() > MOST_SMALLER || !HELD.stream().allMatch(SampleTurn::isStalled)))) {
         return null;
       }
-      HELD.add(new SampleTurn(ticket,largeIsHeld ? SMALLER_BYTES : MEMORY_BYTES));
+      HELD.add(new SampleTurn(ticket, largeIsHeld ? SMALLER_BYTES : MEMORY_BYTES));
       return HELD.getLast();
     }
   }

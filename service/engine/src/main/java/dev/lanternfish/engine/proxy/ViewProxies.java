@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.proxy;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.engine.prepare.ViewDecisions;
 import dev.lanternfish.planner.ProxySite;
@@ -9,8 +7,10 @@ import dev.lanternfish.proxy.Learner;
 import dev.lanternfish.proxy.SampleSize;
 import dev.lanternfish.proxy.TextSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The proxies of one refresh of a materialized view. */
 final class ViewProxies {
@@ -50,7 +50,8 @@ final class ViewProxies {
     var texts =
         KeptProxy.Texts.of(
             site, learning.rowsOf(site), last == null ? null : last.texts(), subplans);
-    int seed;  Optional<ProxyStore.Stored> proxy;
+    int seed;
+    Optional<ProxyStore.Stored> proxy;
     if (last == null) {
       seed = learning.seed(site);
       proxy = learning.obtain(site, seed, null);
@@ -59,22 +60,32 @@ final class ViewProxies {
       proxy = obtainForNewTexts(site, seed, last.texts(), texts);
     } else if (store.kept(last.key()).orElse(null) instanceof ProxyStore.Stored stored) {
       boolean same = texts.digest().equals(last.texts().digest());
-KeptProxy tested = same ? last : last.toTestOn(texts);
-proxy = same ? Optional.of(stored) : retest(site, stored, tested, texts.count());
-keep(name, new KeptProxy(texts, keyOf(proxy), tested.seed(), tested.corrected()));
-return proxy;
+      KeptProxy tested = same ? last : last.toTestOn(texts);
+      proxy = same ? Optional.of(stored) : retest(site, stored, tested, texts.count());
+      keep(name, new KeptProxy(texts, keyOf(proxy), tested.seed(), tested.corrected()));
+      return proxy;
     } else {
       report.remark(site, "the view's proxy is lost, so rows that it had labelled may change");
       seed = learning.seed(site);
       proxy = learning.obtain(site, seed, null);
     }
-    List<Long> corrected = proxy.filter(_ -> texts.members() != null).map(found -> learning.corrected(site, found.proxy(), seed, texts.count())).orElse(null);
-keep(name, new KeptProxy(texts, keyOf(proxy), seed, corrected));
-return proxy; }
+    List<Long> corrected =
+        proxy
+            .filter(_ -> texts.members() != null)
+            .map(found -> learning.corrected(site, found.proxy(), seed, texts.count()))
+            .orElse(null);
+    keep(name, new KeptProxy(texts, keyOf(proxy), seed, corrected));
+    return proxy;
+  }
 
-private void keep(String name, KeptProxy decision) { kept.put(name, decision); view.put(name, decision); }
+  private void keep(String name, KeptProxy decision) {
+    kept.put(name, decision);
+    view.put(name, decision);
+  }
 
-private static @Nullable String keyOf(Optional<ProxyStore.Stored> proxy) { return proxy.map(ProxyStore.Stored::key).orElse(null); }
+  private static @Nullable String keyOf(Optional<ProxyStore.Stored> proxy) {
+    return proxy.map(ProxyStore.Stored::key).orElse(null);
+  }
 
   /** For a view whose texts so far all have the model's own labels. */
   private Optional<ProxyStore.Stored> obtainForNewTexts(

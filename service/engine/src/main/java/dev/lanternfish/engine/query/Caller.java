@@ -98,9 +98,11 @@ public interface Caller extends Submitter {
   }
 
   /** Whether it is a job, whose later runs read the files and outside rows of its first. */
-default boolean keepsWhatItReads() { return false; }
+  default boolean keepsWhatItReads() {
+    return false;
+  }
 
-default AdvancePurchase advancePurchase() {
+  default AdvancePurchase advancePurchase() {
     return AdvancePurchase.NONE;
   }
 

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.planner.rewrite.SecretViews;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.prepare.Strategy;
@@ -14,6 +13,7 @@ import dev.lanternfish.planner.algebra.ColumnLineage.StoredColumn;
 import dev.lanternfish.planner.rewrite.IndexMarks;
 import dev.lanternfish.planner.rewrite.MarkIndexedJoins;
 import dev.lanternfish.planner.rewrite.MarkIndexedSearches;
+import dev.lanternfish.planner.rewrite.SecretViews;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.VectorIndex;
 import java.util.HashSet;

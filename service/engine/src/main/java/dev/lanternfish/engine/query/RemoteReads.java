@@ -56,8 +56,7 @@ record RemoteReads(StatementScope scope) {
     if (reads.isEmpty()) {
       return plan;
     }
-    describe(plan)
-        .forEach(scope.tracked()::addToPlan);
+    describe(plan).forEach(scope.tracked()::addToPlan);
     // A statement that is queued must hold nothing on the server.
     scope.services().admission().enter(scope.tracked(), scope.workload());
     Map<ScanSource, ScanSource.Remote> pinned =

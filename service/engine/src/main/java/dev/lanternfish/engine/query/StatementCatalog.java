@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.stream.Stream;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as the binder sees it, for a statement or for a view or function in it. */
@@ -54,12 +54,12 @@ public final class StatementCatalog implements BinderCatalog {
   private final boolean inOthersView;
 
   /** The plain views on the way here. */
-private final List<RelationEntry> views;
+  private final List<RelationEntry> views;
 
-/** Whether this is the body of a function such as {@code has_table_privilege}. */
-private boolean testsPrivilege;
+  /** Whether this is the body of a function such as {@code has_table_privilege}. */
+  private boolean testsPrivilege;
 
-private final BindingEffects effects;
+  private final BindingEffects effects;
   private final Set<Dependency> used = new LinkedHashSet<>();
   private final Map<List<Object>, Integer> fileCalls = new LinkedHashMap<>();
   private boolean readsThePast;
@@ -76,7 +76,10 @@ private final BindingEffects effects;
       StatementScope scope,
       @Nullable RelationEntry inside,
       @Nullable RelationEntry foreign,
-      boolean inOthersView, List<RelationEntry> views, BindingEffects effects) { this.views = views;
+      boolean inOthersView,
+      List<RelationEntry> views,
+      BindingEffects effects) {
+    this.views = views;
     this.scope = scope;
     this.effects = effects;
     this.inside = inside;
@@ -94,7 +97,10 @@ private final BindingEffects effects;
         scope,
         entry,
         foreign != null || trusted ? foreign : entry,
-        inOthersView || othersView, entry.body() instanceof RelationEntry.View ? Stream.concat(views.stream(), Stream.of(entry)).toList() : views,
+        inOthersView || othersView,
+        entry.body() instanceof RelationEntry.View
+            ? Stream.concat(views.stream(), Stream.of(entry)).toList()
+            : views,
         effects);
   }
 
@@ -287,7 +293,10 @@ private final BindingEffects effects;
     if (scope.principal().administrator()) {
       scope.require(scope.forCurrentUser(SystemCatalog.SIGHT_OF_ALL));
     } else if (inOthersView) {
-      new TestedPrivileges(scope).requireGroups(); if (!testsPrivilege) { new TestedPrivileges(scope).requireShownBy(name); }
+      new TestedPrivileges(scope).requireGroups();
+      if (!testsPrivilege) {
+        new TestedPrivileges(scope).requireShownBy(name);
+      }
     }
   }
 
@@ -373,10 +382,12 @@ private final BindingEffects effects;
     if (inOthersView) {
       new TestedPrivileges(scope).requireTestedBy(name);
     }
-    if (!SystemCatalog.testsPrivilege(name)) { return this; }
-var test = new StatementCatalog(scope, inside, null, inOthersView, views, effects);
-test.testsPrivilege = true;
-return test;
+    if (!SystemCatalog.testsPrivilege(name)) {
+      return this;
+    }
+    var test = new StatementCatalog(scope, inside, null, inOthersView, views, effects);
+    test.testsPrivilege = true;
+    return test;
   }
 
   @Override
@@ -399,7 +410,8 @@ return test;
     scope.require(
         inside == null || inside.routine().isPresent()
             ? scope.forCurrentUser(need)
-            : new RequiredPrivilege.InView(handedOn(inside), need)); StaleViews.refuse(scope, views, need);
+            : new RequiredPrivilege.InView(handedOn(inside), need));
+    StaleViews.refuse(scope, views, need);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
@@ -20,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -163,23 +163,29 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
             this,
             () -> scope.user() + "/" + scope.caller().principal().id(),
             scope.caller().now(),
-            scope.caller().settings().timeZone(), plan.showsRows() ? remarks : withoutFigures(remarks));
+            scope.caller().settings().timeZone(),
+            plan.showsRows() ? remarks : withoutFigures(remarks));
     return new Strategies(
         Stream.concat(neverRefuted(remarks).stream(), Stream.of(proxies)).toList(),
         proxies::purpose);
   }
 
   /** A proxy's figures follow from the number of rows, which a view may hide. */
-private static Consumer<String> withoutFigures(Consumer<String> remarks) {
-  var said = new AtomicBoolean();
-  return _ -> { if (!said.getAndSet(true)) { remarks.accept("a proxy may answer for the model, within its agreement"); } };
-}
+  private static Consumer<String> withoutFigures(Consumer<String> remarks) {
+    var said = new AtomicBoolean();
+    return _ -> {
+      if (!said.getAndSet(true)) {
+        remarks.accept("a proxy may answer for the model, within its agreement");
+      }
+    };
+  }
 
-/** A second run keeps these, since it would be costly to go without them. */
+  /** A second run keeps these, since it would be costly to go without them. */
   private List<Strategy> neverRefuted(Consumer<String> remarks) {
     return List.of(
         new StatementEstimates(this, remarks),
-        new SameRowsForBatches(this), new IndexStrategy(scope, this, remarks),
+        new SameRowsForBatches(this),
+        new IndexStrategy(scope, this, remarks),
         new RecallJoin(this, remarks));
   }
 }

@@ -1,7 +1,6 @@
 package dev.lanternfish.engine.query;
 
 import com.google.common.collect.Streams;
-import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
@@ -10,6 +9,7 @@ import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -19,9 +19,16 @@ import java.util.stream.Stream;
  * the view tests can depend on its rows, so all of that kind count.
  */
 final class TestedPrivileges {
-  private static final Set<String> ONLY_OF_ROLES = Set.of("pg_roles", "pg_user", "pg_group", "pg_auth_members", "enabled_roles", "applicable_roles");
+  private static final Set<String> ONLY_OF_ROLES =
+      Set.of(
+          "pg_roles",
+          "pg_user",
+          "pg_group",
+          "pg_auth_members",
+          "enabled_roles",
+          "applicable_roles");
 
-private final StatementScope scope;
+  private final StatementScope scope;
   private final CatalogView snapshot;
   private final Principal reader;
 
@@ -44,11 +51,13 @@ private final StatementScope scope;
   }
 
   /** For a view that reads this built-in table, whose rows may follow from its reader's grants. */
-void requireShownBy(QualifiedName table) {
-  if (!ONLY_OF_ROLES.contains(table.name())) { require(Streams.concat(onRelations(false), onRelations(true), onSchemas())); }
-}
+  void requireShownBy(QualifiedName table) {
+    if (!ONLY_OF_ROLES.contains(table.name())) {
+      require(Streams.concat(onRelations(false), onRelations(true), onSchemas()));
+    }
+  }
 
-/** For a view that calls this catalog function. */
+  /** For a view that calls this catalog function. */
   void requireTestedBy(String function) {
     switch (function) {
       case "has_table_privilege", "has_any_column_privilege" -> require(onRelations(false));

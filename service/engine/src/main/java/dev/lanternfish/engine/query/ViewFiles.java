@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.tables.ConflictException;
-import java.util.function.Consumer;
-import dev.lanternfish.store.catalog.CatalogSnapshot;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -23,6 +20,8 @@ import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.time.Duration;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -156,45 +156,54 @@ public final class ViewFiles {
    * @param own its transaction's catalog, in which a CLEAR may not have committed yet
    */
   public long claimAnswers(QualifiedName view, Instant now, CatalogView own) {
-  return generationIn(log.commit(claim(view, now, own)::changeOf), view);
-}
+    return generationIn(log.commit(claim(view, now, own)::changeOf), view);
+  }
 
-/** What {@link #claimAnswers} would give. It changes nothing. */
-public long previewClaim(QualifiedName view, Instant now, CatalogView own) {
-  CatalogSnapshot catalog = log.cached();
-  return generationIn(catalog.with(claim(view, now, own).changeOf(catalog)), view);
-}
+  /** What {@link #claimAnswers} would give. It changes nothing. */
+  public long previewClaim(QualifiedName view, Instant now, CatalogView own) {
+    CatalogSnapshot catalog = log.cached();
+    return generationIn(catalog.with(claim(view, now, own).changeOf(catalog)), view);
+  }
 
-private static long generationIn(CatalogSnapshot catalog, QualifiedName view) {
-  return new CatalogView(catalog).require(Answers.KEYSPACE, RelationEntry.key(view)).generation();
-}
+  private static long generationIn(CatalogSnapshot catalog, QualifiedName view) {
+    return new CatalogView(catalog).require(Answers.KEYSPACE, RelationEntry.key(view)).generation();
+  }
 
-/** For the commit of a view that has just claimed it. Once collected, it could keep no answer. */
-public Consumer<CatalogSnapshot> stillClaimed(long generation) { long claimed = log.cached().version(); return catalog -> { if (catalog.version() >= claimed && new CatalogView(catalog).list(Answers.KEYSPACE).stream().noneMatch(answers -> answers.generation() == generation)) {
-    throw new ConflictException("could not serialize access: the answers of this new view were erased after a day"); } }; }
+  /** For the commit of a view that has just claimed it. Once collected, it could keep no answer. */
+  public Consumer<CatalogSnapshot> stillClaimed(long generation) {
+    long claimed = log.cached().version();
+    return catalog -> {
+      if (catalog.version() >= claimed
+          && new CatalogView(catalog)
+              .list(Answers.KEYSPACE).stream()
+                  .noneMatch(answers -> answers.generation() == generation)) {
+        throw new ConflictException(
+            "could not serialize access: the answers of this new view were erased after a day");
+      }
+    };
+  }
 
-private static Edit claim(QualifiedName view, Instant now, CatalogView own) {
+  private static Edit claim(QualifiedName view, Instant now, CatalogView own) {
     String key = RelationEntry.key(view);
     // A model's own generations are never negative.
     long fresh = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
     return catalog -> {
-          catalog
-              .get(Answers.KEYSPACE, key)
-              .filter(
-                  earlier ->
-                      earlier.claimed().isBefore(now.minus(GRACE))
-                          || own.contains(Answers.KEYSPACE, key + earlier.suffix()))
-              .ifPresent(earlier -> earlier.setAside(catalog));
-          Optional<Answers> kept = catalog.get(Answers.KEYSPACE, key);
-          long generation = kept.map(Answers::generation).orElse(fresh);
-          Map<String, String> askers = kept.map(Answers::askers).orElse(Map.of());
-          catalog.put(
-              Answers.KEYSPACE,
-              key,
-              new Answers(
-                  key, generation, Instant.now(), askers, kept.map(Answers::byRow).orElse(true)));
-        };
-    
+      catalog
+          .get(Answers.KEYSPACE, key)
+          .filter(
+              earlier ->
+                  earlier.claimed().isBefore(now.minus(GRACE))
+                      || own.contains(Answers.KEYSPACE, key + earlier.suffix()))
+          .ifPresent(earlier -> earlier.setAside(catalog));
+      Optional<Answers> kept = catalog.get(Answers.KEYSPACE, key);
+      long generation = kept.map(Answers::generation).orElse(fresh);
+      Map<String, String> askers = kept.map(Answers::askers).orElse(Map.of());
+      catalog.put(
+          Answers.KEYSPACE,
+          key,
+          new Answers(
+              key, generation, Instant.now(), askers, kept.map(Answers::byRow).orElse(true)));
+    };
   }
 
   boolean keysAnswersByRow(RelationEntry.Materialized view) {

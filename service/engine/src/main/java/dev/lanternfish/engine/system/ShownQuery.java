@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.system;
 
-import dev.lanternfish.sql.parse.SchemaPrefixes;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
@@ -13,6 +12,7 @@ import dev.lanternfish.expr.library.Quoting;
 import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.UserCall;
 import dev.lanternfish.sql.Wildcard;
+import dev.lanternfish.sql.parse.SchemaPrefixes;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
@@ -62,10 +62,11 @@ final class ShownQuery {
     Set<Edit> aliases = new LinkedHashSet<>();
     for (Mention mention : SqlParser.mentions(view.sql())) {
       if (shown.relation(mention).orElse(null) instanceof String now) {
- edits.add(new Edit(mention.start(), mention.sampleEnd(), now));
- // An alias has no schema.
- SchemaPrefixes.of(view.sql(), mention).forEach(prefix -> edits.add(new Edit(prefix.start(), prefix.end(), "")));
-}
+        edits.add(new Edit(mention.start(), mention.sampleEnd(), now));
+        // An alias has no schema.
+        SchemaPrefixes.of(view.sql(), mention)
+            .forEach(prefix -> edits.add(new Edit(prefix.start(), prefix.end(), "")));
+      }
     }
     if (!shown.keptWhole.isEmpty()) {
       for (Wildcard wildcard : SqlParser.wildcards(view.sql())) {

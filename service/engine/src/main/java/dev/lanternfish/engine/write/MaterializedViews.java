@@ -20,9 +20,13 @@ public final class MaterializedViews {
   private MaterializedViews() {}
 
   /** Empty for a CREATE that is skipped. */
-  static Optional<Refresh> refreshOf(StatementScope scope, DataStatement.Materializing statement) { return refreshOf(scope, statement, false); }
+  static Optional<Refresh> refreshOf(StatementScope scope, DataStatement.Materializing statement) {
+    return refreshOf(scope, statement, false);
+  }
 
-private static Optional<Refresh> refreshOf(StatementScope scope, DataStatement.Materializing statement, boolean preview) { return switch (statement) {
+  private static Optional<Refresh> refreshOf(
+      StatementScope scope, DataStatement.Materializing statement, boolean preview) {
+    return switch (statement) {
       case DataStatement.Refresh refresh -> {
         RelationEntry view = scope.names().require(refresh.name());
         scope.require(new RequiredPrivilege.OnRelation(view, null));
@@ -53,10 +57,12 @@ private static Optional<Refresh> refreshOf(StatementScope scope, DataStatement.M
     }
     var files = new ViewFiles(scope.services());
     long answers;
-if (preview) { answers = files.previewClaim(name, scope.caller().now(), scope.catalog()); } else {
-  answers = files.claimAnswers(name, scope.caller().now(), scope.catalog());
-  scope.transaction().changeTables().require(files.stillClaimed(answers));
-}
+    if (preview) {
+      answers = files.previewClaim(name, scope.caller().now(), scope.catalog());
+    } else {
+      answers = files.claimAnswers(name, scope.caller().now(), scope.catalog());
+      scope.transaction().changeTables().require(files.stillClaimed(answers));
+    }
     String asker = files.earlierAsker(name, scope.ownAsker());
     relations.createStored(
         name,

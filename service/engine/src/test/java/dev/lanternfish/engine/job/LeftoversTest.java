@@ -1,14 +1,16 @@
 package dev.lanternfish.engine.job;
 
-import java.util.UUID;
-import java.time.Instant;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.CompletableFuture;
-import dev.lanternfish.store.InMemoryStore;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.store.InMemoryStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
 @Timeout(120)
 class LeftoversTest {
   private final InMemoryStore store = new InMemoryStore();
@@ -18,10 +20,12 @@ class LeftoversTest {
   @Test
   void aStatementThatStillRunsKeepsItsViewsAnswersAndRows() throws Exception {
     first.joinAndStart(second);
-    var create = CompletableFuture.runAsync(() -> second.run("CREATE MATERIALIZED VIEW slow AS SELECT generate_series(1, 9)"));
+    var create =
+        CompletableFuture.runAsync(
+            () -> second.run("CREATE MATERIALIZED VIEW slow AS SELECT generate_series(1, 9)"));
     ScriptedCoordinator.Plan plan = second.nextPlan();
     String folder = "views/" + plan.context.id() + "/";
-store.put(folder + "rows-" + UUID.randomUUID(), new byte[1]);
+    store.put(folder + "rows-" + UUID.randomUUID(), new byte[1]);
     Instant later = Instant.now().plus(Duration.ofDays(2));
 
     first.coordinator.collectLeftovers(later);

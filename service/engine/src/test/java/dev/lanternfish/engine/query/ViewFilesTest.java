@@ -1,8 +1,7 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.tables.ConflictException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.catalog.Access;
@@ -18,6 +17,7 @@ import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.ConflictException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -109,21 +109,25 @@ class ViewFilesTest {
     assertThat(erased).contains(CacheNamespace.of(ViewFiles.keepingAnswers(model, remade)));
   }
 
-@Test
-void aViewCannotCommitAnswersThatWereCollected() {
-  Instant now = Instant.now();
-  var check = files.stillClaimed(claim(new QualifiedName("public", "slow"), now));
-  check.accept(catalog.snapshot());
-  collect(now.plus(Duration.ofDays(2)));
-  assertThatThrownBy(() -> check.accept(catalog.snapshot())).isInstanceOf(ConflictException.class);
-}
+  @Test
+  void aViewCannotCommitAnswersThatWereCollected() {
+    Instant now = Instant.now();
+    var check = files.stillClaimed(claim(new QualifiedName("public", "slow"), now));
+    check.accept(catalog.snapshot());
+    collect(now.plus(Duration.ofDays(2)));
+    assertThatThrownBy(() -> check.accept(catalog.snapshot()))
+        .isInstanceOf(ConflictException.class);
+  }
 
-@Test
-void aPreviewLeavesAStoppedJobItsAnswers() {
-  var view = new QualifiedName("public", "stopped");
-  Instant submitted = Instant.now();
-  long paid = claim(view, submitted);
-  assertThat(files.previewClaim(view, submitted.plus(Duration.ofDays(2)), new CatalogView(catalog.cached()))).isNotEqualTo(paid);
-  assertThat(claim(view, submitted)).isEqualTo(paid);
-}
+  @Test
+  void aPreviewLeavesAStoppedJobItsAnswers() {
+    var view = new QualifiedName("public", "stopped");
+    Instant submitted = Instant.now();
+    long paid = claim(view, submitted);
+    assertThat(
+            files.previewClaim(
+                view, submitted.plus(Duration.ofDays(2)), new CatalogView(catalog.cached())))
+        .isNotEqualTo(paid);
+    assertThat(claim(view, submitted)).isEqualTo(paid);
+  }
 }

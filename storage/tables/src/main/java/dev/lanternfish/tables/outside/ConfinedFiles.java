@@ -1,8 +1,5 @@
 package dev.lanternfish.tables.outside;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Optional;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
@@ -21,8 +18,11 @@ import java.nio.file.FileSystemException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads files in locations. No path or link leads out of its location, or to the cluster's own
@@ -31,7 +31,7 @@ import java.util.regex.Pattern;
 public final class ConfinedFiles implements LocationFiles {
   private static final Logger LOG = LoggerFactory.getLogger(ConfinedFiles.class);
 
-// Past these, S3 or MinIO refuses the request as it would for a fault of the whole bucket.
+  // Past these, S3 or MinIO refuses the request as it would for a fault of the whole bucket.
   private static final int MAX_PATH_BYTES = 1024;
   private static final int MAX_NAME_BYTES = 255;
 
@@ -77,8 +77,7 @@ public final class ConfinedFiles implements LocationFiles {
       throw new UnusableFile(SqlState.UNDEFINED_FILE, file, "has too long a name");
     }
     Location place = isBucket(file.url()) ? inBucket(file) : inFolder(file);
-    ObjectStore.Listed listed =
-        stat(file, place).orElseThrow(() -> notFound(file, place));
+    ObjectStore.Listed listed = stat(file, place).orElseThrow(() -> notFound(file, place));
     long size = listed.size();
     if (size > Attachment.MAX_BYTES) {
       throw new UnusableFile(SqlState.PROGRAM_LIMIT_EXCEEDED, file, "is larger than 25 MB");
@@ -87,17 +86,25 @@ public final class ConfinedFiles implements LocationFiles {
   }
 
   private static Optional<ObjectStore.Listed> stat(AttachmentSource.File file, Location place) {
-  try { return place.store().stat(place.key()); } catch (StoreException e) { throw withoutPath(file, e); }
-}
+    try {
+      return place.store().stat(place.key());
+    } catch (StoreException e) {
+      throw withoutPath(file, e);
+    }
+  }
 
-/** A view may hide both the location's URL and the path. */
-private static StoreException withoutPath(AttachmentSource.File file, StoreException failure) {
-  LOG.warn("Location {}: {}", file.location(), failure.getMessage());
-  String message = "could not read a file of location \"%s\": the nodes' logs say why".formatted(file.location());
-  return StoreException.isUnclear(failure) ? StoreException.unclear(message, null) : StoreException.refused(failure.state(), message, null);
-}
+  /** A view may hide both the location's URL and the path. */
+  private static StoreException withoutPath(AttachmentSource.File file, StoreException failure) {
+    LOG.warn("Location {}: {}", file.location(), failure.getMessage());
+    String message =
+        "could not read a file of location \"%s\": the nodes' logs say why"
+            .formatted(file.location());
+    return StoreException.isUnclear(failure)
+        ? StoreException.unclear(message, null)
+        : StoreException.refused(failure.state(), message, null);
+  }
 
-/** Only a read tells a missing bucket, which fails the statement, from a missing object. */
+  /** Only a read tells a missing bucket, which fails the statement, from a missing object. */
   private static UnusableFile notFound(AttachmentSource.File file, Location place) {
     if (place.isRemote()) {
       var _ = read(file, place, 1);

@@ -12,8 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * Keeps a catalog's tables out of the cluster's own files. Whoever writes to a catalog chooses the

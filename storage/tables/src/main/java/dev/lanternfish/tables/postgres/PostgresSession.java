@@ -258,10 +258,10 @@ final class PostgresSession implements AutoCloseable {
     } else if (message.contains(PostgresTable.REPLACED)) {
       state = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
       message = PostgresTable.REPLACED;
+    } else if (code.matches("22.*|P0.*") && !code.equals(SqlState.DIVISION_BY_ZERO.code())) {
+      // Its message may quote a row that a view hides.
+      message = "the server failed on a value, with SQLSTATE " + code + ": see its log";
     }
-else if (code.matches("22.*|P0.*") && !code.equals(SqlState.DIVISION_BY_ZERO.code())) {
-// Its message may quote a row that a view hides.
-message = "the server failed on a value, with SQLSTATE " + code + ": see its log"; }
     return new SqlException(
         state,
         "could not read catalog \"%s\": %s"

@@ -1,7 +1,5 @@
 package dev.lanternfish.acceptance.calls;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,8 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,34 +138,43 @@ class ProxySamplesTest {
   }
 
   @Test
-void aViewKeepsItsPromiseWhenRowsAreDeletedByItsOwnLabels() throws Exception {
-  // Three quarters are plain spam. Of the rest, the model calls a ninth spam too, which no word shows.
-  Path labels = cluster.dir().resolve("labels.csv");
-  sql.run("CREATE TABLE mail AS SELECT n AS id, CASE WHEN n % 4 > 0 THEN 'cheap pills now ' ELSE 'meeting at noon ' END || md5(n::text) AS body FROM generate_series(1, 44000) n");
-  sql.run("COPY (SELECT body AS text, CASE WHEN id %% 4 > 0 OR id %% 9 = 0 THEN 'spam' ELSE 'ham' END AS label FROM mail) TO '%s' (FORMAT csv, HEADER)".formatted(labels));
-  cluster.gateway().configure(Map.of("labels_csv", labels.toString()));
-  sql.run("CREATE MATERIALIZED VIEW sorted AS SELECT id, ai_classify(body, ARRAY['spam', 'ham'], agreement => 0.95) AS label FROM mail");
+  void aViewKeepsItsPromiseWhenRowsAreDeletedByItsOwnLabels() throws Exception {
+    // Three quarters are plain spam. Of the rest, the model calls a ninth spam too, which no word
+    // shows.
+    Path labels = cluster.dir().resolve("labels.csv");
+    sql.run(
+        "CREATE TABLE mail AS SELECT n AS id, CASE WHEN n % 4 > 0 THEN 'cheap pills now ' ELSE 'meeting at noon ' END || md5(n::text) AS body FROM generate_series(1, 44000) n");
+    sql.run(
+        "COPY (SELECT body AS text, CASE WHEN id %% 4 > 0 OR id %% 9 = 0 THEN 'spam' ELSE 'ham' END AS label FROM mail) TO '%s' (FORMAT csv, HEADER)"
+            .formatted(labels));
+    cluster.gateway().configure(Map.of("labels_csv", labels.toString()));
+    sql.run(
+        "CREATE MATERIALIZED VIEW sorted AS SELECT id, ai_classify(body, ARRAY['spam', 'ham'], agreement => 0.95) AS label FROM mail");
 
-  sql.run("DELETE FROM mail WHERE id IN (SELECT id FROM sorted WHERE label = 'spam')");
-  sql.run("REFRESH MATERIALIZED VIEW sorted");
+    sql.run("DELETE FROM mail WHERE id IN (SELECT id FROM sorted WHERE label = 'spam')");
+    sql.run("REFRESH MATERIALIZED VIEW sorted");
 
-  // Unchanged labels give 0.90. The promise itself may be missed a little, by chance.
-  assertThat(sql.number("SELECT avg(((label = 'spam') = (id % 9 = 0))::int) FROM sorted")).isGreaterThan(0.93);
-}
+    // Unchanged labels give 0.90. The promise itself may be missed a little, by chance.
+    assertThat(sql.number("SELECT avg(((label = 'spam') = (id % 9 = 0))::int) FROM sorted"))
+        .isGreaterThan(0.93);
+  }
 
-@Test
-void aViewOfTextFilesKeepsItsSample() throws Exception {
-  Path folder = Files.createDirectory(cluster.dir().resolve("drop"));
-  String export = "COPY (%s) TO '%s' (FORMAT csv, HEADER)";
-  sql.run(export.formatted("SELECT body FROM tickets", folder.resolve("b.csv")));
-  sql.run("CREATE MATERIALIZED VIEW dropped AS SELECT %s FROM read_csv('%s/*.csv')".formatted(LABEL, folder));
-  sql.run(export.formatted("SELECT 'a new text' AS body", folder.resolve("a.csv")));
-  cluster.gateway().reset();
-  sql.run("REFRESH MATERIALIZED VIEW dropped");
-  assertThat(cluster.gateway().stats().arrivals).isLessThan(5);
-}
+  @Test
+  void aViewOfTextFilesKeepsItsSample() throws Exception {
+    Path folder = Files.createDirectory(cluster.dir().resolve("drop"));
+    String export = "COPY (%s) TO '%s' (FORMAT csv, HEADER)";
+    sql.run(export.formatted("SELECT body FROM tickets", folder.resolve("b.csv")));
+    sql.run(
+        "CREATE MATERIALIZED VIEW dropped AS SELECT %s FROM read_csv('%s/*.csv')"
+            .formatted(LABEL, folder));
+    sql.run(export.formatted("SELECT 'a new text' AS body", folder.resolve("a.csv")));
+    cluster.gateway().reset();
+    sql.run("REFRESH MATERIALIZED VIEW dropped");
+    assertThat(cluster.gateway().stats().arrivals).isLessThan(5);
+  }
 
-@Test void aViewThatGrowsLargeEnoughForAProxyUsesItOnlyForNewTexts() throws Exception {
+  @Test
+  void aViewThatGrowsLargeEnoughForAProxyUsesItOnlyForNewTexts() throws Exception {
     createView("grown", "id % 10 = 0");
 
     callsToRefresh(

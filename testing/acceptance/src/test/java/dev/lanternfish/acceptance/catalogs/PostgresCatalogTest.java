@@ -746,23 +746,37 @@ class PostgresCatalogTest {
     admin.run("DROP CATALOG wrong");
   }
 
-@Test
-void aHiddenRowThatCannotBeReadTellsAViewsReaderNothing() throws Exception {
-  server.run(
-      """
+  @Test
+  void aHiddenRowThatCannotBeReadTellsAViewsReaderNothing() throws Exception {
+    server.run(
+        """
       CREATE TABLE wages AS SELECT * FROM (VALUES ('eu', 10, 1.5, '1'), ('us', 50, 'NaN', 'private')) v (region, pay, bonus, phone);
       CREATE VIEW phones AS SELECT region, phone::int FROM wages""");
-  admin.run(
-      """
+    admin.run(
+        """
       CREATE USER lendee PASSWORD 'secret';
       CREATE VIEW eu_wages AS SELECT pay, bonus FROM ops.public.wages WHERE lower(region) = 'eu';
       CREATE VIEW eu_phones AS SELECT * FROM ops.public.phones WHERE lower(region) = 'eu';
       GRANT SELECT ON eu_wages, eu_phones TO lendee""");
-  try (Sql reader = new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "lendee", "secret"))) {
-    assertThatThrownBy(() -> reader.run("TABLE eu_phones")).hasMessageContaining("22P02").hasMessageNotContaining("private");
-    for (int guess : List.of(49, 50)) {
-      assertThatThrownBy(() -> reader.run("SELECT * FROM eu_wages WHERE pay > " + guess)).hasFieldOrPropertyWithValue("SQLState", "0A000");
+    try (Sql reader =
+        new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "lendee", "secret"))) {
+      assertThatThrownBy(() -> reader.run("TABLE eu_phones"))
+          .hasMessageContaining("22P02")
+          .hasMessageNotContaining("private");
+      for (int guess : List.of(49, 50)) {
+        assertThatThrownBy(() -> reader.run("SELECT * FROM eu_wages WHERE pay > " + guess))
+            .hasFieldOrPropertyWithValue("SQLState", "0A000");
+      }
     }
   }
-}
+
+  @Test
+  void provenanceKeepsNoValueThatWasSentToTheServer() throws Exception {
+    admin.run("CREATE TABLE wanted AS SELECT 'text 2' AS body");
+    admin.run(
+        "CREATE TABLE summed AS SELECT ai_summarize(body) FROM ops.public.small WHERE body = (SELECT max(body) FROM wanted)");
+    assertThat(rows("SELECT * FROM system.provenance WHERE table_name = 'summed'"))
+        .contains("ai_summarize")
+        .doesNotContain("text 2");
+  }
 }

@@ -1,26 +1,33 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import java.sql.SQLException;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.DriverManager;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Timeout;
-import java.util.List;
-import java.util.HashSet;
-import org.junit.jupiter.api.Test;
-import dev.lanternfish.cli.demo.Sql;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.lanternfish.acceptance.TestCluster;
-import org.junit.jupiter.api.AutoClose;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Nothing that a view's reader sets or asks makes the view show more. */
 @Timeout(300)
 class ReaderSettingsTest {
-  @AutoClose private static final TestCluster cluster = TestCluster.startCheckingPasses(1).withModels(5000);
+  @AutoClose
+  private static final TestCluster cluster = TestCluster.startCheckingPasses(1).withModels(5000);
+
   @AutoClose private final Sql admin = cluster.connect();
-  @AutoClose private final Sql ana = new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "ana", "secret"));
+
+  @AutoClose
+  private final Sql ana =
+      new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "ana", "secret"));
 
   ReaderSettingsTest() throws Exception {}
 
@@ -38,34 +45,43 @@ class ReaderSettingsTest {
   }
 
   private void lend(String query) throws SQLException {
-    admin.run("DROP VIEW IF EXISTS lent; CREATE VIEW lent AS %s; GRANT SELECT ON lent TO ana".formatted(query));
+    admin.run(
+        "DROP VIEW IF EXISTS lent; CREATE VIEW lent AS %s; GRANT SELECT ON lent TO ana"
+            .formatted(query));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"model_cache = 'only'", "model_error_policy = 'null'"})
   void aMissingAnswerFailsJustTheViewsThatCouldThenShowMore(String setting) throws Exception {
-    List<String> flags = List.of("ai_filter(body, 'Secret?')", "ai_classify(body, ARRAY['a', 'b']) = 'a'", "(SELECT ai_score(body, 'Secret?') > 50 OR id = 1)");
-    List<String> withholding = List.of(
-      "SELECT CASE WHEN flag THEN '' ELSE body END FROM judged",
-      "SELECT body FROM judged WHERE flag IS NOT TRUE",
-      "SELECT left(body, CASE WHEN flag THEN 0 ELSE 99 END) FROM judged",
-      "SELECT coalesce(flag::text, body) FROM judged",
-      "SELECT body FROM notes WHERE id NOT IN (SELECT id FROM judged WHERE flag)",
-      "SELECT body FROM notes n WHERE NOT EXISTS (SELECT FROM judged j WHERE flag AND j.id = n.id)",
-      "SELECT body FROM notes EXCEPT SELECT body FROM judged WHERE flag",
-      "SELECT n.body FROM notes n LEFT JOIN judged j ON flag AND j.id = n.id WHERE j.id IS NULL",
-      "SELECT body FROM judged GROUP BY 1 HAVING count(*) FILTER (WHERE flag) = 0");
-    List<String> harmless = List.of(
-      "SELECT body FROM judged WHERE NOT flag",
-      "SELECT id, flag FROM judged",
-      "SELECT id || CASE WHEN flag THEN 'yes' ELSE 'no' END, coalesce(flag, false) FROM judged",
-      "SELECT flag, count(*) FROM judged GROUP BY 1");
+    List<String> flags =
+        List.of(
+            "ai_filter(body, 'Secret?')",
+            "ai_classify(body, ARRAY['a', 'b']) = 'a'",
+            "(SELECT ai_score(body, 'Secret?') > 50 OR id = 1)");
+    List<String> withholding =
+        List.of(
+            "SELECT CASE WHEN flag THEN '' ELSE body END FROM judged",
+            "SELECT body FROM judged WHERE flag IS NOT TRUE",
+            "SELECT left(body, CASE WHEN flag THEN 0 ELSE 99 END) FROM judged",
+            "SELECT coalesce(flag::text, body) FROM judged",
+            "SELECT body FROM notes WHERE id NOT IN (SELECT id FROM judged WHERE flag)",
+            "SELECT body FROM notes n WHERE NOT EXISTS (SELECT FROM judged j WHERE flag AND j.id = n.id)",
+            "SELECT body FROM notes EXCEPT SELECT body FROM judged WHERE flag",
+            "SELECT n.body FROM notes n LEFT JOIN judged j ON flag AND j.id = n.id WHERE j.id IS NULL",
+            "SELECT body FROM judged GROUP BY 1 HAVING count(*) FILTER (WHERE flag) = 0");
+    List<String> harmless =
+        List.of(
+            "SELECT body FROM judged WHERE NOT flag",
+            "SELECT id, flag FROM judged",
+            "SELECT id || CASE WHEN flag THEN 'yes' ELSE 'no' END, coalesce(flag, false) FROM judged",
+            "SELECT flag, count(*) FROM judged GROUP BY 1");
     ana.run("SET " + setting);
     for (String flag : flags) {
       String judged = "WITH judged AS (SELECT *, %s AS flag FROM notes) ".formatted(flag);
       for (String query : withholding) {
         lend(judged + query);
-        assertThatThrownBy(() -> ana.run("TABLE lent"), judged + query).hasMessageContaining("cannot become NULL");
+        assertThatThrownBy(() -> ana.run("TABLE lent"), judged + query)
+            .hasMessageContaining("cannot become NULL");
       }
       for (String query : harmless) {
         lend(judged + query);
@@ -75,9 +91,16 @@ class ReaderSettingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"?", "SELECT ARRAY(?)", "SELECT a.id FROM points a JOIN points b ON a.v <=> b.v < 0.001"})
+  @ValueSource(
+      strings = {
+        "?",
+        "SELECT ARRAY(?)",
+        "SELECT a.id FROM points a JOIN points b ON a.v <=> b.v < 0.001"
+      })
   void aViewsOwnSearchStaysExact(String view) throws Exception {
-    lend(view.replace("?", "SELECT id FROM points ORDER BY v <=> array_fill(1::real, '{8}') LIMIT 50"));
+    lend(
+        view.replace(
+            "?", "SELECT id FROM points ORDER BY v <=> array_fill(1::real, '{8}') LIMIT 50"));
     admin.run("SET vector_recall = 0.1");
     ana.run("SET vector_recall = 0.1");
     assertThat(admin.rows("EXPLAIN TABLE lent").toString()).contains("approximate");
@@ -85,12 +108,16 @@ class ReaderSettingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-     "SELECT (SELECT estimate_share(ai_filter(body, 'Angry?'), error => 0.1) FROM points)",
-     "SELECT body FROM points WHERE ai_filter(body, 'Public?', agreement => 0.9)"})
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT estimate_share(ai_filter(body, 'Angry?'), error => 0.1) FROM points)",
+        "SELECT body FROM points WHERE ai_filter(body, 'Public?', agreement => 0.9)"
+      })
   void noRemarkCountsHiddenRows(String view) throws Exception {
     lend(view);
-    assertThat(ana.rows("EXPLAIN TABLE lent").getLast().getFirst()).containsPattern("sample|proxy").doesNotContainPattern("\\d,\\d{3}");
+    assertThat(ana.rows("EXPLAIN TABLE lent").getLast().getFirst())
+        .containsPattern("sample|proxy")
+        .doesNotContainPattern("\\d,\\d{3}");
   }
 
   @Test
@@ -98,7 +125,10 @@ class ReaderSettingsTest {
     lend("SELECT p.id FROM points p JOIN notes n ON n.body = p.body");
     Set<String> plans = new HashSet<>();
     for (String guess : List.of("10000", "29999", "30000", "99999")) {
-      plans.add(ana.rows("EXPLAIN SELECT id FROM lent WHERE id > " + guess).toString().replace(guess, "?"));
+      plans.add(
+          ana.rows("EXPLAIN SELECT id FROM lent WHERE id > " + guess)
+              .toString()
+              .replace(guess, "?"));
     }
     assertThat(plans).hasSize(1);
   }

@@ -12,7 +12,6 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import java.nio.file.Files;
@@ -197,7 +196,6 @@ class ViewColumnsTest {
   }
 
   @Test
-  
   void theShownDefinitionOfAColumnThatNamesItsSchemaRuns() throws Exception {
     String schema = sql.rows("SELECT current_schema").getFirst().getFirst();
 

@@ -1,23 +1,25 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import java.nio.file.Path;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.DriverManager;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Timeout;
-import java.util.List;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import dev.lanternfish.cli.demo.Sql;
-import org.postgresql.PGConnection;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.lanternfish.acceptance.TestCluster;
-import java.io.StringReader;
-import org.junit.jupiter.api.AutoClose;
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
 /** Files and rows reach nobody by a way round their grants. */
 @Timeout(180)
 class WithdrawnAccessTest {
@@ -28,21 +30,27 @@ class WithdrawnAccessTest {
 
   WithdrawnAccessTest() throws Exception {}
 
-  private static Sql login(String user) throws Exception { return new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), user, "secret")); }
+  private static Sql login(String user) throws Exception {
+    return new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), user, "secret"));
+  }
 
   @BeforeAll
   static void define() throws Exception {
     Files.writeString(cluster.dir().resolve("memo"), "memo");
     try (Sql sql = cluster.connect()) {
       sql.run("CREATE USER ana PASSWORD 'secret'; CREATE USER bo PASSWORD 'secret'");
-      sql.run("CREATE LOCATION around WITH (url = '%s'); GRANT USAGE ON LOCATION around TO ana; GRANT USAGE ON MODEL small TO ana".formatted(cluster.dir()));
+      sql.run(
+          "CREATE LOCATION around WITH (url = '%s'); GRANT USAGE ON LOCATION around TO ana; GRANT USAGE ON MODEL small TO ana"
+              .formatted(cluster.dir()));
     }
   }
 
   @Test
   void aLocationGivesNoneOfTheClustersSecrets() throws Exception {
     Path key = Files.writeString(cluster.dir().resolve("key"), "sk-of-the-gateway");
-    admin.run("CREATE GATEWAY keyed WITH (url = '%s', requests_per_second = 1, api_key_file = '%s')".formatted(cluster.gateway().url(), key));
+    admin.run(
+        "CREATE GATEWAY keyed WITH (url = '%s', requests_per_second = 1, api_key_file = '%s')"
+            .formatted(cluster.gateway().url(), key));
     for (String path : List.of("env", "cluster.json", "key")) {
       assertFails(ana, "SELECT read_file('around', '%s')".formatted(path), DENIED);
     }
@@ -52,18 +60,33 @@ class WithdrawnAccessTest {
   @Test
   void aDefaultPassesOnNoFileWhileSharingIsOff() throws Exception {
     String column = " bytea DEFAULT read_file('around', 'memo')";
-    ana.run("CREATE TABLE filled (id int, a%s); INSERT INTO filled VALUES (1, NULL); GRANT SELECT ON filled TO bo".formatted(column));
+    ana.run(
+        "CREATE TABLE filled (id int, a%s); INSERT INTO filled VALUES (1, NULL); GRANT SELECT ON filled TO bo"
+            .formatted(column));
     admin.run("ALTER SYSTEM SET users_may_share = off");
     try {
       assertFails(ana, "ALTER TABLE filled ADD b" + column, DENIED);
-      assertThatThrownBy(() -> ana.connection().unwrap(PGConnection.class).getCopyAPI().copyIn("COPY filled (id) FROM STDIN", new StringReader("2\n"))).hasMessageContaining("users_may_share");
-    } finally { admin.run("ALTER SYSTEM SET users_may_share = on"); }
+      assertThatThrownBy(
+              () ->
+                  ana.connection()
+                      .unwrap(PGConnection.class)
+                      .getCopyAPI()
+                      .copyIn("COPY filled (id) FROM STDIN", new StringReader("2\n")))
+          .hasMessageContaining("users_may_share");
+    } finally {
+      admin.run("ALTER SYSTEM SET users_may_share = on");
+    }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DROP VIEW inner_memo CASCADE", "CREATE OR REPLACE VIEW inner_memo AS SELECT ''::bytea AS content"})
+  @ValueSource(
+      strings = {
+        "DROP VIEW inner_memo CASCADE",
+        "CREATE OR REPLACE VIEW inner_memo AS SELECT ''::bytea AS content"
+      })
   void aTransactionReadsNoFileThroughAViewThatIsGone(String change) throws Exception {
-    admin.run("CREATE OR REPLACE VIEW inner_memo AS SELECT read_file('around', 'memo') AS content; CREATE OR REPLACE VIEW memo AS TABLE inner_memo; GRANT SELECT ON memo TO bo");
+    admin.run(
+        "CREATE OR REPLACE VIEW inner_memo AS SELECT read_file('around', 'memo') AS content; CREATE OR REPLACE VIEW memo AS TABLE inner_memo; GRANT SELECT ON memo TO bo");
     try (Sql bo = login("bo")) {
       bo.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE memo");
       admin.run(change);
@@ -73,12 +96,35 @@ class WithdrawnAccessTest {
 
   @Test
   void aRevokeStopsAJobWhoseViewSeesTheGrantInACatalog() throws Exception {
-    admin.run("CREATE TABLE marker (n int); CREATE VIEW marked AS SELECT 'secret' AS body WHERE EXISTS (SELECT FROM information_schema.tables WHERE table_name = 'marker'); GRANT SELECT ON marker, marked TO ana");
+    admin.run(
+        "CREATE TABLE marker (n int); CREATE VIEW marked AS SELECT 'secret' AS body WHERE EXISTS (SELECT FROM information_schema.tables WHERE table_name = 'marker'); GRANT SELECT ON marker, marked TO ana");
     cluster.gateway().configure(Map.of("stalled", true));
     try {
-      ana.run("SUBMIT JOB copying AS CREATE TABLE copied AS SELECT body, ai_summarize(body) FROM marked");
+      ana.run(
+          "SUBMIT JOB copying AS CREATE TABLE copied AS SELECT body, ai_summarize(body) FROM marked");
       admin.run("REVOKE SELECT ON marker FROM ana");
-    } finally { cluster.gateway().configure(Map.of("stalled", false)); }
+    } finally {
+      cluster.gateway().configure(Map.of("stalled", false));
+    }
     assertFails(ana, "WAIT FOR JOB copying", DENIED);
+  }
+
+  @Test
+  void aDemotedAdministratorKeepsNothingThatTheyDefined() throws Exception {
+    admin.run("CREATE USER ex SUPERUSER PASSWORD 'secret'");
+    try (Sql ex = login("ex")) {
+      ex.run(
+          "CREATE MODEL hers WITH (gateway = 'main'); CREATE LOCATION hers WITH (url = '%s')"
+              .formatted(cluster.dir()));
+      admin.run("ALTER USER ex NOSUPERUSER");
+      List<String> uses =
+          List.of(
+              "SELECT read_file('hers', 'memo')",
+              "SELECT ai_complete('x', model => 'hers')",
+              "GRANT USAGE ON MODEL hers TO PUBLIC");
+      uses.forEach(use -> assertFails(ex, use, DENIED));
+      admin.run("REASSIGN OWNED BY ex TO ana");
+      uses.forEach(use -> assertFails(ana, use, DENIED));
+    }
   }
 }

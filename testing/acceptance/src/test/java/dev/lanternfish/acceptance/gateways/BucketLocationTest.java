@@ -76,7 +76,8 @@ class BucketLocationTest {
       assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", BUCKET, "store/head")))
           .hasMessageContaining("leads out");
       assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", "s3://no-bucket", "a")))
-          .isInstanceOf(StoreException.class).hasMessageNotContaining("no-bucket");
+          .isInstanceOf(StoreException.class)
+          .hasMessageNotContaining("no-bucket");
       assertThatThrownBy(() -> files.checkUrl(BUCKET + "/store"))
           .hasMessageContaining("may not lie in the store");
     }

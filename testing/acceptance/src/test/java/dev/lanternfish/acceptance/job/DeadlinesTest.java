@@ -108,19 +108,23 @@ class DeadlinesTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {
-  "SELECT ai_summarize(string_agg(body, ' ')) AS answer FROM scattered GROUP BY thread",
-  "SELECT ai_summarize(any_value(body)) AS answer FROM scattered GROUP BY thread",
-  "SELECT ai_summarize(body || row_number() OVER (PARTITION BY thread)) AS answer FROM scattered",
-  "SELECT DISTINCT ON (thread) ai_summarize(body) AS answer FROM scattered"})
-void rowsInAnOpenOrderAreBoughtOnlyInBatches(String query) throws SQLException {
-  sql.run("CREATE TABLE IF NOT EXISTS scattered WITH (partitioning = 'part') AS SELECT n % 100 AS thread, n / 100 AS part, 'message ' || n AS body FROM generate_series(0, 599) n");
-  sql.run("SET small_table_rows = 10");
-  assertThat(run("1 hour", query)).isEmpty();
-  assertThat(stats().arrivals).isZero();
-}
+  @ValueSource(
+      strings = {
+        "SELECT ai_summarize(string_agg(body, ' ')) AS answer FROM scattered GROUP BY thread",
+        "SELECT ai_summarize(any_value(body)) AS answer FROM scattered GROUP BY thread",
+        "SELECT ai_summarize(body || row_number() OVER (PARTITION BY thread)) AS answer FROM scattered",
+        "SELECT DISTINCT ON (thread) ai_summarize(body) AS answer FROM scattered"
+      })
+  void rowsInAnOpenOrderAreBoughtOnlyInBatches(String query) throws SQLException {
+    sql.run(
+        "CREATE TABLE IF NOT EXISTS scattered WITH (partitioning = 'part') AS SELECT n % 100 AS thread, n / 100 AS part, 'message ' || n AS body FROM generate_series(0, 599) n");
+    sql.run("SET small_table_rows = 10");
+    assertThat(run("1 hour", query)).isEmpty();
+    assertThat(stats().arrivals).isZero();
+  }
 
-@Test void anthropicsBatchesKeepWithinTheQueue() throws SQLException {
+  @Test
+  void anthropicsBatchesKeepWithinTheQueue() throws SQLException {
     sql.run("DROP MODEL vectors");
     configure(Map.of("batch_queue_tokens", 12_000));
     alter("api = 'anthropic', batch_queue_tokens = 12000");

@@ -1,0 +1,7 @@
+# Z2604. Provenance shows one table's value to another's owner
+Status: fixed
+Found by: an independent tester (a model), on privileges and erasure
+Test: `PostgresCatalogTest.provenanceKeepsNoValueThatWasSentToTheServer`, `OldEntriesTest.provenanceLosesItsQueriesToPostgres`
+
+A subquery's result became a constant in the filter that was sent to PostgreSQL. That filter was a remark of the statement, and provenance stores all remarks, beyond any erasure.
+It now goes only in the analyzed plan. The upgrade removes such notes from stored provenance.

@@ -1,0 +1,76 @@
+package dev.lanternfish.catalog.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.CatalogEntry;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.LocationEntry;
+import dev.lanternfish.catalog.Provenance;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.Migration;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OldEntriesTest {
+  private CatalogSnapshot catalog = new Catalog(new InMemoryStore()).cached();
+
+  private void put(String key, String json) {
+    catalog =
+        catalog.with(
+            Change.NONE.put(
+                key,
+                Json.read(
+                    json.replace('\'', '"').getBytes(StandardCharsets.UTF_8), JsonNode.class)));
+  }
+
+  private JsonNode after(Migration step, String key) {
+    return catalog.with(step.changeOf(catalog)).get(key, JsonNode.class).orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAnOwnerWhoIsNoAdministratorKeepsAGrant(boolean administrator) {
+    put(Keyspace.ROLES.key("ex"), "{'name': 'ex', 'superuser': " + administrator + "}");
+    for (String key : List.of(Keyspace.MODELS.key("m"), LocationEntry.KEYSPACE.key("l"))) {
+      put(key, "{'access': {'owner': 'ex', 'grants': {'ana': ['USAGE']}}}");
+      Access access =
+          Json.MAPPER.convertValue(after(OwnersUpgrade::changeOf, key).get("access"), Access.class);
+      assertThat(access.owner()).isEqualTo(CatalogEntry.OWNER);
+      assertThat(access.grants().keySet())
+          .isEqualTo(administrator ? Set.of("ana") : Set.of("ana", "ex"));
+    }
+  }
+
+  @Test
+  void aFunctionOfUnknownVolatilityBecomesVolatileAndAStableOneStays() {
+    String function =
+        "{'body': {'parameters': [], 'query': {'dependencies': [{'columns': []%s}]}}}";
+    String unknown = Keyspace.RELATIONS.key("unknown");
+    String stable = Keyspace.RELATIONS.key("stable");
+    put(unknown, function.formatted(""));
+    put(stable, function.formatted(", 'types': {}"));
+    assertThat(after(VolatilityUpgrade::changeOf, unknown).at("/body/unstable").asBoolean())
+        .isTrue();
+    assertThat(after(VolatilityUpgrade::changeOf, stable).at("/body/unstable").asBoolean())
+        .isFalse();
+  }
+
+  @Test
+  void provenanceLosesItsQueriesToPostgres() {
+    String key = Provenance.KEYSPACE.key("1");
+    put(key, "{'commits': [{'notes': ['Asked of ops.public.t: id WHERE id = 7', 'kept']}]}");
+    assertThat(after(ProvenanceUpgrade::changeOf, key).toString())
+        .contains("kept")
+        .doesNotContain("WHERE");
+  }
+}
