@@ -1,7 +1,7 @@
 # Z3000. Deletes by a view's own labels hide its proxy's errors from the test
 Status: fixed
 Found by: an independent tester (a model), on long runs and proxies
-Test: `ProxySamplesTest.aViewKeepsItsPromiseWhenRowsAreDeletedByItsOwnLabels`
+Test: `ProxySamplesTest.aViewIsTestedOnAnotherSampleOnceRowsAreDeletedByItsOwnLabels`
 
 After what a view called spam was deleted twice, it agreed with the model on 93% of its rows, where it promised 95%. The view shows the model's own labels for
 its calibration rows. So the delete removed just the sample's errors, and left all others. Each refresh tested the proxy on that same sample.

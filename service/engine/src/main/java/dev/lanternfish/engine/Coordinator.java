@@ -1,6 +1,5 @@
 package dev.lanternfish.engine;
 
-import dev.lanternfish.engine.job.Leftovers;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.batch.BatchTask;
@@ -34,12 +33,11 @@ import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.engine.job.JobMeters;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
+import dev.lanternfish.engine.job.Leftovers;
 import dev.lanternfish.engine.job.Schedules;
-import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StagedGenerations;
-import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.engine.system.BuiltInCatalog;
@@ -407,5 +405,7 @@ public final class Coordinator implements Backend, AutoCloseable {
         () -> StagedGenerations.retire(services.catalog(), _ -> false));
   }
 
-public void collectLeftovers(Instant now) { Leftovers.collect(services, now); }
+  public void collectLeftovers(Instant now) {
+    Leftovers.collect(services, now);
+  }
 }

@@ -33,6 +33,10 @@ final class Namesakes {
     if (!CallBinder.isBuiltIn(name, call.arguments().size(), catalog)) {
       return catalog.userFunctions(name);
     }
+    BinderCatalog.CallMeaning meaning = catalog.recordedMeaning(name);
+    if (meaning == BinderCatalog.CallMeaning.BUILT_IN) {
+      return List.of();
+    }
     List<UserFunction> namesakes =
         catalog.userFunctions(name).stream()
             .filter(function -> takes(function.definition(), call))
@@ -40,22 +44,16 @@ final class Namesakes {
                 function ->
                     CallBinder.isBuiltIn(name, function.definition().parameters().size(), catalog))
             .toList();
-    if (namesakes.isEmpty()) {
-      return namesakes;
+    if (!namesakes.isEmpty()
+        && meaning == BinderCatalog.CallMeaning.UNDECIDED
+        && name.schema() == null
+        && !Functions.isOfThePlanner(name.name())) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION,
+          "%1$s is both built in and a user's function: write pg_catalog.%1$s or %2$s.%1$s, or rename the latter"
+              .formatted(name.name(), namesakes.getFirst().signature().schema()));
     }
-    return switch (catalog.recordedMeaning(name)) {
-      case BUILT_IN -> List.of();
-      case USER_FUNCTION -> namesakes;
-      case UNDECIDED -> {
-        if (name.schema() == null && !Functions.isOfThePlanner(name.name())) {
-          throw new SqlException(
-              SqlState.AMBIGUOUS_FUNCTION,
-              "%1$s is both built in and a user's function: write pg_catalog.%1$s or %2$s.%1$s, or rename the latter"
-                  .formatted(name.name(), namesakes.getFirst().signature().schema()));
-        }
-        yield namesakes;
-      }
-    };
+    return namesakes;
   }
 
   /** By the number and the names of the arguments. Their types are not known yet. */

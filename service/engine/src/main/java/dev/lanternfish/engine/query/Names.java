@@ -14,6 +14,7 @@ import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.query.ResolvedNames.Use;
+import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.FunctionName;
@@ -132,6 +133,22 @@ public final class Names {
   /** The functions that a call of this name may mean, in the order of the search path. */
   List<RelationEntry> functions(QualifiedName name) {
     return overloads(schemasOf(Use.CALL, name), name);
+  }
+
+  /**
+   * Whether a user's function may have a built-in's name. No new one can, unless that is the
+   * planner's, so this need not read the newest catalog.
+   */
+  boolean mayHaveNamesake(QualifiedName builtIn) {
+    var known = new CatalogView(scope.services().catalog().cached());
+    List<String> schemas =
+        builtIn.schema() == null
+            ? scope.caller().settings().searchPath(scope.user())
+            : List.of(builtIn.schema());
+    return Functions.isOfThePlanner(builtIn.name())
+        || schemas.stream()
+            .anyMatch(
+                schema -> !known.overloads(new QualifiedName(schema, builtIn.name())).isEmpty());
   }
 
   /** Notes which of its {@link #functions} a call has chosen, if the user may use its schema. */

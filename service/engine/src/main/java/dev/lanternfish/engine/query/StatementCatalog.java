@@ -355,7 +355,10 @@ public final class StatementCatalog implements BinderCatalog {
   @Override
   public CallMeaning recordedMeaning(QualifiedName function) {
     if (inside == null) {
-      return scope.caller().meanings().ofCall(function);
+      CallMeaning meaning = scope.caller().meanings().ofCall(function);
+      return meaning == CallMeaning.UNDECIDED && !scope.names().mayHaveNamesake(function)
+          ? CallMeaning.BUILT_IN
+          : meaning;
     }
     return userFunctions(function).isEmpty() ? CallMeaning.BUILT_IN : CallMeaning.USER_FUNCTION;
   }

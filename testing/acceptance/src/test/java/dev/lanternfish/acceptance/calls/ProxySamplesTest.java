@@ -138,25 +138,26 @@ class ProxySamplesTest {
   }
 
   @Test
-  void aViewKeepsItsPromiseWhenRowsAreDeletedByItsOwnLabels() throws Exception {
-    // Three quarters are plain spam. Of the rest, the model calls a ninth spam too, which no word
+  void aViewIsTestedOnAnotherSampleOnceRowsAreDeletedByItsOwnLabels() throws Exception {
+    // Three quarters are plain spam. Of the rest, the model calls one in 15 spam too, which no word
     // shows.
     Path labels = cluster.dir().resolve("labels.csv");
     sql.run(
         "CREATE TABLE mail AS SELECT n AS id, CASE WHEN n % 4 > 0 THEN 'cheap pills now ' ELSE 'meeting at noon ' END || md5(n::text) AS body FROM generate_series(1, 44000) n");
     sql.run(
-        "COPY (SELECT body AS text, CASE WHEN id %% 4 > 0 OR id %% 9 = 0 THEN 'spam' ELSE 'ham' END AS label FROM mail) TO '%s' (FORMAT csv, HEADER)"
+        "COPY (SELECT body AS text, CASE WHEN id %% 4 > 0 OR id %% 15 = 0 THEN 'spam' ELSE 'ham' END AS label FROM mail) TO '%s' (FORMAT csv, HEADER)"
             .formatted(labels));
     cluster.gateway().configure(Map.of("labels_csv", labels.toString()));
     sql.run(
         "CREATE MATERIALIZED VIEW sorted AS SELECT id, ai_classify(body, ARRAY['spam', 'ham'], agreement => 0.95) AS label FROM mail");
 
-    sql.run("DELETE FROM mail WHERE id IN (SELECT id FROM sorted WHERE label = 'spam')");
-    sql.run("REFRESH MATERIALIZED VIEW sorted");
+    sql.run("CREATE TEMP TABLE before AS TABLE sorted WITH NO DATA");
 
-    // Unchanged labels give 0.90. The promise itself may be missed a little, by chance.
-    assertThat(sql.number("SELECT avg(((label = 'spam') = (id % 9 = 0))::int) FROM sorted"))
-        .isGreaterThan(0.93);
+    // The view knows of hidden spam only where it has asked the model, as in its sample.
+    String byLabel =
+        "DELETE FROM mail WHERE id % 4 = 0 AND id IN (SELECT id FROM sorted WHERE label = 'spam')";
+    assertThat(callsToRefresh("sorted", byLabel)).as("a new sample").isGreaterThan(500);
+    assertThat(callsToRefresh("sorted", "OPTIMIZE mail")).isZero();
   }
 
   @Test

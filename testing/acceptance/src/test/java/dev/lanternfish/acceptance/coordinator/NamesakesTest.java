@@ -106,7 +106,7 @@ class NamesakesTest {
         CREATE FUNCTION @(a text, b text[]) RETURNS text RETURN 'own';
         CREATE TABLE runs (result text, at timestamptz);
         SUBMIT JOB nightly SCHEDULE '* * * * *' AS INSERT INTO runs SELECT @('a', '{b}'), now()""");
-    String upgraded = sql.rows("SELECT now()").getFirst().getFirst();
+    String upgraded = sql.rows("SELECT now(), count(*) FROM runs").getFirst().getFirst();
 
     assertFails(sql, "SELECT ai_labels('a', '{b}')", "42725");
     assertThat(sql.rows("SELECT public.ai_labels('a', '{b}')")).containsExactly(List.of("own"));
