@@ -117,11 +117,15 @@ final class LogReader {
     if (head.floor() > start.version()) {
       return false;
     }
-    boolean behind = end.version() < head.version();
+    if (end.version() >= head.version()) {
+      return confirmRead(start.version() + 1, end, heads);
+    }
     while (end.version() < head.version()) {
       end = log.apply(log.require(end.version() + 1), end);
     }
-    return confirmRead(start.version() + 1, end, behind ? headsBefore(end) : heads);
+    // Heads that have gone back are not the log's end.
+    end = readOn(end);
+    return confirmRead(start.version() + 1, end, headsBefore(end));
   }
 
   /** Takes up a version whose last entry was just won. False if that was pruned. */
