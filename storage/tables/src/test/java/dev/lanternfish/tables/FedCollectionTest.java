@@ -78,7 +78,7 @@ class FedCollectionTest {
     warehouse.create("", column("id", SqlType.BIGINT));
     String folder = warehouse.table().entry().folder();
     NavigableMap<Long, Table> versions = new TreeMap<>();
-    for (long id = 0; id < 16; id++) {
+    for (long id = 0; id < 80; id++) {
       List<List<Object>> rows = List.of(row(id));
       warehouse.commit(
           transaction -> {
@@ -89,8 +89,8 @@ class FedCollectionTest {
       for (int i = 0; i < 4; i++) {
         warehouse.catalog.commit(newest -> Change.NONE.put("other", newest.version()));
       }
-      if (id % 8 == 7) {
-        long early = 2 + id / 8;
+      if (id % 40 == 39) {
+        long early = 2 + id / 40;
         warehouse.catalog.commit(newest -> Retention.vacuum(newest, folder, early));
         warehouse.collect(Instant.now());
       }

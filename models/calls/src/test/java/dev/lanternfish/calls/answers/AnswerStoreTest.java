@@ -276,6 +276,9 @@ class AnswerStoreTest {
       assertThat(worker.find(entries)).isEqualTo(entries);
       assertThat(store.reads).hasValue(afterHits);
     }
+    try (Worker restarted = start("b", LARGE_DISK)) {
+      assertThat(restarted.find(entries)).isEqualTo(entries);
+    }
   }
 
   @Test

@@ -67,7 +67,7 @@ class AskPagesTest extends Simulated {
 
   @Test
   void hitsAndMissesGetTheirOwnAnswersThroughRandomFaults() {
-    for (int seed = 0; seed < Integer.getInteger("seeds", 5); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 10); seed++) {
       start(seed, 3, new Quota(1000, 0, 0, 0));
       SplittableRandom random = world.time.random;
       Asking replay = replaying();

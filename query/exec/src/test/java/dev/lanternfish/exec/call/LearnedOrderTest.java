@@ -53,6 +53,7 @@ class LearnedOrderTest {
       new Ask(SITE, null, List.of(BODY, new Expr.Constant(TEXT, "Is a parcel lost?")));
 
   private final AtomicLong scanned = new AtomicLong();
+  private final AtomicLong mostHeld = new AtomicLong();
   private LongPredicate passes = id -> id % 100 == 99;
   private LongPredicate looksLikely = id -> passes.test(id);
   private LongPredicate isNull = _ -> false;
@@ -92,26 +93,26 @@ class LearnedOrderTest {
     var pages =
         Lists.partition(LongStream.range(0, rows).boxed().toList(), pageRows).stream()
             .peek(ids -> scanned.addAndGet(ids.size()))
+            .peek(_ -> mostHeld.accumulateAndGet(task.memory.usedBytes(), Math::max))
             .map(
                 ids ->
                     Lists.transform(
                         ids, id -> Arrays.<Object>asList(id, isNull.test(id) ? null : text(id))))
             .map(values -> Values.page(List.of(BIGINT, TEXT), List.copyOf(values)))
             .iterator();
-    task =
-        new TestTask(ModelSettings.DEFAULT, 1, _ -> pages)
-            .start(
-                search,
-                new CallOperators(
-                    new CallEnvironment(
-                        () -> caller,
-                        1,
-                        SLACK,
-                        _ -> demand,
-                        Map.of(search, first),
-                        order,
-                        new ProxyCache(_ -> new byte[0]),
-                        new CallCounters(new LongAdder()))));
+    task = new TestTask(ModelSettings.DEFAULT, 1, _ -> pages);
+    task.start(
+        search,
+        new CallOperators(
+            new CallEnvironment(
+                () -> caller,
+                1,
+                SLACK,
+                _ -> demand,
+                Map.of(search, first),
+                order,
+                new ProxyCache(_ -> new byte[0]),
+                new CallCounters(new LongAdder()))));
   }
 
   private List<Long> find(int rows, long limit) throws Exception {
@@ -240,6 +241,15 @@ class LearnedOrderTest {
     assertThat(find(20_000, 3)).hasSize(3);
     assertThat(order.wasLearned()).isTrue();
     assertThat(scanned.get() * padding.length()).isLessThan(TestTask.POOL_BYTES / 2);
+  }
+
+  @Test
+  void aSearchOfLongTextsHoldsUnderAQuarterOfTheMemory() throws Exception {
+    padding = " ".repeat(10_000);
+    pageRows = 50;
+    assertThat(find(20_000, 5)).hasSize(5);
+    assertThat(order.wasLearned()).isTrue();
+    assertThat(mostHeld.get()).isPositive().isLessThan(TestTask.POOL_BYTES / 4);
   }
 
   /** A pool holds about 800 of these rows, of which 8 pass. */

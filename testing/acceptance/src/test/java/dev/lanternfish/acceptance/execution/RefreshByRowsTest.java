@@ -66,7 +66,7 @@ class RefreshByRowsTest {
       sql.run("CREATE MATERIALIZED VIEW v%d AS %s".formatted(view, SHAPES.get(view)));
     }
     List<String> history = new ArrayList<>();
-    for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {
+    for (int round = 0; round < Integer.getInteger("rounds", 3); round++) {
       for (int changes = 1 + random.nextInt(4); changes > 0; changes--) {
         history.add(change(random));
         sql.run(history.getLast());

@@ -9,8 +9,11 @@ import dev.lanternfish.bench.faults.Limits;
 import dev.lanternfish.bench.faults.LocalFaults;
 import dev.lanternfish.bench.faults.Logins;
 import dev.lanternfish.bench.faults.Report;
+import dev.lanternfish.server.NodeConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -30,7 +33,11 @@ class PromisesTest {
             Fault.PAUSE_LEADER,
             Fault.WIPE_ALL,
             Fault.FLAKY_GATEWAY);
-    try (TestCluster cluster = TestCluster.start(limits.workers(), 2)) {
+    // On a disk, since a sync costs nothing where the other tests keep their files.
+    Path disk = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "store-");
+    var store = new NodeConfig.Store(disk.toString(), null);
+    try (TestCluster cluster =
+        TestCluster.start(limits.workers(), 2, shape -> shape.withStore(store), Map.of())) {
       Report report =
           FaultCheck.run(
               Logins.of(cluster.nodes()),

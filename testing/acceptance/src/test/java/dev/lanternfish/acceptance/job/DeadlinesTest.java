@@ -143,6 +143,16 @@ class DeadlinesTest {
 
   @Test
   void badLinesAndStalledBatchesAreBoughtLiveInTime() throws SQLException {
+    assertBoughtLiveWithin("8 seconds");
+  }
+
+  @Test
+  @KnownBug(value = "Z2021", intermittent = true)
+  void badLinesAndStalledBatchesAreBoughtLiveInTimeForAShortDeadline() throws SQLException {
+    assertBoughtLiveWithin("6 seconds");
+  }
+
+  private void assertBoughtLiveWithin(String deadline) throws SQLException {
     configure(
         Map.of(
             "batch_stall_every",
@@ -153,7 +163,7 @@ class DeadlinesTest {
             0.1,
             "share_lines_repeated",
             0.05));
-    assertThat(run("8 seconds", SUMMARIES)).noneMatch(notice -> notice.contains("late"));
+    assertThat(run(deadline, SUMMARIES)).noneMatch(notice -> notice.contains("late"));
     assertThat(stats().batches.cancelled).isPositive();
     assertThat(stats().arrivals).isBetween(1L, 300L);
     await().until(() -> stats().batches.filesLeft == 0);
@@ -181,6 +191,16 @@ class DeadlinesTest {
 
   @Test
   void aSlowCancelLosesToTheDeadlineAndWhatWasPaidTwiceIsReported() throws SQLException {
+    assertPaidTwice("6 seconds", "3s");
+  }
+
+  @Test
+  @KnownBug(value = "Z2021", intermittent = true)
+  void aSlowCancelLosesToAShortDeadline() throws SQLException {
+    assertPaidTwice("3 seconds", "2s");
+  }
+
+  private void assertPaidTwice(String deadline, String cancelDelay) throws SQLException {
     configure(
         Map.of(
             "batch_stall_every",
@@ -188,11 +208,11 @@ class DeadlinesTest {
             "share_done_at_cancel",
             1,
             "batch_cancel_delay",
-            "3s",
+            cancelDelay,
             "share_noise",
             1));
     String labels = "SELECT id, ai_classify(body, ARRAY['a', 'b', 'c']) AS answer FROM tickets";
-    assertThat(run("6 seconds", labels))
+    assertThat(run(deadline, labels))
         .anyMatch(notice -> notice.contains("paid twice for 400 inputs"));
     await().until(() -> stats().batches.filesLeft == 0);
     assertThat(sql.number("SELECT sum(paid_twice) FROM system.batches WHERE job = '" + job + "'"))
@@ -332,6 +352,17 @@ class DeadlinesTest {
   @ParameterizedTest
   @ValueSource(strings = {"down", "full"})
   void batchesGoToADearerGatewayWhenTheCheapestCannotTakeThem(String fault) throws SQLException {
+    assertBatchedAtTheDearerGateway(fault, "40 seconds");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"down", "full"})
+  @KnownBug(value = "Z2021", intermittent = true)
+  void batchesGoToADearerGatewayUnderAShortDeadline(String fault) throws SQLException {
+    assertBatchedAtTheDearerGateway(fault, "15 seconds");
+  }
+
+  private void assertBatchedAtTheDearerGateway(String fault, String deadline) throws SQLException {
     FakeModel cheap = FakeModel.start(Map.of("batch_queue_tokens", 1));
     try (cheap) {
       sql.run(
@@ -340,12 +371,12 @@ class DeadlinesTest {
           ALTER MODEL small ADD GATEWAY %1$s_cheap WITH (name = 'quill-west', input_price = 0.1)"""
               .formatted(job, cheap.url()));
       if (fault.equals("full")) {
-        assertThat(run("40 seconds", SUMMARIES)).isEmpty();
+        assertThat(run(deadline, SUMMARIES)).isEmpty();
         await().until(() -> cheap.client().stats().batches.filesLeft == 0);
       }
     }
     if (fault.equals("down")) {
-      assertThat(run("40 seconds", SUMMARIES)).isEmpty();
+      assertThat(run(deadline, SUMMARIES)).isEmpty();
     }
     assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
     assertBooksAgree();
@@ -613,10 +644,20 @@ class DeadlinesTest {
 
   @Test
   void flexRequestsOutlastTheTimeoutUnhedgedUntilTheDeadlineNears() throws SQLException {
+    assertFlexIsLeftBefore("4 seconds");
+  }
+
+  @Test
+  @KnownBug(value = "Z2021", intermittent = true)
+  void flexRequestsAreLeftBeforeAShortDeadline() throws SQLException {
+    assertFlexIsLeftBefore("3 seconds");
+  }
+
+  private void assertFlexIsLeftBefore(String deadline) throws SQLException {
     configure(Map.of("flex_delay", "600s"));
     alter("flex = 'on', batch = 'off', timeout = '500ms'");
     sql.run("SET model_hedging = on");
-    run("4 seconds", SUMMARIES);
+    run(deadline, SUMMARIES);
     assertThat(stats().billByTier).containsOnlyKeys("standard");
     assertThat(stats().arrivals).isEqualTo(2 * DISTINCT_TEXTS);
   }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomLimitsTest {
   private static final int FIRST_SEED = Integer.getInteger("seeds.first", 1);
-  private static final int SEEDS = Integer.getInteger("seeds.count", 6);
+  private static final int SEEDS = Integer.getInteger("seeds.count", 12);
 
   /** Two workers' sub-batches. */
   private static final int SLACK = 4;
