@@ -60,9 +60,7 @@ final class ClientHandshake extends SimpleChannelInboundHandler<ByteBuf> {
     if (trust == null) {
       Challenge challenge = Handshake.read(frame, Challenge.class);
       if (challenge.protocol() != Handshake.PROTOCOL) {
-        connection.lose(
-            "it runs another release of Lanternfish, with protocol %d and not %d; all nodes must run the same one"
-                .formatted(challenge.protocol(), Handshake.PROTOCOL));
+        connection.fail(PeerLostException.otherRelease(connection.peer(), challenge.protocol()));
         return;
       }
       trust = security.trust(channel, Side.CLIENT, challenge.nonce(), hello);

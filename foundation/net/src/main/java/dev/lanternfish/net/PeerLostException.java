@@ -8,7 +8,8 @@ public final class PeerLostException extends SqlException {
   private enum Sign {
     NONE,
     REFUSED,
-    RESTARTED
+    RESTARTED,
+    OTHER_RELEASE
   }
 
   private final transient Peer peer;
@@ -36,6 +37,14 @@ public final class PeerLostException extends SqlException {
     return new PeerLostException(peer, "it has restarted", Sign.RESTARTED);
   }
 
+  static PeerLostException otherRelease(Peer peer, int protocol) {
+    return new PeerLostException(
+        peer,
+        "it runs another release of Lanternfish, with protocol %d and not %d; all nodes must run the same one"
+            .formatted(protocol, Handshake.PROTOCOL),
+        Sign.OTHER_RELEASE);
+  }
+
   static PeerLostException untrusted(Peer peer) {
     return new PeerLostException(
         peer,
@@ -53,6 +62,10 @@ public final class PeerLostException extends SqlException {
   /** Whether its end is proved. Otherwise it may be only frozen or cut off. Blocks. */
   public boolean hasEnded() {
     return sign == Sign.RESTARTED || (wasRefused() && peer.isVacant());
+  }
+
+  public boolean runsOtherRelease() {
+    return sign == Sign.OTHER_RELEASE;
   }
 
   public Peer peer() {

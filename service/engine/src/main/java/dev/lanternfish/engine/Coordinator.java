@@ -56,6 +56,7 @@ import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.Chores;
+import dev.lanternfish.store.StoreClock;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.RestCatalogServer;
 import dev.lanternfish.tables.RowSample;
@@ -86,6 +87,7 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration MOST_CLOCK_LEAD = Duration.ofHours(6);
   private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(30);
 
   private static final Duration HAND_OVER_INTERVAL = Duration.ofMillis(50);
@@ -393,19 +395,29 @@ public final class Coordinator implements Backend, AutoCloseable {
     if (!services.coordinators().isLeader()) {
       return;
     }
-    Edit forget = Coordinator::forgetDroppedRelations;
-    Edit forgetBatches = JobBatches::forgetOld;
-    Chores.runAll(
-        sessions::dropOrphanedRelations,
-        () -> services.catalog().commit(forget::changeOf),
-        services.usage()::expire,
-        () -> services.catalog().commit(forgetBatches::changeOf),
-        jobs::deleteUnusedFiles,
-        () -> collectLeftovers(Instant.now()),
-        () -> StagedGenerations.retire(services.catalog(), _ -> false));
+    Chores.runAll(sessions::dropOrphanedRelations, this::forgetWhatIsOld, jobs::deleteUnusedFiles);
   }
 
   public void collectLeftovers(Instant now) {
     Leftovers.collect(services, now);
+  }
+
+  /** These go by this node's clock, so they wait while that is far ahead of the store's. */
+  private void forgetWhatIsOld() {
+    Instant storesTime = StoreClock.read(services.storage().store());
+    if (Instant.now().isAfter(storesTime.plus(MOST_CLOCK_LEAD))) {
+      LOG.warn(
+          "Nothing expires while this node's clock is ahead of the store's, which shows {}",
+          storesTime);
+      return;
+    }
+    Edit forget = Coordinator::forgetDroppedRelations;
+    Edit forgetBatches = JobBatches::forgetOld;
+    Chores.runAll(
+        () -> services.catalog().commit(forget::changeOf),
+        services.usage()::expire,
+        () -> services.catalog().commit(forgetBatches::changeOf),
+        () -> collectLeftovers(Instant.now()),
+        () -> StagedGenerations.retire(services.catalog(), _ -> false));
   }
 }

@@ -24,6 +24,7 @@ import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,11 +34,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AuditLogTest {
+  private volatile InstantSource storesClock = InstantSource.system();
   private volatile boolean storeIsDown;
   private volatile Runnable beforePut = () -> {};
   private volatile Runnable duringCommit = () -> {};
   private final InMemoryStore store =
-      new InMemoryStore() {
+      new InMemoryStore(() -> storesClock.instant()) {
         @Override
         public void put(String key, byte[] content) {
           if (storeIsDown) {
@@ -91,12 +93,26 @@ class AuditLogTest {
         audit.flush();
       }
       assertThat(rowsInEachFile(audit)).containsExactly(1L, 1L, 1L, 1L, 1L, 1L);
-      audit.maintain(Instant.parse("2027-06-01T12:00:00Z"));
+      storesClock = InstantSource.fixed(Instant.parse("2027-06-01T12:00:00Z"));
+      audit.maintain(storesClock.instant());
       assertThat(rowsInEachFile(audit)).containsExactlyInAnyOrder(1L, 3L);
 
       node.run("ALTER SYSTEM SET audit_retention = 0");
       audit.maintain(Instant.now());
       assertThat(read(audit)).isEmpty();
+    }
+  }
+
+  @Test
+  void aClockThatIsAheadOfTheStoresExpiresNoRecord() {
+    try (var node = new ScriptedCoordinator("only", store)) {
+      AuditLog audit = node.coordinator.audit();
+      audit.add(aged(0).with(Field.AT, Instant.now()));
+      audit.flush();
+
+      audit.maintain(Instant.now().plus(Duration.ofDays(100)));
+
+      assertThat(rows(audit)).isOne();
     }
   }
 

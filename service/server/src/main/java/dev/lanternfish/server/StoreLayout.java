@@ -98,7 +98,13 @@ public final class StoreLayout implements BackupLayout {
   /** Only answers go while the catalog still knows them. */
   @Override
   public Set<String> unaccountedFor(ObjectStore store, Turnover turnover) {
-    var answers = new Succession(store, turnover.earlier(), turnover.sound(), turnover.damaged());
+    var answers =
+        new Succession(
+            store,
+            Erasures.lifetimes(new CatalogView(turnover.catalog())),
+            turnover.earlier(),
+            turnover.sound(),
+            turnover.damaged());
     return turnover.gone().stream()
         .filter(key -> !key.startsWith(ANSWERS) || !answers.accountsFor(key))
         .collect(toSet());

@@ -124,7 +124,7 @@ final class Collector {
     List<String> keys = all.stream().filter(garbage).toList();
     var copiesErased = new AtomicBoolean();
     Chores.runAll(
-        () -> copiesErased.set(storage.delete(keys)),
+        () -> copiesErased.set(storage.delete(keys, catalog::snapshot)),
         () -> store.discardUploads(FileNames.ROOT, garbage),
         () ->
             catalog.deleteBookmarks(

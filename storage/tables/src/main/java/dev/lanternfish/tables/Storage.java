@@ -335,12 +335,14 @@ public final class Storage implements Scanner, AutoCloseable {
   /**
    * The copies go first, since a file that is left is found again by the next collection.
    *
+   * @param requireOwnStore throws if a restore has taken the store's place, with files of these
+   *     keys
    * @return whether every node confirmed that it has erased its copies
    */
   @CanIgnoreReturnValue
-  boolean delete(List<String> keys) {
+  boolean delete(List<String> keys, Runnable requireOwnStore) {
     boolean confirmed = eraseCopies.test(keys);
-    Chores.deleteAll(store, keys);
+    Chores.deleteAll(store, keys, requireOwnStore);
     return confirmed;
   }
 
@@ -349,7 +351,8 @@ public final class Storage implements Scanner, AutoCloseable {
     Thread.startVirtualThread(
         () -> {
           try {
-            delete(store.list(folder + "/").stream().map(ObjectStore.Listed::key).toList());
+            delete(
+                store.list(folder + "/").stream().map(ObjectStore.Listed::key).toList(), () -> {});
           } catch (SqlException e) {
             LOG.debug("Left the files in {} for later", folder, e);
           }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.reflect.Reflection;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -496,7 +497,6 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug("Z2002")
   void aCollectorThatSleptThroughARestoreInPlaceDeletesNothingThere() {
     Backup.run(store, backup, LAYOUT);
     original.commit(transaction -> transaction.truncate(T));
@@ -509,6 +509,30 @@ class BackupTest {
 
     var _ = catchThrowable(() -> original.collect(Instant.now().plus(Duration.ofDays(2))));
 
+    assertThat(Verification.of(at("original"), LAYOUT).problems()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("Z2002")
+  void aDeleteThatWasOnItsWayThroughARestoreInPlaceRemovesNothingThere() throws IOException {
+    Backup.run(store, backup, LAYOUT);
+    original.commit(transaction -> transaction.truncate(T));
+    Set<String> late = ConcurrentHashMap.newKeySet();
+    ObjectStore delaying =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) ->
+                method.getName().equals("delete")
+                    ? late.add((String) arguments[0])
+                    : method.invoke(store, arguments));
+    var collector = new Warehouse(delaying);
+    var _ = collector.tables.vacuum(collector.table(), Duration.ZERO);
+    destroyOriginal();
+    restore(backup, "original");
+
+    late.forEach(store::delete);
+
+    assertThat(late).isNotEmpty();
     assertThat(Verification.of(at("original"), LAYOUT).problems()).isEmpty();
   }
 

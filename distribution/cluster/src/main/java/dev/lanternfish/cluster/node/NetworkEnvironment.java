@@ -129,13 +129,23 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> hasEnded(Peer peer) {
-    return rpc.call(peer, LOADS, true)
-        .handle((_, failure) -> Optional.ofNullable(failure).map(SqlException::from))
+    return failureToReach(peer)
         .thenCompose(
-            failure ->
-                background(
-                    () ->
-                        failure.orElse(null) instanceof PeerLostException lost && lost.hasEnded()));
+            lost -> background(() -> lost.filter(PeerLostException::hasEnded).isPresent()));
+  }
+
+  CompletableFuture<Boolean> runsOtherRelease(Peer peer) {
+    return failureToReach(peer)
+        .thenApply(lost -> lost.filter(PeerLostException::runsOtherRelease).isPresent());
+  }
+
+  private CompletableFuture<Optional<PeerLostException>> failureToReach(Peer peer) {
+    return rpc.call(peer, LOADS, true)
+        .handle(
+            (_, failure) ->
+                failure != null && SqlException.from(failure) instanceof PeerLostException lost
+                    ? Optional.of(lost)
+                    : Optional.empty());
   }
 
   @Override

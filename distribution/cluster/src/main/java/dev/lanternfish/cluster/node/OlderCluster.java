@@ -9,8 +9,11 @@ import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.StoreClock;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -24,10 +27,13 @@ public final class OlderCluster {
   /** A cluster writes a ledger each second, and replaces a lost leader well within this time. */
   private static final Duration STOPPED_AFTER = Duration.ofSeconds(10);
 
+  private static final Duration SLOW_WRITE = Duration.ofSeconds(2);
+
   private OlderCluster() {}
 
   /**
-   * Blocks until its coordinators are known to have ended, or it has stopped writing ledgers.
+   * Blocks until its coordinators are known to have ended, or none answers and it has stopped
+   * writing ledgers, though it could.
    *
    * @param onWait takes the reason, if it has to wait
    */
@@ -53,6 +59,9 @@ public final class OlderCluster {
         if (ledger.number() > seen) {
           seen = ledger.number();
           quiet.reset().start();
+        } else if (quiet.elapsed().compareTo(SLOW_WRITE) > 0
+            && (anyAnswers(environment, ledger) || !takesWrites(store))) {
+          quiet.reset().start();
         }
         Uninterruptibles.sleepUninterruptibly(POLL);
       }
@@ -66,5 +75,24 @@ public final class OlderCluster {
                 .filter(member -> member.role() == Member.Role.COORDINATOR)
                 .map(Member::peer))
         .distinct();
+  }
+
+  private static boolean takesWrites(ObjectStore store) {
+    Stopwatch write = Stopwatch.createStarted();
+    try {
+      var _ = StoreClock.read(store);
+    } catch (StoreException _) {
+      return false;
+    }
+    return write.elapsed().compareTo(SLOW_WRITE) < 0;
+  }
+
+  private static boolean anyAnswers(NetworkEnvironment environment, ControlLedger ledger) {
+    return coordinators(ledger).map(environment::runsOtherRelease).toList().stream()
+        .anyMatch(
+            answers ->
+                answers
+                    .completeOnTimeout(false, SLOW_WRITE.toMillis(), TimeUnit.MILLISECONDS)
+                    .join());
   }
 }

@@ -57,6 +57,7 @@ public final class Succession {
           .asMatchPredicate();
 
   private final ObjectStore store;
+  private final Lifetimes lifetimes;
   private final Set<String> earlier;
   private final Set<String> sound;
   private final Set<String> damaged;
@@ -69,8 +70,13 @@ public final class Succession {
    * @param damaged those of its others
    */
   public Succession(
-      ObjectStore store, Set<String> earlier, Set<String> sound, Set<String> damaged) {
+      ObjectStore store,
+      Lifetimes lifetimes,
+      Set<String> earlier,
+      Set<String> sound,
+      Set<String> damaged) {
     this.store = store;
+    this.lifetimes = lifetimes;
     this.earlier = earlier;
     this.sound = sound;
     this.damaged = damaged;
@@ -81,7 +87,7 @@ public final class Succession {
   public boolean accountsFor(String key) {
     long mayBeExpired = System.currentTimeMillis() + RunListing.CLOCK_SKEW.toMillis();
     return File.among(List.of(key))
-        .filter(gone -> gone.name.expiresAtMillis() > mayBeExpired)
+        .filter(gone -> gone.name.expiry(lifetimes.of(gone.namespace)) > mayBeExpired)
         .allMatch(
             gone ->
                 namespaces.computeIfAbsent(gone.namespace, Namespace::new).hasSuccessorsOf(gone));

@@ -22,6 +22,7 @@ import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.StoreClock;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Storage;
@@ -232,7 +233,8 @@ public final class AuditLog {
   }
 
   /** Removes the days that are past the retention period, and merges each day's small files. */
-  public void maintain(Instant now) {
+  public void maintain(Instant ownTime) {
+    Instant now = StoreClock.agreedTime(storage.store(), ownTime);
     // Only the book tells which records in a file are saved, and a restore can bring old files.
     Set<Long> withFiles =
         keptFiles.of(_ -> true).stream().map(KeptFile::writer).collect(Collectors.toSet());

@@ -136,7 +136,8 @@ public final class Backup {
     Set<String> sound = Sets.difference(held.keySet(), flaws.keySet());
     Set<String> doubtful =
         layout.unaccountedFor(
-            source.store(), new BackupLayout.Turnover(gone, earlier, sound, flaws.keySet()));
+            source.store(),
+            new BackupLayout.Turnover(source.catalog(), gone, earlier, sound, flaws.keySet()));
     if (doubtful.isEmpty()) {
       return;
     }

@@ -13,12 +13,18 @@ public interface BackupLayout {
   /**
    * How the keys in the folders differ from one backup to the next.
    *
+   * @param catalog the next one's
    * @param gone the sound files of the last backup that the next would lack
    * @param earlier all that the last backup has, or knows to be missing
    * @param sound the sound files of the next
    * @param damaged its others
    */
-  record Turnover(Set<String> gone, Set<String> earlier, Set<String> sound, Set<String> damaged) {}
+  record Turnover(
+      CatalogSnapshot catalog,
+      Set<String> gone,
+      Set<String> earlier,
+      Set<String> sound,
+      Set<String> damaged) {}
 
   /**
    * Those to copy besides the tables. A file in one never changes. It may be replaced by another at

@@ -49,14 +49,21 @@ class RestoredStoreTest {
       before.run("CREATE USER last PASSWORD 'p'");
       before.run("CREATE MODEL voter WITH (gateway = 'main', temperature = 1)");
       before.run("CREATE TABLE tickets AS SELECT generate_series(1, %d) AS id".formatted(ROWS));
+      before.run("CREATE TABLE archive AS SELECT generate_series(1, 10000) AS id");
       before.run("CREATE TABLE common AS SELECT ai_complete('[tag:common] ' || id) FROM tickets");
       before.run(
           "CREATE MATERIALIZED VIEW digest AS SELECT ai_complete('[tag:view] ' || id) FROM tickets");
       before.run(
           "SUBMIT JOB finished AS CREATE TABLE copied AS TABLE tickets; WAIT FOR JOB finished");
       before.run("SET max_model_calls = " + ROWS / 2);
-      stopHalfway(before, "scanned", "tickets");
-      stopHalfway(before, "grouped", "(SELECT id FROM tickets GROUP BY id) t");
+      stopHalfway(
+          before,
+          "shuffled",
+          "small",
+          "(SELECT id FROM archive ORDER BY random() LIMIT %d) t".formatted(ROWS));
+      stopHalfway(before, "sampled", "small", "archive TABLESAMPLE BERNOULLI (2)");
+      stopHalfway(before, "scanned", "voter", "tickets");
+      stopHalfway(before, "grouped", "voter", "(SELECT id FROM tickets GROUP BY id) t");
     }
     // A worker that is stopped stores its last answers.
     ProcessHandle worker =
@@ -92,10 +99,11 @@ class RestoredStoreTest {
         Map.of());
   }
 
-  private static void stopHalfway(Sql session, String job, String source) throws SQLException {
+  private static void stopHalfway(Sql session, String job, String model, String source)
+      throws SQLException {
     session.run(
-        "SUBMIT JOB %1$s AS CREATE TABLE %1$s AS SELECT ai_complete('[tag:%1$s] ' || id, model => 'voter') FROM %2$s"
-            .formatted(job, source));
+        "SUBMIT JOB %1$s AS CREATE TABLE %1$s AS SELECT ai_complete('[tag:%1$s] ' || id, model => '%3$s') FROM %2$s"
+            .formatted(job, source, model));
     assertThatThrownBy(() -> session.run("WAIT FOR JOB " + job))
         .hasFieldOrPropertyWithValue("SQLState", "53400");
   }
@@ -164,5 +172,26 @@ class RestoredStoreTest {
   void theAuditHasTheLastRecordsOfAKilledCoordinator() throws SQLException {
     assertThat(sql.number("SELECT count(*) FROM system.audit WHERE user_name = 'last'"))
         .isEqualTo(LOGINS);
+  }
+
+  @Test
+  @KnownBug("Z3047")
+  void aJobShufflesItsRowsAsBefore() throws SQLException {
+    assertResumedJobFindsItsAnswers("shuffled");
+  }
+
+  @Test
+  @KnownBug("Z3048")
+  void aJobSamplesItsRowsAsBefore() throws SQLException {
+    assertResumedJobFindsItsAnswers("sampled");
+  }
+
+  /** Another draw shares about one row with the first. */
+  private static void assertResumedJobFindsItsAnswers(String job) throws SQLException {
+    long bought = answered(job);
+    sql.run("SET max_model_calls = 1000; RESUME JOB %1$s; WAIT FOR JOB %1$s".formatted(job));
+
+    assertThat(answered(job) - (long) sql.number("SELECT count(*) FROM " + job))
+        .isLessThan(bought / 2);
   }
 }
