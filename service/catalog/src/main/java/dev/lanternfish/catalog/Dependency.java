@@ -1,5 +1,7 @@
 package dev.lanternfish.catalog;
 
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.tables.files.Interpretation;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -28,6 +30,7 @@ import java.util.stream.Stream;
  * @param types those that files showed for their columns
  * @param calls those of a function, which earlier releases did not record
  * @param wholeRow whether it uses a row as a value, which earlier releases did not record
+ * @param interpretation that of files. Null for anything else, and until an upgrade has recorded it.
  */
 public record Dependency(
     QualifiedName written,
@@ -37,10 +40,11 @@ public record Dependency(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> dropped,
     @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, SqlType> types,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<UserCall> calls,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wholeRow) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wholeRow,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interpretation interpretation) {
   public static Dependency on(QualifiedName written, QualifiedName target, List<String> columns) {
     return new Dependency(
-        written, target, columns, List.of(), List.of(), Map.of(), List.of(), false);
+        written, target, columns, List.of(), List.of(), Map.of(), List.of(), false, null);
   }
 
   public static Dependency onFiles(QualifiedName name, ScanSource source) {
@@ -49,7 +53,7 @@ public record Dependency(
             .filter(column -> source instanceof ScanSource.Files files && files.showsTypeOf(column))
             .collect(toImmutableMap(Column::name, Column::type));
     List<String> columns = source.columns().stream().map(Column::name).toList();
-    return new Dependency(name, name, columns, List.of(), List.of(), types, List.of(), false);
+    return new Dependency(name, name, columns, List.of(), List.of(), types, List.of(), false, Interpretation.of(source));
   }
 
   /** The view's names for what are now the first columns of a table in our store. */
@@ -64,21 +68,25 @@ public record Dependency(
   public Dependency usingOnly(Set<String> used) {
     List<String> others = columns.stream().filter(column -> !used.contains(column)).toList();
     return new Dependency(
-        written, target, columns, others, dropped, types, calls, used.contains(Relation.WHOLE_ROW));
+        written, target, columns, others, dropped, types, calls, used.contains(Relation.WHOLE_ROW), interpretation);
   }
 
   public Dependency withTarget(QualifiedName renamed) {
-    return new Dependency(written, renamed, columns, unused, dropped, types, calls, wholeRow);
+    return new Dependency(written, renamed, columns, unused, dropped, types, calls, wholeRow, interpretation);
   }
 
   public Dependency withDropped(int position) {
     List<String> all = Stream.concat(dropped.stream(), nameAt(position)).toList();
-    return new Dependency(written, target, columns, unused, all, types, calls, wholeRow);
+    return new Dependency(written, target, columns, unused, all, types, calls, wholeRow, interpretation);
   }
 
   public Dependency withCalls(List<UserCall> found) {
     return new Dependency(
-        written, target, columns, unused, dropped, types, List.copyOf(found), wholeRow);
+        written, target, columns, unused, dropped, types, List.copyOf(found), wholeRow, interpretation);
+  }
+
+  public Dependency withInterpretationOf(Dependency other) {
+    return new Dependency(written, target, columns, unused, dropped, types, calls, wholeRow, other.interpretation);
   }
 
   public boolean isFunction() {

@@ -188,6 +188,11 @@ public record RelationEntry(
               .equals(columns.subList(columnNames.size(), columns.size()));
     }
 
+    /** True of one that reads no files, and of one from before their columns were recorded. */
+    public boolean recordsNoFiles() {
+      return dependencies.stream().noneMatch(Dependency::isFiles);
+    }
+
     /** Whether it calls users' functions, and does not know where. */
     public boolean lacksCalls() {
       return dependencies.stream().anyMatch(on -> on.isFunction() && on.calls().isEmpty());

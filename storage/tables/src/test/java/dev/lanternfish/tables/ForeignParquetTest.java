@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
@@ -204,5 +205,25 @@ class ForeignParquetTest {
                 "SELECT concat_ws(' ', int4, date, \"numeric\", uuid, anyarray::text) FROM '%s/new/a.parquet'"
                     .formatted(directory)))
         .isEqualTo("1 1969-12-31 -1.50 a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11 [0.5, NULL]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"use_dictionary=True", "use_dictionary=False", "use_dictionary=False, data_page_version='2.0'"})
+  void aPageThatFailsItsChecksumIsAnError(String options) throws Exception {
+    Python.run(
+        directory,
+        """
+        import pyarrow as pa, pyarrow.parquet as pq, random
+        random.seed(3033)
+        values = [None] + [random.getrandbits(63) for _ in range(999)]
+        pq.write_table(pa.table({'v': values}), 'sound', write_page_checksum=True, %s)
+        data = bytearray(open('sound', 'rb').read())
+        data[4000] ^= 1
+        with open('damaged', 'wb') as out: out.write(data)"""
+            .formatted(options));
+
+    assertThat(warehouse.read(warehouse.files("parquet", directory + "/sound"))).hasSize(1000);
+    assertThatThrownBy(() -> warehouse.read(warehouse.files("parquet", directory + "/damaged")))
+        .hasMessageContaining(directory + "/damaged");
   }
 }

@@ -282,14 +282,14 @@ class PageIndexTest {
               ids.getStartingPos() + ids.getTotalSize() - 9)) {
         byte[] damaged = sound.clone();
         damaged[(int) position] ^= 1;
-        STORE.put(key, damaged);
+        STORE.replace(key, damaged);
         assertFails(
             () -> new Warehouse(STORE).read(new Scan(TICKETS.table().source(), List.of(0), filter)),
             SqlState.DATA_CORRUPTED,
             key);
       }
     } finally {
-      STORE.put(key, sound);
+      STORE.replace(key, sound);
     }
   }
 

@@ -125,4 +125,23 @@ class PathColumnsTest extends FileReading {
     assertFails(
         () -> read(format, export, "filename", "true"), SqlState.DUPLICATE_COLUMN, "filename");
   }
+
+  @Test
+  void aFolderFillsAMissingKeyButNotANull() throws IOException {
+    Path export = export("json", "region=eu");
+    Files.writeString(export.resolve("region=eu/part"), "{\"region\": null} {} {\"region\": \"own\"}");
+
+    assertThat(read("json", export)).containsExactly("region", "NULL", "eu", "own");
+    assertThat(read("json", export, "filename", "true").get(1)).startsWith("NULL|/");
+  }
+
+  @Test
+  void aLineSeparatorInANameHidesNoFile() throws IOException {
+    Path export = export("csv", "a\u2028b", "c\u0085", "d\r", "e\nf", "g");
+
+    assertThat(read("csv", export)).hasSize(1 + 5);
+    assertThat(read("csv", export.resolve("**/part"))).hasSize(1 + 5);
+    assertThat(read("csv", export.resolve("*\nf/part"))).hasSize(1 + 1);
+    assertThat(read("csv", export.resolve("d\r"))).hasSize(1 + 1);
+  }
 }

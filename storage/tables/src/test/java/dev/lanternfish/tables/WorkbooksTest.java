@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import java.util.Random;
+import dev.lanternfish.core.SqlException;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Cells as Excel stores them. */
 class WorkbooksTest extends FileReading {
   private String properties = "";
+  private String calculation = "";
   private String strings = "";
   private String format = "0";
 
@@ -65,7 +68,7 @@ class WorkbooksTest extends FileReading {
             "xl/workbook.xml",
             "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><workbookPr "
                 + properties
-                + "/><sheets><sheet name='A' sheetId='1' r:id='worksheet'/></sheets></workbook>",
+                + "/><sheets><sheet name='A' sheetId='1' r:id='worksheet'/></sheets>" + calculation + "</workbook>",
             "xl/styles.xml",
             "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='%s'/></numFmts><cellXfs><xf numFmtId='0'/><xf numFmtId='%s'/></cellXfs></styleSheet>"
                 .formatted(format, builtIn ? format : "164"),
@@ -201,5 +204,39 @@ class WorkbooksTest extends FileReading {
   private static long usedHeap() {
     System.gc();
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  @Test
+  void aZeroThatStandsInForAFormulasResultIsRefused() throws IOException {
+    String zero = "<c><f>A1*2</f><v>0</v></c>";
+    calculation = "<calcPr calcId='191029'/>";
+    assertThat(cell(zero)).isEqualTo("0");
+
+    calculation = "<calcPr calcId='124519' fullCalcOnLoad='1'/>";
+    assertFails(() -> cell(zero), SqlState.BAD_COPY_FILE_FORMAT, "A2", "never calculated");
+    assertThat(cell("<c><f>A1*2</f><v>6</v></c>")).isEqualTo("6");
+    assertThat(cell(number("0"))).isEqualTo("0");
+  }
+
+  @Test
+  void noFlippedBitChangesACell() throws IOException {
+    format = "14";
+    strings = "<si><t>a shared text, 0123456789</t></si>";
+    Path book = workbook(text("day") + text("body") + text("n"), number("46037") + "<c t='s'><v>0</v></c><c><v>918273645</v></c>");
+    List<String> sound = read("csv", book);
+    byte[] bytes = Files.readAllBytes(book);
+    var random = new Random(3023);
+    int refused = 0;
+    for (int at = 0; at < bytes.length; at++) {
+      byte[] damaged = bytes.clone();
+      damaged[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      Files.write(book, damaged);
+      try {
+        assertThat(read("csv", book)).as("byte %d", at).isEqualTo(sound);
+      } catch (SqlException _) {
+        refused++;
+      }
+    }
+    assertThat(refused).isPositive();
   }
 }

@@ -171,4 +171,9 @@ record JobCaller(
   /** A job has no client. Its count of NULLs is given by WAIT FOR JOB. */
   @Override
   public void notice(Notice notice) {}
+
+  @Override
+  public boolean predatesFolderColumns() {
+    return job.predatesFolderColumns();
+  }
 }

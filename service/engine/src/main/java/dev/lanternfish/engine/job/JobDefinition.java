@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.engine.query.FileSources;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -13,7 +16,6 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.copy.JobExport;
 import dev.lanternfish.engine.query.AdvancePurchase;
-import dev.lanternfish.engine.query.FileSources;
 import dev.lanternfish.engine.query.Names;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.ResolvedNames;
@@ -33,7 +35,6 @@ import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.PinnedVersions;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.load.Load;
-import dev.lanternfish.tables.load.Loads;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -55,6 +56,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalogVersion its first snapshot. All are pinned until it commits or is dropped.
  * @param meanings null in one that an earlier release stored
  * @param moves null until it has lost a race
+ * @param predatesFolderColumns set by the upgrade from a release whose CSV and JSON had none
  */
 public record JobDefinition(
     String sql,
@@ -66,7 +68,8 @@ public record JobDefinition(
     Map<String, ScanSource> files,
     @Nullable ResolvedNames meanings,
     @Nullable Moves moves,
-    @Nullable Duration deadline) {
+    @Nullable Duration deadline,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean predatesFolderColumns) {
   public static final Keyspace<JobDefinition> KEYSPACE =
       Keyspace.of("job-definition", JobDefinition.class);
 
@@ -94,7 +97,7 @@ public record JobDefinition(
         new TreeMap<>(),
         ResolvedNames.along(session.names().searchPath()),
         null,
-        Deadline.parse(submit.deadline()));
+        Deadline.parse(submit.deadline()), false);
   }
 
   /** A write, or a COPY TO. */
@@ -122,7 +125,7 @@ public record JobDefinition(
         new TreeMap<>(),
         meanings,
         null,
-        deadline);
+        deadline, predatesFolderColumns);
   }
 
   /** What a materialized view stores must all be of one snapshot, with the names that it has. */
@@ -168,7 +171,7 @@ public record JobDefinition(
         new TreeMap<>(matched),
         meanings,
         moves,
-        deadline);
+        deadline, predatesFolderColumns);
   }
 
   private JobDefinition with(Moves later) {
@@ -182,7 +185,7 @@ public record JobDefinition(
         files,
         meanings,
         later,
-        deadline);
+        deadline, predatesFolderColumns);
   }
 
   private static Instant read(InstantSource clock) {
@@ -212,7 +215,7 @@ public record JobDefinition(
 
   JobDefinition with(ResolvedNames found) {
     return new JobDefinition(
-        sql, parameters, settings, processId, now, catalogVersion, files, found, moves, deadline);
+        sql, parameters, settings, processId, now, catalogVersion, files, found, moves, deadline, predatesFolderColumns);
   }
 
   /**
@@ -298,12 +301,12 @@ public record JobDefinition(
         others,
         meanings,
         moves,
-        deadline);
+        deadline, predatesFolderColumns);
   }
 
   JobDefinition withPolicyAndBudgetsOf(Settings resuming) {
     Settings changed = settings.withPolicyAndBudgetsOf(resuming);
     return new JobDefinition(
-        sql, parameters, changed, processId, now, catalogVersion, files, meanings, moves, deadline);
+        sql, parameters, changed, processId, now, catalogVersion, files, meanings, moves, deadline, predatesFolderColumns);
   }
 }

@@ -116,4 +116,9 @@ public interface Caller extends Submitter {
 
   /** Lets go of the snapshot before a long wait, unless the transaction still needs it. */
   default void releaseSnapshot() {}
+
+  /** Whether its statement was stored before folders gave columns to CSV and JSON. */
+  default boolean predatesFolderColumns() {
+    return false;
+  }
 }

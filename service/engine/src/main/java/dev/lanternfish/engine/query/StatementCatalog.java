@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.tables.files.Interpretation;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
@@ -484,7 +485,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public ScanSource files(String format, String path, Map<String, String> options) {
-    require(new RequiredPrivilege.Administrator("read server-side files"));
+    requireFiles();
     return pinnedFiles(format, path, options);
   }
 
@@ -494,22 +495,29 @@ public final class StatementCatalog implements BinderCatalog {
     // Numbered, since a path may be made from the date. No schema has the empty name.
     int number = fileCalls.computeIfAbsent(call, _ -> fileCalls.size());
     var name = new QualifiedName("", "read_" + format + " " + number);
-    Relation.Table table = readOnly(name, files(format, path, options));
-    used.add(Dependency.onFiles(name, table.source()));
     // A function may be given any path.
-    return Optional.ofNullable(inside)
-        .filter(entry -> entry.routine().isEmpty())
-        .flatMap(RelationEntry::query)
-        .flatMap(
-            view -> view.dependencies().stream().filter(on -> on.target().equals(name)).findFirst())
-        .map(seen -> ViewColumns.byName(table, seen, path))
-        .orElse(table);
+    Optional<RelationEntry.View> view =
+        Optional.ofNullable(inside).filter(entry -> entry.routine().isEmpty()).flatMap(RelationEntry::query);
+    Optional<Dependency> seen =
+        view.flatMap(its -> its.dependencies().stream().filter(on -> on.target().equals(name)).findFirst());
+    Optional<Interpretation> kept = seen.map(Dependency::interpretation);
+    requireFiles();
+    ScanSource source = new FileSources(scope).all(format, path, options, kept.orElse(Interpretation.PLAIN));
+    if (kept.isPresent()) {
+      kept.get().requireSameRowsIn(source);
+    }
+    if (inside == null ? scope.caller().predatesFolderColumns() : view.filter(RelationEntry.View::recordsNoFiles).isPresent()) {
+      source = FileSources.withoutFolderColumns(source);
+    }
+    used.add(Dependency.onFiles(name, source));
+    Relation.Table table = readOnly(name, source);
+    return seen.map(columns -> ViewColumns.byName(table, columns, path)).orElse(table);
   }
 
   @Override
   public Relation.Table newFiles(
       String format, String path, Map<String, String> options, Relation.@Nullable Table target) {
-    require(new RequiredPrivilege.Administrator("read server-side files"));
+    requireFiles();
     return new FileSources(scope).newFiles(format, path, options, target);
   }
 
@@ -518,8 +526,12 @@ public final class StatementCatalog implements BinderCatalog {
     new FileSources(scope).requireRelatedFiles();
   }
 
+  private void requireFiles() {
+require(new RequiredPrivilege.Administrator("read server-side files"));
+}
+
   private ScanSource pinnedFiles(String format, String path, Map<String, String> options) {
-    return new FileSources(scope).all(format, path, options);
+    return new FileSources(scope).all(format, path, options, Interpretation.PLAIN);
   }
 
   @Override

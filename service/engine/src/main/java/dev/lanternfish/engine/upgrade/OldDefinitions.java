@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.upgrade;
 
+import com.google.common.base.Utf8;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.Edit;
@@ -35,12 +36,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records what an earlier release did not of its views and functions: the columns of the files that
+ * Records what an earlier release did not of its views and functions: the columns and interpretation of the files that
  * a view reads, as they are now, and the overload that each call means.
  */
 final class OldDefinitions {
   private static final Logger LOG = LoggerFactory.getLogger(OldDefinitions.class);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** In bytes. A name is cut to 63, or before a character that would pass them. */
+  private static final int SHORTEST_CUT_NAME = 60;
 
   private OldDefinitions() {}
 
@@ -50,7 +54,7 @@ final class OldDefinitions {
     for (RelationEntry entry :
         new CatalogView(services.catalog().cached()).list(Keyspace.RELATIONS)) {
       if (entry.query().orElse(null) instanceof RelationEntry.View old
-          && (old.lacksCalls() || lacksFiles(entry, old))) {
+          && (old.lacksCalls() || lacksFiles(entry, old) || lacksInterpretation(entry, old))) {
         try {
           RelationEntry.View view = completed(services, entry, old);
           replace(services, entry, old, view);
@@ -66,8 +70,24 @@ final class OldDefinitions {
 
   private static boolean lacksFiles(RelationEntry entry, RelationEntry.View view) {
     return entry.routine().isEmpty()
-        && view.dependencies().stream().noneMatch(Dependency::isFiles)
+        && view.recordsNoFiles()
         && SqlParser.words(view.sql()).stream().anyMatch(Binder.FILE_FUNCTIONS::contains);
+  }
+
+  /** Only JSON, and names that may have been cut, can be read in more than one way. */
+  private static boolean lacksInterpretation(RelationEntry entry, RelationEntry.View view) {
+    return entry.routine().isEmpty()
+        && view.dependencies().stream()
+            .filter(on -> on.isFiles() && on.interpretation() == null)
+            .anyMatch(on -> on.target().name().startsWith("read_json") || on.columns().stream().anyMatch(name -> Utf8.encodedLength(name) >= SHORTEST_CUT_NAME));
+  }
+
+  private static Dependency interpreted(Dependency old, List<Dependency> today) {
+    return today.stream()
+        .filter(on -> old.interpretation() == null && on.target().equals(old.target()))
+        .findFirst()
+        .map(old::withInterpretationOf)
+        .orElse(old);
   }
 
   private static RelationEntry.View completed(
@@ -86,18 +106,22 @@ final class OldDefinitions {
         return old.withCalls(binder.callsInFunction(name, function.definition()));
       }
       RelationEntry.View view = old.withCalls(binder.callsInView(old.sql()));
-      if (!lacksFiles(entry, old)) {
+      if (!lacksFiles(entry, old) && !lacksInterpretation(entry, old)) {
         return view;
       }
       var query = (DataStatement) SqlParser.parse(old.sql()).getFirst();
       var bound = (BoundStatement.Rows) binder.bind(query, List.of());
+      List<Dependency> today = inside.dependencies(bound.columnsUsed());
+      if (!lacksFiles(entry, old)) {
+        return view.withDependencies(view.dependencies().stream().map(on -> interpreted(on, today)).toList());
+      }
       // A refresh refuses files that have changed so, and must work again once they are put right.
       if (entry.materialized().isPresent() && !old.hasColumns(bound.columns())) {
         return view;
       }
       return view.withDependencies(
           Stream.concat(
-                  view.dependencies().stream(), inside.dependencies(bound.columnsUsed()).stream())
+                  view.dependencies().stream(), today.stream())
               .toList());
     } finally {
       timeout.cancel(false);

@@ -288,10 +288,7 @@ class JobsAcrossChangesTest {
         job.processId(),
         job.now(),
         job.catalogVersion(),
-        job.files(),
-        null,
-        null,
-        null);
+        job.files(), null, null, null, false);
   }
 
   private void handOnAJobThatReads(String source) throws InterruptedException {

@@ -88,10 +88,10 @@ public record Feed(
   }
 
   /** The options of a call, with what the earlier files have settled. */
-  public TextOptions settle(TextOptions options) {
+  TextOptions settle(TextOptions options) {
     return records == null || options.has(JsonEnvelope.RECORDS)
         ? options
-        : options.with(JsonEnvelope.RECORDS, records);
+        : JsonEnvelope.withFound(options, records);
   }
 
   /** Empty for a column that is new, or has had no value. */

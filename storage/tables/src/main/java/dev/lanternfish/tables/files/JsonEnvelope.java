@@ -1,23 +1,24 @@
 package dev.lanternfish.tables.files;
 
+import dev.lanternfish.plan.ScanSource;
+import java.util.Set;
+import java.util.List;
+import dev.lanternfish.core.Json;
+import java.util.stream.IntStream;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.tables.text.CsvLines;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.IOException;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class JsonEnvelope {
     }
 
     TextOptions addTo(TextOptions options) {
-      return options.with(RECORDS, pointer).with(FOUND, "");
+      return withFound(options, pointer);
     }
   }
 
@@ -59,6 +60,16 @@ final class JsonEnvelope {
             ? JsonPointer.compile(records)
             : JsonPointer.empty().appendProperty(records);
     named = !options.has(FOUND);
+  }
+
+  /** Takes the rows from an array that nobody has named, as long as no other could hold rows. */
+  static TextOptions withFound(TextOptions options, String pointer) {
+    return options.with(RECORDS, pointer).with(FOUND, "");
+  }
+
+  /** The array of a source's rows, unless there is none or its call names it. */
+  static @Nullable String foundIn(ScanSource.Files source) {
+    return source.options().containsKey(FOUND) ? source.options().get(RECORDS) : null;
   }
 
   /**
@@ -156,7 +167,6 @@ final class JsonEnvelope {
             line, "the value that ends here lacks the array that the option records names")
         : new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            CsvLines.tooLong(line).getMessage()
-                + "; if the rows are in an array, give its key as the option records");
+            "line %d: an object of this or an earlier file was too long for one row, and it is unclear which array has the rows; give its key as the option records".formatted(line));
   }
 }

@@ -207,7 +207,7 @@ final class JsonFile implements TextFile {
                         ? null
                         : field(columns.get(position));
               }
-              return new Line(line, Arrays.asList(fields));
+              return new Line(line, Arrays.asList(fields), i -> i < seen.length && seen[i]);
             });
   }
 

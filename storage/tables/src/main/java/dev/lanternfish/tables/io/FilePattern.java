@@ -31,8 +31,8 @@ record FilePattern(ObjectStore store, String key) {
     String glob =
         key.contains("*") || key.contains("?")
             ? key
-            : key.isEmpty() ? "**" : key.replaceFirst("/*$", "/**");
-    String prefix = glob.replaceFirst("[*?].*", "");
+            : key.isEmpty() ? "**" : key.replaceFirst("/*\\z", "/**");
+    String prefix = glob.replaceFirst("(?s)[*?].*", "");
     String folder = prefix.substring(0, prefix.lastIndexOf('/') + 1);
     Pattern pattern = regex(glob);
     List<ObjectStore.Listed> listed = store.list(prefix);
@@ -82,6 +82,6 @@ record FilePattern(ObjectStore store, String key) {
                       case "?" -> "[^/]";
                       default -> part.group().startsWith("*") ? ".*" : Pattern.quote(part.group());
                     })
-            .collect(Collectors.joining()));
+            .collect(Collectors.joining()), Pattern.DOTALL);
   }
 }

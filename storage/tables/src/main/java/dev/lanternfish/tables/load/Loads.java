@@ -103,8 +103,7 @@ public final class Loads {
             .or(() -> loaded.feed(FeedNames.former(call.format, uri)))
             .orElse(Feed.NONE);
     ScanSource.Files found =
-        describer.describe(
-            new Call(call.format, call.path, earlier.settle(call.options)), files, earlier);
+        describer.describe(call, files, earlier);
     return Load.of(
         found,
         earlier.after(found, name),

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
+import com.google.common.hash.Hashing;
 import io.airlift.compress.v3.Decompressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
@@ -71,6 +72,9 @@ final class PageDecompressor {
     if (size > MOST_PAGE_BYTES) {
       throw new IOException(
           "a page of %d bytes exceeds the limit of %d".formatted(size, MOST_PAGE_BYTES));
+    }
+    if (header.isSetCrc() && header.getCrc() != Hashing.crc32().hashBytes(body.toByteBuffer()).asInt()) {
+      throw new IOException("a page does not match its checksum");
     }
     if (header.getType() == PageType.DICTIONARY_PAGE) {
       DictionaryPageHeader page = header.getDictionary_page_header();

@@ -31,6 +31,13 @@ public final class FieldParser {
     GUESSED
   }
 
+  /** A value casts doubt on how its whole column is written, so leaving out its row is no cure. */
+  static final class Doubt extends SqlException {
+    private Doubt(SqlState state, String message) {
+      super(state, message);
+    }
+  }
+
   /** As JavaScript and Java print an offset. To PostgreSQL it would count hours west. */
   private static final Pattern NAMED_OFFSET =
       Pattern.compile("(?i)\\b(?:GMT|UTC) ?([-+]\\d{1,2}:?(?:\\d\\d)?)(?: \\([^()]*\\))?");
@@ -38,7 +45,11 @@ public final class FieldParser {
   private static final Pattern THOUSANDS_OR_DECIMAL =
       Pattern.compile("\\s*[-+]?[1-9]\\d{0,2}\\.\\d{3}\\s*");
   private static final Pattern GROUPED =
-      Pattern.compile("\\s*[-+]?\\d{1,3}(?:[.,'\\h]\\d{3}){1,9}");
+      Pattern.compile("\\s*[-+]?(?!0\\D)\\d{1,3}(?:[.,'\\h]\\d{3}){1,9}");
+  private static final Pattern DECIMAL_POINT =
+      Pattern.compile("\\s*[-+\u2212]?(?:\\d+\\.\\d*|\\.\\d+)(?:[eE][-+]?\\d+)?\\s*");
+  private static final Pattern ANY_NUMBER =
+      Pattern.compile("\\s*[-+]?[.,]?\\d[\\d.,'\\h]*+(?:[eE][-+]?\\d+)?\\s*");
   private static final CharMatcher PLAIN_TIME =
       CharMatcher.inRange('0', '9').or(CharMatcher.anyOf(":.")).precomputed();
 
@@ -105,7 +116,7 @@ public final class FieldParser {
                 .map(FieldParser::respelled)
                 .map(YEAR_LAST::matcher)
                 .filter(Matcher::matches)
-                .map(FieldParser::shownBy)
+                .map(this::shownBy)
                 .filter(shown -> shown != Order.UNKNOWN)
                 .findFirst()
                 .orElse(Order.UNKNOWN);
@@ -124,7 +135,7 @@ public final class FieldParser {
             && type.scale() != 3
             && options.text("delimiter", "").equals(";")
             && sample.stream()
-                .filter(field -> field.contains("."))
+                .filter(DECIMAL_POINT.asMatchPredicate())
                 .allMatch(THOUSANDS_OR_DECIMAL.asMatchPredicate());
   }
 
@@ -139,6 +150,8 @@ public final class FieldParser {
     }
     try {
       return value(field);
+    } catch (Doubt e) {
+      throw e;
     } catch (SqlException e) {
       boolean grouped =
           Category.of(type) == Category.NUMBER
@@ -226,14 +239,13 @@ public final class FieldParser {
     }
     if (field.indexOf('.') >= 0
         && (decimalComma || (doubtfulPoint && THOUSANDS_OR_DECIMAL.matcher(field).matches()))) {
-      throw new SqlException(
-          SqlState.INVALID_TEXT_REPRESENTATION,
-          "the point in this number may group thousands; give the option decimal as '.' or ','");
+      if (!ANY_NUMBER.matcher(field).matches()) {
+        throw Errors.invalidText(type);
+      }
+      throw new Doubt(SqlState.INVALID_TEXT_REPRESENTATION, "the point in this number may group thousands; give the option decimal as '.' or ','");
     }
     if (mayBeList && LONG_FRACTION.matcher(field).find()) {
-      throw new SqlException(
-          SqlState.INVALID_TEXT_REPRESENTATION,
-          "the comma in this value may part a list; if it is a decimal comma, give the option decimal as ','");
+      throw new Doubt(SqlState.INVALID_TEXT_REPRESENTATION, "the comma in this value may part a list; if it is a decimal comma, give the option decimal as ','");
     }
     return decimalComma ? field.replace(',', '.') : field;
   }
@@ -268,9 +280,7 @@ public final class FieldParser {
             .matcher(field)
             .results()
             .anyMatch(offset -> !offset.group(1).matches(".(\\d{4}|[0:]+)"))) {
-      throw new SqlException(
-          SqlState.INVALID_DATETIME_FORMAT,
-          "an offset after GMT or UTC counts hours west to PostgreSQL and east to most programs; write the offset alone");
+      throw new Doubt(SqlState.INVALID_DATETIME_FORMAT, "an offset after GMT or UTC counts hours west to PostgreSQL and east to most programs; write the offset alone");
     }
     return respelled(field);
   }
@@ -304,24 +314,54 @@ public final class FieldParser {
     if (!date.matches()) {
       return field;
     }
-    if (order == Order.UNKNOWN) {
-      order = shownBy(date);
+    if (!orderGiven) {
+      settleOrder(date);
+    }
+    return monthFirst(date, order);
+  }
+
+  private static String monthFirst(Matcher date, Order written) {
+    String month = date.group(written == Order.DMY ? "second" : "first");
+    String day = date.group(written == Order.DMY ? "first" : "second");
+    return date.group("before") + month + "/" + day + "/" + date.group("year") + date.group("after");
+  }
+
+  private void settleOrder(Matcher date) {
+    if (suggestedBy(date) != order && shownBy(date) != Order.UNKNOWN) {
+      if (order != Order.UNKNOWN) {
+        throw new Doubt(
+            SqlState.DATETIME_FIELD_OVERFLOW,
+            "other rows have day and month in the opposite order; give the option date_order 'dmy' or 'mdy'");
+      }
+      order = suggestedBy(date);
     }
     boolean symmetric =
         Integer.parseInt(date.group("first")) == Integer.parseInt(date.group("second"));
-    if (!orderGiven
-        && (date.group("year").length() == 2 || (order == Order.UNKNOWN && !symmetric))) {
-      throw new SqlException(
-          SqlState.INVALID_DATETIME_FORMAT,
-          "the order of day, month and year is ambiguous; give the option date_order 'dmy' or 'mdy'");
+    if (date.group("year").length() == 2 || (order == Order.UNKNOWN && !symmetric)) {
+      String problem =
+          "the order of day, month and year is ambiguous; give the option date_order 'dmy' or 'mdy'";
+      throw isValid(date, Order.DMY) || isValid(date, Order.MDY)
+          ? new Doubt(SqlState.INVALID_DATETIME_FORMAT, problem)
+          : new SqlException(SqlState.INVALID_DATETIME_FORMAT, problem);
     }
-    return date.replaceFirst(
-        order == Order.DMY
-            ? "${before}${second}/${first}/${year}${after}"
-            : "${before}${first}/${second}/${year}${after}");
   }
 
-  private static Order shownBy(Matcher date) {
+  /** A placeholder such as 99/99/9999 shows nothing. */
+  private Order shownBy(Matcher date) {
+    Order suggested = suggestedBy(date);
+    return suggested != Order.UNKNOWN && isValid(date, suggested) ? suggested : Order.UNKNOWN;
+  }
+
+  private boolean isValid(Matcher date, Order written) {
+    try {
+      var _ = TextFormat.parse(isArray ? type.elementType() : type, monthFirst(date, written), zone);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private static Order suggestedBy(Matcher date) {
     return Integer.parseInt(date.group("first")) > MONTHS
         ? Order.DMY
         : Integer.parseInt(date.group("second")) > MONTHS ? Order.MDY : Order.UNKNOWN;

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.text;
 
+import java.util.function.IntPredicate;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.util.Arrays;
@@ -12,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number of the line on which it starts, from 1
  * @param fields null for NULL
+ * @param hasKey by position, whether a JSON object has the column's key, if only with a null
  */
-public record Line(long number, List<@Nullable String> fields) {
+public record Line(long number, List<@Nullable String> fields, IntPredicate hasKey) {
   private static final int MOST_PADDING = 4;
+
+  public Line(long number, List<@Nullable String> fields) {
+    this(number, fields, _ -> false);
+  }
 
   /** Nothing but white space, not even a delimiter. */
   public boolean isBlank() {
@@ -50,7 +56,7 @@ public record Line(long number, List<@Nullable String> fields) {
 
   /** With NULLs after its fields. */
   public Line paddedTo(int width) {
-    return new Line(number, Arrays.asList(fields.toArray(new String[width])));
+    return new Line(number, Arrays.asList(fields.toArray(new String[width])), hasKey);
   }
 
   /** The fields as a header's column names. */

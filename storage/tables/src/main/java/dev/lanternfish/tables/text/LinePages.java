@@ -57,7 +57,7 @@ public final class LinePages {
             wanted.stream().map(position -> columns.get(position).type().blockType()).toList());
   }
 
-  /** Gives columns, by position, a value to have in place of NULL. */
+  /** Gives columns, by position, a value for the lines that lack them. */
   public LinePages withDefaults(Map<Integer, Object> values) {
     defaults = values;
     return this;
@@ -106,13 +106,16 @@ public final class LinePages {
               SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
         }
         values[channel] =
-            field == null ? defaults.get(wanted.get(channel)) : parsers.get(channel).parse(field);
+            field == null ? defaultOf(wanted.get(channel), line) : parsers.get(channel).parse(field);
       } catch (SqlException e) {
-        rejected.add(
-            new SqlException(
+        var located = new SqlException(
                 e.state(),
                 "line " + line.number() + ", column \"" + column.name() + "\": " + e.getMessage(),
-                e));
+                e);
+        if (e instanceof FieldParser.Doubt) {
+          throw located;
+        }
+        rejected.add(located);
         return;
       }
     }
@@ -121,5 +124,9 @@ public final class LinePages {
       Values.write(
           columns.get(wanted.get(channel)).type(), page.getBlockBuilder(channel), values[channel]);
     }
+  }
+
+  private @Nullable Object defaultOf(int position, Line line) {
+    return line.hasKey().test(position) ? null : defaults.get(position);
   }
 }

@@ -41,10 +41,12 @@ final class Rows implements AutoCloseable {
   }
 
   private final Xml xml;
+  private final boolean needsCalculating;
   private int number;
 
   Rows(Workbook workbook, Workbook.Sheet sheet) throws IOException, XMLStreamException {
     xml = workbook.open(sheet.part());
+    needsCalculating = workbook.needsCalculating();
   }
 
   @Nullable Row next() throws XMLStreamException {
@@ -103,6 +105,10 @@ final class Rows implements AutoCloseable {
     }
     // Only a formula that gives text can have an empty result.
     if (formula && (value == null || (value.isEmpty() && !type.equals("str")))) {
+      return Cell.UNCALCULATED;
+    }
+    // XlsxWriter stores 0 for each result that it was not given.
+    if (formula && needsCalculating && type.equals("n") && "0".equals(value)) {
       return Cell.UNCALCULATED;
     }
     return new Cell(type, style, value == null ? "" : value);

@@ -134,7 +134,7 @@ public final class SheetAsCsv extends InputStream {
     if (uncalculated >= 0 && row.number() > skipped) {
       throw new SqlException(
           SqlState.BAD_COPY_FILE_FORMAT,
-          "cell %s%d has a formula that was never calculated; open the workbook in a spreadsheet and save it"
+          "cell %s%d has a formula that was never calculated; open the workbook in a spreadsheet, recalculate it and save it"
               .formatted(Rows.letters(uncalculated), row.number()));
     }
     if (cells.stream().anyMatch(cell -> !cell.value().isEmpty()) || nullText.isEmpty()) {

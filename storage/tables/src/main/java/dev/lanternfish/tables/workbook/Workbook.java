@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.workbook;
 
+import java.util.zip.CRC32;
+import org.apache.commons.io.input.ChecksumInputStream;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -45,6 +47,7 @@ final class Workbook implements AutoCloseable {
   private final List<NumberFormat> styles = new ArrayList<>();
   private @Nullable ZipFile parts;
   private boolean from1904;
+  private boolean needsCalculating;
   private long heldCharacters;
 
   Workbook(Loss loss) throws IOException {
@@ -95,6 +98,12 @@ final class Workbook implements AutoCloseable {
     return from1904;
   }
 
+  /** Whether its writer has left the formulas for a spreadsheet to calculate. */
+  boolean needsCalculating() {
+    return needsCalculating;
+  }
+
+  /** Damage shows only once the part has been read to its end. */
   Xml open(String part) throws IOException, XMLStreamException {
     ZipFile zip = Objects.requireNonNull(parts);
     ZipArchiveEntry entry =
@@ -102,7 +111,7 @@ final class Workbook implements AutoCloseable {
             .filter(found -> found.getName().equalsIgnoreCase(part))
             .findFirst()
             .orElseThrow();
-    return new Xml(zip.getInputStream(entry), loss);
+    return new Xml(ChecksumInputStream.builder().setInputStream(zip.getInputStream(entry)).setChecksum(new CRC32()).setExpectedChecksumValue(entry.getCrc()).get(), loss);
   }
 
   /** The parts that one refers to, or that the package does, given no name. */
@@ -141,6 +150,8 @@ final class Workbook implements AutoCloseable {
       while (xml.next()) {
         if (xml.is("workbookPr")) {
           from1904 |= xml.attribute("date1904", "").matches("1|true");
+        } else if (xml.is("calcPr")) {
+          needsCalculating = xml.attribute("fullCalcOnLoad", "").matches("1|true");
         } else if (xml.is("sheet") && byId.get(xml.attribute("id", "")) instanceof String part) {
           sheets.add(
               new Sheet(
@@ -156,7 +167,7 @@ final class Workbook implements AutoCloseable {
     Map<Integer, NumberFormat> custom = new HashMap<>();
     try (Xml xml = open(part)) {
       while (xml.next()) {
-        if (xml.is("numFmt")) {
+        if (xml.is("numFmt") && styles.isEmpty()) {
           custom.put(formatId(xml), NumberFormat.of(held(xml.attribute("formatCode", ""))));
         } else if (xml.is("cellXfs")) {
           while (xml.nextIn("cellXfs")) {
@@ -164,8 +175,7 @@ final class Workbook implements AutoCloseable {
               styles.add(custom.computeIfAbsent(formatId(xml), NumberFormat::builtIn));
             }
           }
-          return;
-        }
+}
       }
     }
   }

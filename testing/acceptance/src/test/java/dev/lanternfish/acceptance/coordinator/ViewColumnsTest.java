@@ -1,5 +1,14 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.catalog.Dependency;
+import java.util.function.UnaryOperator;
+import dev.lanternfish.sql.syntax.QualifiedName;
+import java.util.Collections;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,6 +111,70 @@ class ViewColumnsTest {
   }
 
   @Test
+  void aViewFromBeforeFoldersGaveColumnsGainsNone() throws Exception {
+    Path folder = Files.createDirectories(cluster.dir().resolve("in/day=mon"));
+    Files.writeString(folder.resolve("a.csv"), "id,body\n1,hello\n");
+    sql.run("CREATE VIEW labelled (id, body, label) AS SELECT *, upper(body) FROM read_csv(%s)".formatted(Sql.literal(folder.getParent())));
+
+    upgrade(ViewColumnsTest::asReleased);
+
+    try (Sql later = cluster.connect()) {
+      assertThat(later.rows("TABLE s.labelled")).containsExactly(List.of("1", "hello", "HELLO"));
+    }
+  }
+
+  @Test
+  void aScheduleFromBeforeFoldersGaveColumnsGainsNone() throws Exception {
+    Path drop = Files.createDirectories(cluster.dir().resolve("drop"));
+    Path plain = Files.createDirectories(drop.resolve("mon"));
+    Files.writeString(plain.resolve("a.csv"), "id,body\n1,hello\n");
+    sql.run("CREATE TABLE t (id int, body text, label text, note text)");
+    sql.run("SUBMIT JOB old SCHEDULE '0 0 1 1 *' AS INSERT INTO t SELECT *, upper(body) FROM read_csv(%s)".formatted(Sql.literal(drop)));
+    Files.move(plain, drop.resolve("day=mon"));
+
+    var catalog = new Catalog(new DirectoryStore(cluster.dir().resolve("store")));
+    String key = "schedule/old";
+    ObjectNode overdue = catalog.snapshot().get(key, ObjectNode.class).orElseThrow().deepCopy();
+    overdue.set("next", Json.MAPPER.valueToTree(Instant.EPOCH));
+    overdue.withObject("/template").set("now", overdue.get("next"));
+    var earlier = new Catalog(new InMemoryStore());
+    earlier.commit(_ -> Change.NONE.put(key, overdue));
+    ObjectNode upgraded = earlier.commit(Upgrade.STEPS::changeOf).get(key, ObjectNode.class).orElseThrow();
+    catalog.commit(_ -> Change.NONE.put(key, upgraded));
+    sql.run("WAIT FOR JOB old");
+    sql.run("DROP JOB old");
+
+    assertThat(sql.rows("SELECT label FROM t")).containsExactly(List.of("HELLO"));
+  }
+
+  @Test
+  void anUpgradeRecordsWhichArrayHasAViewsRows() throws Exception {
+    sql.run("CREATE VIEW counted AS " + exportTickets(20));
+    var name = new QualifiedName("", "");
+    Dependency without = Dependency.on(name, name, List.of());
+
+    upgrade(entry -> {
+      RelationEntry.View view = entry.query().orElseThrow();
+      return entry.withQuery(view.withDependencies(view.dependencies().stream().map(on -> on.withInterpretationOf(without)).toList()));
+    });
+
+    var _ = exportTickets(2);
+    try (Sql later = cluster.connect()) {
+      assertThat(later.rows("TABLE s.counted")).containsExactly(List.of("open", "2"));
+    }
+  }
+
+  /** Stores the views as an earlier release did, and has a coordinator take the last steps. */
+  private static void upgrade(UnaryOperator<RelationEntry> asStored) throws Exception {
+    var catalog = new Catalog(new DirectoryStore(cluster.dir().resolve("store")));
+    Edit forget = draft -> draft.list(Keyspace.RELATIONS).forEach(entry -> draft.put(Keyspace.RELATIONS, entry.key(), asStored.apply(entry)));
+    catalog.commit(latest -> forget.changeOf(latest).put(Upgrade.UNFINISHED, true));
+    cluster.nodes().down();
+    cluster.nodes().up();
+    await().atMost(Duration.ofSeconds(60)).until(() -> !catalog.snapshot().contains(Upgrade.UNFINISHED));
+  }
+
+  @Test
   void anEarlierReleasesViewsKeepWhatTheyMeantAtTheUpgrade() throws Exception {
     sql.run(
         """
@@ -110,14 +183,7 @@ class ViewColumnsTest {
         CREATE VIEW calling AS SELECT f(1), f('a') AS other""");
     var catalog = new Catalog(new DirectoryStore(cluster.dir().resolve("store")));
     List<RelationEntry> recorded = new CatalogView(catalog.snapshot()).list(Keyspace.RELATIONS);
-    Edit forget =
-        draft ->
-            recorded.forEach(
-                entry -> draft.put(Keyspace.RELATIONS, entry.key(), asReleased(entry)));
-    catalog.commit(latest -> forget.changeOf(latest).put(Upgrade.UNFINISHED, true));
-
-    cluster.nodes().down();
-    cluster.nodes().up();
+    upgrade(ViewColumnsTest::asReleased);
 
     await()
         .atMost(Duration.ofSeconds(30))
@@ -226,5 +292,45 @@ class ViewColumnsTest {
 
     assertThat(sql.rows("TABLE parts")).containsExactly(List.of("1", "x", "x", "(1,x,secret)"));
     assertThatThrownBy(() -> sql.rows("TABLE grouped")).hasMessageContaining("GROUP BY");
+  }
+
+  @Test
+  void longNamesThatBeginAlikeKeepTheirValues() throws Exception {
+    String question = "q".repeat(70);
+    Files.writeString(file, "id,@ price,@ speed\n1,cheap,slow\n".replace("@", question));
+    sql.run("CREATE VIEW survey AS SELECT * FROM read_csv(" + Sql.literal(file) + ")");
+
+    Files.writeString(file, "id,@ speed,@ new,@ price\n1,slow,x,cheap\n".replace("@", question));
+    assertThat(sql.rows("TABLE survey")).containsExactly(List.of("1", "cheap", "slow"));
+    Files.writeString(file, "id,@ speed,@ new\n1,slow,x\n".replace("@", question));
+    assertFails(sql, "TABLE survey", "42703");
+  }
+
+  /** Twenty tickets are too many for the object to be one row. */
+  private String exportTickets(int count) throws Exception {
+    String ticket = "{\"status\": \"open\", \"body\": \"" + "x".repeat(1 << 20) + "\"}";
+    Path export = cluster.dir().resolve("export.json");
+    Files.writeString(export, "{\"status\": \"ok\", \"tickets\": " + Collections.nCopies(count, ticket) + "}");
+    return "SELECT status, count(*) FROM read_json(" + Sql.literal(export) + ") GROUP BY 1";
+  }
+
+  @Test
+  void theRowsOfALargeObjectsArrayStayTheRowsWhenItShrinks() throws Exception {
+    String query = exportTickets(20);
+    sql.run("CREATE VIEW counted AS " + query + "; CREATE MATERIALIZED VIEW kept AS " + query);
+
+    query = exportTickets(2);
+    sql.run("REFRESH MATERIALIZED VIEW kept");
+
+    assertThat(sql.rows(query + " UNION ALL TABLE counted UNION ALL TABLE kept ORDER BY 1"))
+        .containsExactly(List.of("ok", "1"), List.of("open", "2"), List.of("open", "2"));
+  }
+
+  @Test
+  void anObjectThatWasOneRowIsNotTakenApartWhenItGrows() throws Exception {
+    sql.run("CREATE VIEW counted AS " + exportTickets(2));
+
+    assertThat(sql.rows(exportTickets(20))).containsExactly(List.of("open", "20"));
+    assertFails(sql, "TABLE counted", "54000");
   }
 }
