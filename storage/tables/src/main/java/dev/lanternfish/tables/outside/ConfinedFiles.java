@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.outside;
 
+import java.util.function.Supplier;
+import java.util.Optional;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
@@ -18,7 +20,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -77,21 +78,16 @@ public final class ConfinedFiles implements LocationFiles {
       throw new UnusableFile(SqlState.UNDEFINED_FILE, file, "has too long a name");
     }
     Location place = isBucket(file.url()) ? inBucket(file) : inFolder(file);
-    ObjectStore.Listed listed = stat(file, place).orElseThrow(() -> notFound(file, place));
+    ObjectStore.Listed listed =
+        require(file, place, () -> stat(place));
     long size = listed.size();
     if (size > Attachment.MAX_BYTES) {
       throw new UnusableFile(SqlState.PROGRAM_LIMIT_EXCEEDED, file, "is larger than 25 MB");
     }
-    return new Found((int) size, listed.tag(), () -> read(file, place, (int) size));
+    return new Found((int) size, listed.tag(), () -> require(file, place, () -> read(place, (int) size)));
   }
 
-  private static Optional<ObjectStore.Listed> stat(AttachmentSource.File file, Location place) {
-    try {
-      return place.store().stat(place.key());
-    } catch (StoreException e) {
-      throw withoutPath(file, e);
-    }
-  }
+  
 
   /** A view may hide both the location's URL and the path. */
   private static StoreException withoutPath(AttachmentSource.File file, StoreException failure) {
@@ -105,11 +101,25 @@ public final class ConfinedFiles implements LocationFiles {
   }
 
   /** Only a read tells a missing bucket, which fails the statement, from a missing object. */
-  private static UnusableFile notFound(AttachmentSource.File file, Location place) {
-    if (place.isRemote()) {
-      var _ = read(file, place, 1);
+  private static Optional<ObjectStore.Listed> stat(Location place) {
+    Optional<ObjectStore.Listed> found = place.store().stat(place.key());
+    if (found.isEmpty() && place.isRemote()) {
+      var _ = read(place, 1);
     }
-    return missing(file);
+    return found;
+  }
+
+  /** A bucket may deny an object for a while, which must not count against its row. */
+  private static <T> T require(AttachmentSource.File file, Location place, Supplier<Optional<T>> request) {
+    try {
+      return place.store().require(place.key(), request);
+    } catch (StoreException e) {
+      throw switch (e.state()) {
+        case UNDEFINED_FILE -> missing(file);
+        case DATA_CORRUPTED -> UnusableFile.changed(file);
+        default -> withoutPath(file, e);
+      };
+    }
   }
 
   /** Services differ over an empty or dotted segment, and some refuse the request. */
@@ -156,19 +166,18 @@ public final class ConfinedFiles implements LocationFiles {
     }
   }
 
-  private static byte[] read(AttachmentSource.File file, Location place, int size) {
+  private static Optional<byte[]> read(Location place, int size) {
     byte[] content = new byte[size];
     try (ObjectStore.Reader reader = place.store().open(place.key())) {
       if (size > 0) {
         reader.readFully(0, content, 0, size);
       }
-      return content;
+      return Optional.of(content);
     } catch (StoreException e) {
-      throw switch (e.state()) {
-        case UNDEFINED_FILE -> missing(file);
-        case DATA_CORRUPTED -> UnusableFile.changed(file);
-        default -> withoutPath(file, e);
-      };
+      if (e.state() != SqlState.UNDEFINED_FILE) {
+        throw e;
+      }
+      return Optional.empty();
     }
   }
 

@@ -1,5 +1,15 @@
 package dev.lanternfish.acceptance.gateways;
 
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpExchange;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.knownbugs.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,7 +57,7 @@ class BucketLocationTest {
           file -> {
             LocationFiles.Found found = files.find(file);
             if (!replaced.getAndSet(true)) {
-              locations.bucket(Minio.BUCKET).put(file.path(), new byte[1000]);
+              locations.bucket(Minio.BUCKET).replace(file.path(), new byte[1000]);
             }
             return found;
           };
@@ -80,6 +90,54 @@ class BucketLocationTest {
           .hasMessageNotContaining("no-bucket");
       assertThatThrownBy(() -> files.checkUrl(BUCKET + "/store"))
           .hasMessageContaining("may not lie in the store");
+    }
+  }
+
+  @Test
+  void anObjectThatIsDeniedAtFirstIsAskedForAgain(@TempDir Path directory) throws IOException {
+    readThroughDenials(directory, _ -> {});
+  }
+
+  @Test
+  @KnownBug("Z3240")
+  void soIsOneJustAfterAnotherWasReallyMissing(@TempDir Path directory) throws IOException {
+    readThroughDenials(directory, files ->
+        assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", BUCKET, "gone"))).isInstanceOf(UnusableFile.class));
+  }
+
+  /** The bucket has one object, and denies it in three of each four requests. */
+  private static void readThroughDenials(Path directory, Consumer<LocationFiles> before) throws IOException {
+    var requests = new AtomicInteger();
+    HttpServer bucket = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    bucket.createContext("/", exchange -> {
+      try (exchange) {
+        if (!exchange.getRequestURI().getPath().endsWith("/there") || requests.incrementAndGet() % 4 != 0) {
+          reply(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+        } else {
+          reply(exchange, 200, "x");
+        }
+      }
+    });
+    bucket.start();
+    var settings = new S3Settings(URI.create("http://127.0.0.1:" + bucket.getAddress().getPort()), Minio.CREDENTIALS);
+    try (ObjectStore store = new DirectoryStore(directory); Locations locations = new Locations(store, settings)) {
+      var files = new ConfinedFiles(store, locations, NodeEnvironment.NONE);
+      before.accept(files);
+      assertThat(files.read(new AttachmentSource.File("l", BUCKET, "there"))).asString(UTF_8).isEqualTo("x");
+    } finally {
+      bucket.stop(0);
+    }
+  }
+
+  private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+    exchange.getResponseHeaders().set("ETag", "\"1\"");
+    exchange.getResponseHeaders().set("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.getResponseHeaders().set("Content-Length", String.valueOf(body.length()));
+      exchange.sendResponseHeaders(status, -1);
+    } else {
+      exchange.sendResponseHeaders(status, body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
     }
   }
 }
