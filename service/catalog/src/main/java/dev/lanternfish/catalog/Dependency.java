@@ -1,7 +1,5 @@
 package dev.lanternfish.catalog;
 
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.tables.files.Interpretation;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -14,10 +12,12 @@ import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.UserCall;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.files.Interpretation;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a name in a view's query meant when the view was made. The view keeps that meaning when the
@@ -30,7 +30,8 @@ import java.util.stream.Stream;
  * @param types those that files showed for their columns
  * @param calls those of a function, which earlier releases did not record
  * @param wholeRow whether it uses a row as a value, which earlier releases did not record
- * @param interpretation that of files. Null for anything else, and until an upgrade has recorded it.
+ * @param interpretation that of files. Null for anything else, and until an upgrade has recorded
+ *     it.
  */
 public record Dependency(
     QualifiedName written,
@@ -41,7 +42,7 @@ public record Dependency(
     @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, SqlType> types,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<UserCall> calls,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wholeRow,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interpretation interpretation) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interpretation interpretation) {
   public static Dependency on(QualifiedName written, QualifiedName target, List<String> columns) {
     return new Dependency(
         written, target, columns, List.of(), List.of(), Map.of(), List.of(), false, null);
@@ -53,7 +54,16 @@ public record Dependency(
             .filter(column -> source instanceof ScanSource.Files files && files.showsTypeOf(column))
             .collect(toImmutableMap(Column::name, Column::type));
     List<String> columns = source.columns().stream().map(Column::name).toList();
-    return new Dependency(name, name, columns, List.of(), List.of(), types, List.of(), false, Interpretation.of(source));
+    return new Dependency(
+        name,
+        name,
+        columns,
+        List.of(),
+        List.of(),
+        types,
+        List.of(),
+        false,
+        Interpretation.of(source));
   }
 
   /** The view's names for what are now the first columns of a table in our store. */
@@ -68,25 +78,44 @@ public record Dependency(
   public Dependency usingOnly(Set<String> used) {
     List<String> others = columns.stream().filter(column -> !used.contains(column)).toList();
     return new Dependency(
-        written, target, columns, others, dropped, types, calls, used.contains(Relation.WHOLE_ROW), interpretation);
+        written,
+        target,
+        columns,
+        others,
+        dropped,
+        types,
+        calls,
+        used.contains(Relation.WHOLE_ROW),
+        interpretation);
   }
 
   public Dependency withTarget(QualifiedName renamed) {
-    return new Dependency(written, renamed, columns, unused, dropped, types, calls, wholeRow, interpretation);
+    return new Dependency(
+        written, renamed, columns, unused, dropped, types, calls, wholeRow, interpretation);
   }
 
   public Dependency withDropped(int position) {
     List<String> all = Stream.concat(dropped.stream(), nameAt(position)).toList();
-    return new Dependency(written, target, columns, unused, all, types, calls, wholeRow, interpretation);
+    return new Dependency(
+        written, target, columns, unused, all, types, calls, wholeRow, interpretation);
   }
 
   public Dependency withCalls(List<UserCall> found) {
     return new Dependency(
-        written, target, columns, unused, dropped, types, List.copyOf(found), wholeRow, interpretation);
+        written,
+        target,
+        columns,
+        unused,
+        dropped,
+        types,
+        List.copyOf(found),
+        wholeRow,
+        interpretation);
   }
 
   public Dependency withInterpretationOf(Dependency other) {
-    return new Dependency(written, target, columns, unused, dropped, types, calls, wholeRow, other.interpretation);
+    return new Dependency(
+        written, target, columns, unused, dropped, types, calls, wholeRow, other.interpretation);
   }
 
   public boolean isFunction() {

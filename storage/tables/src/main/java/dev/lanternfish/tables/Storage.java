@@ -1,9 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.tables.files.Interpretation;
-import dev.lanternfish.tables.load.Loads;
-import dev.lanternfish.tables.files.FileListing;
-import dev.lanternfish.tables.files.Feed;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -20,6 +16,9 @@ import dev.lanternfish.tables.commit.CommitAttempt;
 import dev.lanternfish.tables.commit.FileExport;
 import dev.lanternfish.tables.commit.OutsideWrite;
 import dev.lanternfish.tables.derived.IndexFiles;
+import dev.lanternfish.tables.files.Feed;
+import dev.lanternfish.tables.files.FileListing;
+import dev.lanternfish.tables.files.Interpretation;
 import dev.lanternfish.tables.files.ParquetScanner;
 import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
@@ -36,6 +35,7 @@ import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.load.LoadedFiles;
+import dev.lanternfish.tables.load.Loads;
 import dev.lanternfish.tables.outside.ConfinedFiles;
 import dev.lanternfish.tables.outside.NodeEnvironment;
 import dev.lanternfish.tables.outside.OutsideCatalogs;
@@ -225,14 +225,16 @@ public final class Storage implements Scanner, AutoCloseable {
   }
 
   /** The same, going on from how earlier files were read. */
-  public ScanSource files(String format, String path, Map<String, String> options, ZoneId zone, Interpretation kept) {
+  public ScanSource files(
+      String format, String path, Map<String, String> options, ZoneId zone, Interpretation kept) {
     TextOptions given = new TextOptions(options, zone);
     if (given.has(Loads.ON_CHANGE)) {
       throw TextOptions.invalid(Loads.ON_CHANGE, "needs only_new => true");
     }
     return switch (format) {
       case "csv", "json", "parquet" ->
-          describe(new Loads.Call(format, path, given), locations.resolve(path).expand(), kept.asFeed());
+          describe(
+              new Loads.Call(format, path, given), locations.resolve(path).expand(), kept.asFeed());
       case "iceberg" -> {
         given.allowing(ExternalTables.VERSION, Loss.OPTION);
         yield ExternalTables.open(

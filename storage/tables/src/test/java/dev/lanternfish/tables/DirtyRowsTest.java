@@ -22,7 +22,11 @@ class DirtyRowsTest extends FileReading {
   private List<String> load(String type, String values, Map<String, String> more) {
     var options = new HashMap<>(Map.of("format", "csv", "delimiter", ";", "on_error", "ignore"));
     options.putAll(more);
-    return copy(values.replace(' ', '\n'), List.of(type.equals("date") ? SqlType.DATE : SqlType.NUMERIC), options, new ArrayList<>());
+    return copy(
+        values.replace(' ', '\n'),
+        List.of(type.equals("date") ? SqlType.DATE : SqlType.NUMERIC),
+        options,
+        new ArrayList<>());
   }
 
   private List<String> load(String type, String values) {
@@ -30,7 +34,10 @@ class DirtyRowsTest extends FileReading {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       numeric | 7.25 12,5 8.25                   | decimal
       numeric | 1.250 n.a. 2.500                 | decimal
       numeric | 1.250 1.250.000                  | decimal
@@ -45,7 +52,10 @@ class DirtyRowsTest extends FileReading {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       numeric | 7,25 n.a. . 8,5                           | 7.25 8.5
       date    | 99/99/9999 01/02/2026 00/00/00 01/13/2026 | 2026-01-02 2026-01-13
       date    | 31/12/2025?? 01/02/2026 01/13/2026        | 2026-01-02 2026-01-13
@@ -56,28 +66,41 @@ class DirtyRowsTest extends FileReading {
 
   @Test
   void anOptionSettlesWhichRowsAreDirty() {
-    assertThat(load("date", "31/12/2025 01/02/2026", Map.of("date_order", "mdy"))).isEqualTo(load("date", "2026-01-02"));
+    assertThat(load("date", "31/12/2025 01/02/2026", Map.of("date_order", "mdy")))
+        .isEqualTo(load("date", "2026-01-02"));
     assertThat(load("numeric", "7.25 12,5", Map.of("decimal", "."))).containsExactly("[7.25]");
   }
 
   @Test
   void aLoneZeroStartsNoGroupOfThousands() {
-    assertThat(load("numeric", "1.125 0.125 -0.500 0,125", Map.of("decimal", ","))).containsExactly("[1125]", "[0.125]");
+    assertThat(load("numeric", "1.125 0.125 -0.500 0,125", Map.of("decimal", ",")))
+        .containsExactly("[1125]", "[0.125]");
     assertThat(load("numeric", "1,125 0,125", Map.of("decimal", "."))).containsExactly("[1125]");
   }
 
   @Test
   void generatedDatesLoadAsWithoutTheDirtyOneOrNotAtAll() {
     var random = new Random(3031);
-    List<String> dirt = Splitter.on(' ').splitToList("soon 99/99/9999 13/13/2026 00/45/2026 30/02/2026 02/30/2026 31/12/2025 12/31/2025");
+    List<String> dirt =
+        Splitter.on(' ')
+            .splitToList(
+                "soon 99/99/9999 13/13/2026 00/45/2026 30/02/2026 02/30/2026 31/12/2025 12/31/2025");
     int loaded = 0;
     for (int round = 0; round < 300; round++) {
       var format = DateTimeFormatter.ofPattern(random.nextBoolean() ? "MM/dd/yyyy" : "dd/MM/yyyy");
-      List<String> values = new ArrayList<>(random.ints(30, 20_500, 21_000).mapToObj(LocalDate::ofEpochDay).map(format::format).toList());
+      List<String> values =
+          new ArrayList<>(
+              random
+                  .ints(30, 20_500, 21_000)
+                  .mapToObj(LocalDate::ofEpochDay)
+                  .map(format::format)
+                  .toList());
       List<String> clean = load("date", String.join(" ", values));
       values.add(random.nextInt(3), dirt.get(random.nextInt(dirt.size())));
       try {
-        assertThat(load("date", String.join(" ", values))).as("%s", values).containsSubsequence(clean);
+        assertThat(load("date", String.join(" ", values)))
+            .as("%s", values)
+            .containsSubsequence(clean);
         loaded++;
       } catch (SqlException e) {
         assertThat(e).hasMessageContaining("date_order");

@@ -1,10 +1,10 @@
 package dev.lanternfish.tables;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -208,7 +208,12 @@ class ForeignParquetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"use_dictionary=True", "use_dictionary=False", "use_dictionary=False, data_page_version='2.0'"})
+  @ValueSource(
+      strings = {
+        "use_dictionary=True",
+        "use_dictionary=False",
+        "use_dictionary=False, data_page_version='2.0'"
+      })
   void aPageThatFailsItsChecksumIsAnError(String options) throws Exception {
     Python.run(
         directory,

@@ -129,7 +129,8 @@ class PathColumnsTest extends FileReading {
   @Test
   void aFolderFillsAMissingKeyButNotANull() throws IOException {
     Path export = export("json", "region=eu");
-    Files.writeString(export.resolve("region=eu/part"), "{\"region\": null} {} {\"region\": \"own\"}");
+    Files.writeString(
+        export.resolve("region=eu/part"), "{\"region\": null} {} {\"region\": \"own\"}");
 
     assertThat(read("json", export)).containsExactly("region", "NULL", "eu", "own");
     assertThat(read("json", export, "filename", "true").get(1)).startsWith("NULL|/");

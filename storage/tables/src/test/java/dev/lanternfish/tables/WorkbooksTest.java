@@ -1,11 +1,10 @@
 package dev.lanternfish.tables;
 
-import java.util.Random;
-import dev.lanternfish.core.SqlException;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.unpack.Unpacking;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
@@ -68,7 +68,9 @@ class WorkbooksTest extends FileReading {
             "xl/workbook.xml",
             "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><workbookPr "
                 + properties
-                + "/><sheets><sheet name='A' sheetId='1' r:id='worksheet'/></sheets>" + calculation + "</workbook>",
+                + "/><sheets><sheet name='A' sheetId='1' r:id='worksheet'/></sheets>"
+                + calculation
+                + "</workbook>",
             "xl/styles.xml",
             "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='%s'/></numFmts><cellXfs><xf numFmtId='0'/><xf numFmtId='%s'/></cellXfs></styleSheet>"
                 .formatted(format, builtIn ? format : "164"),
@@ -222,7 +224,10 @@ class WorkbooksTest extends FileReading {
   void noFlippedBitChangesACell() throws IOException {
     format = "14";
     strings = "<si><t>a shared text, 0123456789</t></si>";
-    Path book = workbook(text("day") + text("body") + text("n"), number("46037") + "<c t='s'><v>0</v></c><c><v>918273645</v></c>");
+    Path book =
+        workbook(
+            text("day") + text("body") + text("n"),
+            number("46037") + "<c t='s'><v>0</v></c><c><v>918273645</v></c>");
     List<String> sound = read("csv", book);
     byte[] bytes = Files.readAllBytes(book);
     var random = new Random(3023);

@@ -22,7 +22,10 @@ public final class Upgrade {
 
   private static final List<Migration> TO_FORMAT_3 =
       List.of(
-          ErasureUpgrade::changeOf, UsageUpgrade::changeOf, JobUpgrade::changeOf, _ -> Change.NONE.put(UNFINISHED, true));
+          ErasureUpgrade::changeOf,
+          UsageUpgrade::changeOf,
+          JobUpgrade::changeOf,
+          _ -> Change.NONE.put(UNFINISHED, true));
 
   private static final List<Migration> TO_FORMAT_4 =
       List.of(

@@ -287,6 +287,7 @@ public final class JobCommands {
             catalog.put(JobDefinition.KEYSPACE, name, definition);
             if (!started) {
               catalog.add(trial.pin(name));
+              JobRestore.noteLateStart(catalog, name);
             }
             JobFiles.resume(catalog, now);
             ScheduleCommands.resume(catalog, name, principal);

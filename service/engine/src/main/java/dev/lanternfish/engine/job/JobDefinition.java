@@ -1,10 +1,8 @@
 package dev.lanternfish.engine.job;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.lanternfish.tables.load.Loads;
-import dev.lanternfish.engine.query.FileSources;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
@@ -16,6 +14,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.copy.JobExport;
 import dev.lanternfish.engine.query.AdvancePurchase;
+import dev.lanternfish.engine.query.FileSources;
 import dev.lanternfish.engine.query.Names;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.ResolvedNames;
@@ -35,6 +34,7 @@ import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.PinnedVersions;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.load.Load;
+import dev.lanternfish.tables.load.Loads;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -69,7 +69,7 @@ public record JobDefinition(
     @Nullable ResolvedNames meanings,
     @Nullable Moves moves,
     @Nullable Duration deadline,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean predatesFolderColumns) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean predatesFolderColumns) {
   public static final Keyspace<JobDefinition> KEYSPACE =
       Keyspace.of("job-definition", JobDefinition.class);
 
@@ -97,7 +97,8 @@ public record JobDefinition(
         new TreeMap<>(),
         ResolvedNames.along(session.names().searchPath()),
         null,
-        Deadline.parse(submit.deadline()), false);
+        Deadline.parse(submit.deadline()),
+        false);
   }
 
   /** A write, or a COPY TO. */
@@ -125,7 +126,8 @@ public record JobDefinition(
         new TreeMap<>(),
         meanings,
         null,
-        deadline, predatesFolderColumns);
+        deadline,
+        predatesFolderColumns);
   }
 
   /** What a materialized view stores must all be of one snapshot, with the names that it has. */
@@ -171,7 +173,8 @@ public record JobDefinition(
         new TreeMap<>(matched),
         meanings,
         moves,
-        deadline, predatesFolderColumns);
+        deadline,
+        predatesFolderColumns);
   }
 
   private JobDefinition with(Moves later) {
@@ -185,7 +188,8 @@ public record JobDefinition(
         files,
         meanings,
         later,
-        deadline, predatesFolderColumns);
+        deadline,
+        predatesFolderColumns);
   }
 
   private static Instant read(InstantSource clock) {
@@ -215,7 +219,17 @@ public record JobDefinition(
 
   JobDefinition with(ResolvedNames found) {
     return new JobDefinition(
-        sql, parameters, settings, processId, now, catalogVersion, files, found, moves, deadline, predatesFolderColumns);
+        sql,
+        parameters,
+        settings,
+        processId,
+        now,
+        catalogVersion,
+        files,
+        found,
+        moves,
+        deadline,
+        predatesFolderColumns);
   }
 
   /**
@@ -301,12 +315,23 @@ public record JobDefinition(
         others,
         meanings,
         moves,
-        deadline, predatesFolderColumns);
+        deadline,
+        predatesFolderColumns);
   }
 
   JobDefinition withPolicyAndBudgetsOf(Settings resuming) {
     Settings changed = settings.withPolicyAndBudgetsOf(resuming);
     return new JobDefinition(
-        sql, parameters, changed, processId, now, catalogVersion, files, meanings, moves, deadline, predatesFolderColumns);
+        sql,
+        parameters,
+        changed,
+        processId,
+        now,
+        catalogVersion,
+        files,
+        meanings,
+        moves,
+        deadline,
+        predatesFolderColumns);
   }
 }

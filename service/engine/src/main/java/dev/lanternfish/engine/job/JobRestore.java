@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
@@ -13,7 +15,9 @@ import java.util.List;
 /** What becomes of jobs in a restored store, which spends nothing until it is told to. */
 public final class JobRestore {
   /** An unfinished job of the backup. In the original store, it may have gone on to commit. */
-  record Unfinished(Instant submitted) {
+  record Unfinished(
+      Instant submitted,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean startedAfterRestore) {
     static final Keyspace<Unfinished> KEYSPACE = Keyspace.of("job-restored", Unfinished.class);
   }
 
@@ -30,8 +34,9 @@ public final class JobRestore {
             if (job.isRunning()) {
               job.stop(catalog, reason);
             }
-            if (job.state() != JobEntry.State.COMMITTED) {
-              catalog.put(Unfinished.KEYSPACE, job.name(), new Unfinished(job.submitted()));
+            if (job.state() != JobEntry.State.COMMITTED
+                && !catalog.contains(Unfinished.KEYSPACE, job.name())) {
+              catalog.put(Unfinished.KEYSPACE, job.name(), new Unfinished(job.submitted(), false));
             }
             catalog
                 .get(JobDefinition.KEYSPACE, job.name())
@@ -45,5 +50,14 @@ public final class JobRestore {
           }
         };
     return pause.changeOf(backup);
+  }
+
+  /** For a run that takes its first snapshot only now, when its original may have committed. */
+  static void noteLateStart(CatalogView catalog, String job) {
+    catalog
+        .get(Unfinished.KEYSPACE, job)
+        .ifPresent(
+            restored ->
+                catalog.put(Unfinished.KEYSPACE, job, new Unfinished(restored.submitted(), true)));
   }
 }

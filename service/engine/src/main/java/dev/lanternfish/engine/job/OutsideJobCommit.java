@@ -4,13 +4,13 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.StagedOutsideWrite;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.commit.CommitAttempt;
 import dev.lanternfish.tables.commit.OutsideCommit;
 import dev.lanternfish.tables.commit.OutsideWrite;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -58,8 +58,20 @@ final class OutsideJobCommit {
   /** Returns the count of rows, which is an earlier run's if this one only finished its attempt. */
   long commit(StagedOutsideWrite staged, LongSupplier rows) {
     protocol(staged.beforeSending(), rows).commit(staged.write());
-    committedRows = OptionalLong.of(recorded == null ? rows.getAsLong() : recorded.rows());
+    committedRows =
+        OptionalLong.of(recorded == null ? rowsOfOriginal(staged.write()) : recorded.rows());
     return committedRows.getAsLong();
+  }
+
+  /** A restored job's original may have seen other rows in other systems. */
+  private static long rowsOfOriginal(OutsideWrite write) {
+    return write
+        .landedRows()
+        .orElseThrow(
+            () ->
+                new OutsideCommit.Failure(
+                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                    "the write was committed after the backup was made, but it is no longer known with how many rows: drop the job"));
   }
 
   private Optional<OpenCommit> stored(CatalogSnapshot snapshot) {
@@ -94,10 +106,13 @@ final class OutsideJobCommit {
           }
 
           @Override
-          public Optional<Instant> unrecordedSince() {
+          public Optional<OutsideWrite.Unrecorded> unrecordedSince() {
             return new CatalogView(store.cached())
                 .get(JobRestore.Unfinished.KEYSPACE, job.name())
-                .map(JobRestore.Unfinished::submitted);
+                .map(
+                    restored ->
+                        new OutsideWrite.Unrecorded(
+                            restored.submitted(), restored.startedAfterRestore()));
           }
 
           @Override

@@ -1,35 +1,35 @@
 package dev.lanternfish.engine.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.lanternfish.tables.files.Interpretation;
-import java.util.Set;
-import dev.lanternfish.tables.files.FileListing;
-import com.google.common.hash.Hashing;
-import dev.lanternfish.tables.text.TextOptions;
-import dev.lanternfish.tables.load.Loads;
-import dev.lanternfish.planner.load.AdmittedFiles;
-import java.util.function.Supplier;
-import dev.lanternfish.plan.logical.Query;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.hash.Hashing;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.planner.load.AdmittedFiles;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.files.FileListing;
+import dev.lanternfish.tables.files.Interpretation;
 import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.LoadRecord;
+import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.tables.text.TextOptions;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,18 +49,23 @@ public final class FileSources {
   ScanSource all(String format, String path, Map<String, String> options, Interpretation kept) {
     // A view and its reader may make the same call, and mean other rows by it.
     Map<String, String> meaning = new TreeMap<>(options);
-    if (!kept.equals(Interpretation.PLAIN) ) {
+    if (!kept.equals(Interpretation.PLAIN)) {
       meaning.put("interpretation", new String(Json.write(kept), UTF_8));
     }
-    return pinned(format, path, meaning, zone -> scope.services().storage().files(format, path, options, zone, kept));
+    return pinned(
+        format,
+        path,
+        meaning,
+        zone -> scope.services().storage().files(format, path, options, zone, kept));
   }
-
-
 
   /** For SQL that was stored before 0.4.0, whose * must not gain columns ahead of others. */
   static ScanSource withoutFolderColumns(ScanSource source) {
     return source instanceof ScanSource.Files files && files.format() != ScanSource.Format.PARQUET
-        ? files.withColumns(files.columns().stream().filter(column -> !files.has(ScanSource.Files.Note.IN_PATH, column)).toList())
+        ? files.withColumns(
+            files.columns().stream()
+                .filter(column -> !files.has(ScanSource.Files.Note.IN_PATH, column))
+                .toList())
         : source;
   }
 

@@ -12,6 +12,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.tables.outside.CatalogConfig;
 import dev.lanternfish.tables.outside.OutsideCatalogs;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,22 @@ public final class OutsideTables {
   /** For each of a write's reads of its own target, the columns that it looks rows up by. */
   public static List<Set<Integer>> lookUpKeys(BoundStatement write) {
     return BindingEffects.lookUpKeys(write);
+  }
+
+  /** Fails a job that is about to use a system which its catalog no longer stands for. */
+  public void requireSameAddress(ScanSource table) {
+    CatalogConfig then = CatalogConfig.of(table);
+    if (scope
+        .caller()
+        .definitions()
+        .get(CatalogEntry.KEYSPACE, then.name())
+        .filter(now -> !now.config().address().equals(then.address()))
+        .isPresent()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "catalog \"%s\" has been given another address since this statement began: set it back and resume the job, or run the statement afresh"
+              .formatted(then.name()));
+    }
   }
 
   /** Asks the catalog, unless the statement or job has seen the table. */

@@ -137,6 +137,7 @@ record RemoteReads(StatementScope scope) {
   }
 
   private ScanSource.Table[] copyAll(List<PostgresRead> reads, String location) {
+    reads.forEach(read -> new OutsideTables(scope).requireSameAddress(read.source()));
     List<Runnable> releases = new ArrayList<>();
     try {
       scope.tracked().waitFor("PostgreSQL: a snapshot of " + reads.getFirst().source().name());

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.tables.files.Interpretation;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
@@ -25,6 +24,7 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.files.Interpretation;
 import dev.lanternfish.tables.schema.TableColumn;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -497,16 +497,22 @@ public final class StatementCatalog implements BinderCatalog {
     var name = new QualifiedName("", "read_" + format + " " + number);
     // A function may be given any path.
     Optional<RelationEntry.View> view =
-        Optional.ofNullable(inside).filter(entry -> entry.routine().isEmpty()).flatMap(RelationEntry::query);
+        Optional.ofNullable(inside)
+            .filter(entry -> entry.routine().isEmpty())
+            .flatMap(RelationEntry::query);
     Optional<Dependency> seen =
-        view.flatMap(its -> its.dependencies().stream().filter(on -> on.target().equals(name)).findFirst());
+        view.flatMap(
+            its -> its.dependencies().stream().filter(on -> on.target().equals(name)).findFirst());
     Optional<Interpretation> kept = seen.map(Dependency::interpretation);
     requireFiles();
-    ScanSource source = new FileSources(scope).all(format, path, options, kept.orElse(Interpretation.PLAIN));
+    ScanSource source =
+        new FileSources(scope).all(format, path, options, kept.orElse(Interpretation.PLAIN));
     if (kept.isPresent()) {
       kept.get().requireSameRowsIn(source);
     }
-    if (inside == null ? scope.caller().predatesFolderColumns() : view.filter(RelationEntry.View::recordsNoFiles).isPresent()) {
+    if (inside == null
+        ? scope.caller().predatesFolderColumns()
+        : view.filter(RelationEntry.View::recordsNoFiles).isPresent()) {
       source = FileSources.withoutFolderColumns(source);
     }
     used.add(Dependency.onFiles(name, source));
@@ -527,8 +533,8 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   private void requireFiles() {
-require(new RequiredPrivilege.Administrator("read server-side files"));
-}
+    require(new RequiredPrivilege.Administrator("read server-side files"));
+  }
 
   private ScanSource pinnedFiles(String format, String path, Map<String, String> options) {
     return new FileSources(scope).all(format, path, options, Interpretation.PLAIN);

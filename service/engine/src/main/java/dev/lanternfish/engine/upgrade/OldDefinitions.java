@@ -36,8 +36,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records what an earlier release did not of its views and functions: the columns and interpretation of the files that
- * a view reads, as they are now, and the overload that each call means.
+ * Records what an earlier release did not of its views and functions: the columns and
+ * interpretation of the files that a view reads, as they are now, and the overload that each call
+ * means.
  */
 final class OldDefinitions {
   private static final Logger LOG = LoggerFactory.getLogger(OldDefinitions.class);
@@ -79,7 +80,11 @@ final class OldDefinitions {
     return entry.routine().isEmpty()
         && view.dependencies().stream()
             .filter(on -> on.isFiles() && on.interpretation() == null)
-            .anyMatch(on -> on.target().name().startsWith("read_json") || on.columns().stream().anyMatch(name -> Utf8.encodedLength(name) >= SHORTEST_CUT_NAME));
+            .anyMatch(
+                on ->
+                    on.target().name().startsWith("read_json")
+                        || on.columns().stream()
+                            .anyMatch(name -> Utf8.encodedLength(name) >= SHORTEST_CUT_NAME));
   }
 
   private static Dependency interpreted(Dependency old, List<Dependency> today) {
@@ -113,16 +118,15 @@ final class OldDefinitions {
       var bound = (BoundStatement.Rows) binder.bind(query, List.of());
       List<Dependency> today = inside.dependencies(bound.columnsUsed());
       if (!lacksFiles(entry, old)) {
-        return view.withDependencies(view.dependencies().stream().map(on -> interpreted(on, today)).toList());
+        return view.withDependencies(
+            view.dependencies().stream().map(on -> interpreted(on, today)).toList());
       }
       // A refresh refuses files that have changed so, and must work again once they are put right.
       if (entry.materialized().isPresent() && !old.hasColumns(bound.columns())) {
         return view;
       }
       return view.withDependencies(
-          Stream.concat(
-                  view.dependencies().stream(), today.stream())
-              .toList());
+          Stream.concat(view.dependencies().stream(), today.stream()).toList());
     } finally {
       timeout.cancel(false);
     }

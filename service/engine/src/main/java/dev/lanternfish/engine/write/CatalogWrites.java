@@ -115,6 +115,7 @@ final class CatalogWrites {
                     "new-outside/" + table.key(),
                     _ -> stage(table, ((BoundStatement.Rows) bound).columns(), create.options()))
             : new OutsideTables(scope).require(table);
+    new OutsideTables(scope).requireSameAddress(source);
     return targets.of((ScanSource.Table) source);
   }
 

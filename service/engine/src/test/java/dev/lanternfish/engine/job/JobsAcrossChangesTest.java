@@ -288,7 +288,11 @@ class JobsAcrossChangesTest {
         job.processId(),
         job.now(),
         job.catalogVersion(),
-        job.files(), null, null, null, false);
+        job.files(),
+        null,
+        null,
+        null,
+        false);
   }
 
   private void handOnAJobThatReads(String source) throws InterruptedException {

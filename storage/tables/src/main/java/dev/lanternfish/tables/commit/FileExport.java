@@ -15,8 +15,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -29,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * later attempt, in any run, finishes the same upload. See journal/commits-outside-the-store.md.
  */
 public final class FileExport implements OutsideWrite {
-  /** S3 refuses requests from a clock that is further from its own. */
-  private static final Duration CLOCK_SKEW = Duration.ofMinutes(15);
 
   private final Location file;
   private final Consumer<OutputStream> content;
@@ -115,10 +111,8 @@ public final class FileExport implements OutsideWrite {
       }
 
       @Override
-      public Outcome outcomeSince(Instant submitted) {
-        return found != null && found.modified().plus(CLOCK_SKEW).isBefore(submitted)
-            ? Outcome.LOST
-            : Outcome.UNKNOWN;
+      public Outcome outcomeSince(Unrecorded past) {
+        return found != null && past.beganAfter(found.modified()) ? Outcome.LOST : Outcome.UNKNOWN;
       }
 
       @Override

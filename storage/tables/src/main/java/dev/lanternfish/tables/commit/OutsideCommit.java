@@ -39,8 +39,8 @@ public final class OutsideCommit {
       return step.get();
     }
 
-    /** When the job was submitted, if it comes from a backup, which may lack its attempts. */
-    default Optional<Instant> unrecordedSince() {
+    /** Present if the job comes from a backup, which may lack its attempts. */
+    default Optional<OutsideWrite.Unrecorded> unrecordedSince() {
       return Optional.empty();
     }
 
@@ -110,8 +110,8 @@ public final class OutsideCommit {
     while (!landed) {
       OutsideWrite.State target = host.await(write::read);
       learn(host.await(() -> target.outcomeOf(open)));
-      if (!landed && host.unrecordedSince().orElse(null) instanceof Instant submitted) {
-        learnOfUnrecorded(host.await(() -> target.outcomeSince(submitted)));
+      if (!landed && host.unrecordedSince().orElse(null) instanceof OutsideWrite.Unrecorded past) {
+        learnOfUnrecorded(host.await(() -> target.outcomeSince(past)));
       }
       if (landed) {
         return;

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param records the array that was taken for the rows of JSON, if one was
  * @param longNames by column, the files' names that are too long for SQL
  */
-public record Interpretation(@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String records, Map<String, String> longNames) {
+public record Interpretation(
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String records,
+    Map<String, String> longNames) {
   public static final Interpretation PLAIN = new Interpretation(null, Map.of());
 
   public Interpretation {

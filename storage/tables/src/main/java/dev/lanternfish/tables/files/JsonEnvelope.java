@@ -1,24 +1,23 @@
 package dev.lanternfish.tables.files;
 
-import dev.lanternfish.plan.ScanSource;
-import java.util.Set;
-import java.util.List;
-import dev.lanternfish.core.Json;
-import java.util.stream.IntStream;
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.tables.text.CsvLines;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +166,7 @@ final class JsonEnvelope {
             line, "the value that ends here lacks the array that the option records names")
         : new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "line %d: an object of this or an earlier file was too long for one row, and it is unclear which array has the rows; give its key as the option records".formatted(line));
+            "line %d: an object of this or an earlier file was too long for one row, and it is unclear which array has the rows; give its key as the option records"
+                .formatted(line));
   }
 }

@@ -71,7 +71,8 @@ public final class TextScanner implements Scanner {
     }
 
     try {
-      return new TextSampling(locations, format, earlier.settle(options)).describe(path, files, earlier);
+      return new TextSampling(locations, format, earlier.settle(options))
+          .describe(path, files, earlier);
     } catch (JsonEnvelope.Found envelope) {
       return new TextSampling(locations, format, envelope.addTo(options))
           .describe(path, files, earlier);

@@ -82,6 +82,7 @@ record FilePattern(ObjectStore store, String key) {
                       case "?" -> "[^/]";
                       default -> part.group().startsWith("*") ? ".*" : Pattern.quote(part.group());
                     })
-            .collect(Collectors.joining()), Pattern.DOTALL);
+            .collect(Collectors.joining()),
+        Pattern.DOTALL);
   }
 }

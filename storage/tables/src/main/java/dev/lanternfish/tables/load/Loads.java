@@ -102,8 +102,7 @@ public final class Loads {
             .feed(name)
             .or(() -> loaded.feed(FeedNames.former(call.format, uri)))
             .orElse(Feed.NONE);
-    ScanSource.Files found =
-        describer.describe(call, files, earlier);
+    ScanSource.Files found = describer.describe(call, files, earlier);
     return Load.of(
         found,
         earlier.after(found, name),

@@ -3,7 +3,10 @@ package dev.lanternfish.tables.outside;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.base.Strings;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.postgres.PostgresServer;
+import dev.lanternfish.tables.postgres.PostgresTable;
 import java.net.URI;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,16 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes(@JsonSubTypes.Type(value = CatalogConfig.IcebergRest.class, name = "iceberg_rest"))
 public sealed interface CatalogConfig {
   String name();
+
+  /** What decides whose tables it gives, as opposed to how it asks for them. */
+  List<String> address();
+
+  /** The options with which a catalog's table was found. */
+  static CatalogConfig of(ScanSource table) {
+    return table instanceof ScanSource.Remote remote
+        ? new Postgres(PostgresTable.of(remote).server())
+        : IcebergSnapshot.of((ScanSource.Table) table).catalog();
+  }
 
   /**
    * @param credentialEnv holds {@code id:secret}, which OAuth exchanges for tokens
@@ -33,12 +46,22 @@ public sealed interface CatalogConfig {
       implements CatalogConfig {
     /** Stands among the locations for each table's own. */
     public static final String OWN_FOLDER = "table";
+
+    @Override
+    public List<String> address() {
+      return List.of(uri.toString(), Strings.nullToEmpty(warehouse));
+    }
   }
 
   record Postgres(PostgresServer server) implements CatalogConfig {
     @Override
     public String name() {
       return server.catalog();
+    }
+
+    @Override
+    public List<String> address() {
+      return List.of(server.uri().getAuthority(), server.uri().getPath());
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.outside;
 
-import java.util.function.Supplier;
-import java.util.Optional;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
@@ -20,7 +18,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,16 +78,14 @@ public final class ConfinedFiles implements LocationFiles {
       throw new UnusableFile(SqlState.UNDEFINED_FILE, file, "has too long a name");
     }
     Location place = isBucket(file.url()) ? inBucket(file) : inFolder(file);
-    ObjectStore.Listed listed =
-        require(file, place, () -> stat(place));
+    ObjectStore.Listed listed = require(file, place, () -> stat(place));
     long size = listed.size();
     if (size > Attachment.MAX_BYTES) {
       throw new UnusableFile(SqlState.PROGRAM_LIMIT_EXCEEDED, file, "is larger than 25 MB");
     }
-    return new Found((int) size, listed.tag(), () -> require(file, place, () -> read(place, (int) size)));
+    return new Found(
+        (int) size, listed.tag(), () -> require(file, place, () -> read(place, (int) size)));
   }
-
-  
 
   /** A view may hide both the location's URL and the path. */
   private static StoreException withoutPath(AttachmentSource.File file, StoreException failure) {
@@ -110,7 +108,8 @@ public final class ConfinedFiles implements LocationFiles {
   }
 
   /** A bucket may deny an object for a while, which must not count against its row. */
-  private static <T> T require(AttachmentSource.File file, Location place, Supplier<Optional<T>> request) {
+  private static <T> T require(
+      AttachmentSource.File file, Location place, Supplier<Optional<T>> request) {
     try {
       return place.store().require(place.key(), request);
     } catch (StoreException e) {

@@ -21,10 +21,10 @@ import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.outside.IcebergRestCatalog.Loaded;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.WrittenFile;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.AppendFiles;
@@ -46,6 +46,7 @@ public final class IcebergAppend implements OutsideWrite {
   private final String queryId;
   private final long snapshotId;
   private volatile TableMetadata latest;
+  private volatile Optional<Loaded> lastFound = Optional.empty();
   private volatile boolean filesChecked;
   private volatile @Nullable LookUp lookUp;
 
@@ -75,8 +76,16 @@ public final class IcebergAppend implements OutsideWrite {
   }
 
   @Override
+  public OptionalLong landedRows() {
+    return lastFound
+        .map(table -> new SnapshotEvidence(target, snapshotId).addedRows(table.metadata()))
+        .orElse(OptionalLong.empty());
+  }
+
+  @Override
   public OutsideWrite.State read() {
     Optional<Loaded> found = target.load();
+    lastFound = found;
     var evidence = new SnapshotEvidence(target, snapshotId);
     return new OutsideWrite.State() {
       @Override
@@ -85,8 +94,8 @@ public final class IcebergAppend implements OutsideWrite {
       }
 
       @Override
-      public Outcome outcomeSince(Instant submitted) {
-        return evidence.outcomeOfUnrecorded(found);
+      public Outcome outcomeSince(Unrecorded past) {
+        return evidence.outcomeOfUnrecorded(found, past);
       }
 
       @Override

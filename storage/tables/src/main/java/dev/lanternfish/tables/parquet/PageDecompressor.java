@@ -73,7 +73,8 @@ final class PageDecompressor {
       throw new IOException(
           "a page of %d bytes exceeds the limit of %d".formatted(size, MOST_PAGE_BYTES));
     }
-    if (header.isSetCrc() && header.getCrc() != Hashing.crc32().hashBytes(body.toByteBuffer()).asInt()) {
+    if (header.isSetCrc()
+        && header.getCrc() != Hashing.crc32().hashBytes(body.toByteBuffer()).asInt()) {
       throw new IOException("a page does not match its checksum");
     }
     if (header.getType() == PageType.DICTIONARY_PAGE) {

@@ -242,10 +242,14 @@ public final class FieldParser {
       if (!ANY_NUMBER.matcher(field).matches()) {
         throw Errors.invalidText(type);
       }
-      throw new Doubt(SqlState.INVALID_TEXT_REPRESENTATION, "the point in this number may group thousands; give the option decimal as '.' or ','");
+      throw new Doubt(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the point in this number may group thousands; give the option decimal as '.' or ','");
     }
     if (mayBeList && LONG_FRACTION.matcher(field).find()) {
-      throw new Doubt(SqlState.INVALID_TEXT_REPRESENTATION, "the comma in this value may part a list; if it is a decimal comma, give the option decimal as ','");
+      throw new Doubt(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the comma in this value may part a list; if it is a decimal comma, give the option decimal as ','");
     }
     return decimalComma ? field.replace(',', '.') : field;
   }
@@ -280,7 +284,9 @@ public final class FieldParser {
             .matcher(field)
             .results()
             .anyMatch(offset -> !offset.group(1).matches(".(\\d{4}|[0:]+)"))) {
-      throw new Doubt(SqlState.INVALID_DATETIME_FORMAT, "an offset after GMT or UTC counts hours west to PostgreSQL and east to most programs; write the offset alone");
+      throw new Doubt(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "an offset after GMT or UTC counts hours west to PostgreSQL and east to most programs; write the offset alone");
     }
     return respelled(field);
   }
@@ -323,7 +329,13 @@ public final class FieldParser {
   private static String monthFirst(Matcher date, Order written) {
     String month = date.group(written == Order.DMY ? "second" : "first");
     String day = date.group(written == Order.DMY ? "first" : "second");
-    return date.group("before") + month + "/" + day + "/" + date.group("year") + date.group("after");
+    return date.group("before")
+        + month
+        + "/"
+        + day
+        + "/"
+        + date.group("year")
+        + date.group("after");
   }
 
   private void settleOrder(Matcher date) {
@@ -354,7 +366,8 @@ public final class FieldParser {
 
   private boolean isValid(Matcher date, Order written) {
     try {
-      var _ = TextFormat.parse(isArray ? type.elementType() : type, monthFirst(date, written), zone);
+      var _ =
+          TextFormat.parse(isArray ? type.elementType() : type, monthFirst(date, written), zone);
       return true;
     } catch (SqlException _) {
       return false;

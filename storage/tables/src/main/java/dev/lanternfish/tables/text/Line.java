@@ -1,11 +1,11 @@
 package dev.lanternfish.tables.text;
 
-import java.util.function.IntPredicate;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

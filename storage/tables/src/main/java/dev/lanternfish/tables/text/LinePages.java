@@ -106,9 +106,12 @@ public final class LinePages {
               SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
         }
         values[channel] =
-            field == null ? defaultOf(wanted.get(channel), line) : parsers.get(channel).parse(field);
+            field == null
+                ? defaultOf(wanted.get(channel), line)
+                : parsers.get(channel).parse(field);
       } catch (SqlException e) {
-        var located = new SqlException(
+        var located =
+            new SqlException(
                 e.state(),
                 "line " + line.number() + ", column \"" + column.name() + "\": " + e.getMessage(),
                 e);

@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.workbook;
 
-import java.util.zip.CRC32;
-import org.apache.commons.io.input.ChecksumInputStream;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -22,11 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.zip.CRC32;
 import javax.xml.stream.XMLStreamException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.FilenameUtils;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.ChecksumInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** An .xlsx file. Its parts come in any order, so it is copied to a temporary file first. */
@@ -111,7 +111,13 @@ final class Workbook implements AutoCloseable {
             .filter(found -> found.getName().equalsIgnoreCase(part))
             .findFirst()
             .orElseThrow();
-    return new Xml(ChecksumInputStream.builder().setInputStream(zip.getInputStream(entry)).setChecksum(new CRC32()).setExpectedChecksumValue(entry.getCrc()).get(), loss);
+    return new Xml(
+        ChecksumInputStream.builder()
+            .setInputStream(zip.getInputStream(entry))
+            .setChecksum(new CRC32())
+            .setExpectedChecksumValue(entry.getCrc())
+            .get(),
+        loss);
   }
 
   /** The parts that one refers to, or that the package does, given no name. */
@@ -175,7 +181,7 @@ final class Workbook implements AutoCloseable {
               styles.add(custom.computeIfAbsent(formatId(xml), NumberFormat::builtIn));
             }
           }
-}
+        }
       }
     }
   }

@@ -140,10 +140,15 @@ class FileExportTest implements OutsideCommit.Host {
   @Test
   void aRestoredJobReplacesOnlyAFileThatIsOlderThanItself() {
     Instant now = Instant.now();
-    assertThat(export.read().outcomeSince(now)).isEqualTo(OutsideWrite.Outcome.UNKNOWN);
+    assertThat(export.read().outcomeSince(new OutsideWrite.Unrecorded(now, false)))
+        .isEqualTo(OutsideWrite.Outcome.UNKNOWN);
     bucket.replace(file.key(), "maybe its own".getBytes(UTF_8));
-    assertThat(export.read().outcomeSince(now)).isEqualTo(OutsideWrite.Outcome.UNKNOWN);
-    assertThat(export.read().outcomeSince(now.plus(Duration.ofHours(1))))
+    assertThat(export.read().outcomeSince(new OutsideWrite.Unrecorded(now, false)))
+        .isEqualTo(OutsideWrite.Outcome.UNKNOWN);
+    assertThat(
+            export
+                .read()
+                .outcomeSince(new OutsideWrite.Unrecorded(now.plus(Duration.ofHours(1)), false)))
         .isEqualTo(OutsideWrite.Outcome.LOST);
   }
 

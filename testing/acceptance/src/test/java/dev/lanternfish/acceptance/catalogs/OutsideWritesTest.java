@@ -408,6 +408,27 @@ class OutsideWritesTest {
         .isEqualTo("0|theirs " + rows(DIGEST + " ORDER BY id"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO moved.support.tickets", "CREATE TABLE moved.support.drill AS"})
+  void aJobDoesNotWriteToALakeThatItsCatalogHasLeft(String write) throws Exception {
+    admin.run("DROP JOB IF EXISTS drill");
+    admin.run("DROP CATALOG IF EXISTS moved");
+    admin.run(
+        "CREATE CATALOG moved WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN')"
+            .formatted(lake.uri()));
+    cluster.gateway().configure(Map.of("stalled", true));
+    admin.run(
+        "SUBMIT JOB drill AS %s SELECT 0 AS id, ai_summarize('%1$s') AS body".formatted(write));
+    admin.run("CANCEL JOB drill");
+    cluster.gateway().configure(Map.of("stalled", false));
+
+    admin.run("ALTER CATALOG moved SET (uri = '%s/scratch')".formatted(lake.uri()));
+
+    assertFails(admin, "RESUME JOB drill", "55000").hasMessageContaining("\"moved\"");
+    admin.run("DROP CATALOG moved");
+  }
+
   @Test
   void aWriteWhoseCoordinatorDiesBeforeTheCatalogsReplyIsRecordedAsInDoubt() throws Exception {
     createEmpty("unanswered");

@@ -123,6 +123,25 @@ class PostgresCatalogTest {
   }
 
   @Test
+  void aJobTakesNoSnapshotOfADatabaseThatItsCatalogHasLeft() throws Exception {
+    server.run(
+        "CREATE TABLE divisor AS SELECT 0 AS n; CREATE VIEW quotient AS SELECT 1 / n AS q FROM divisor");
+    admin.run(catalogSql("moved", uri("reader"), "OPS_PASSWORD"));
+    admin.run("SUBMIT JOB drill AS CREATE TABLE drill AS TABLE moved.public.quotient");
+    assertFails(admin, "WAIT FOR JOB drill", "58030").hasMessageContaining("\"moved\"");
+    server.run("UPDATE divisor SET n = 1");
+
+    admin.run("ALTER CATALOG moved SET (uri = '%s_new')".formatted(uri("reader")));
+    admin.run("RESUME JOB drill");
+    assertFails(admin, "WAIT FOR JOB drill", "55000");
+
+    admin.run("ALTER CATALOG moved SET (uri = '%s')".formatted(uri("reader")));
+    admin.run("RESUME JOB drill");
+    assertThat(rows("WAIT FOR JOB drill")).isEqualTo("drill|committed|1");
+    admin.run("DROP CATALOG moved");
+  }
+
+  @Test
   void anEstimateIsTheSameInAQueryAndInAJob() throws Exception {
     String query =
         "SELECT estimate_count(error => 0.1) FROM ops.public.accounts WHERE ai_filter(id::text, 'Is it odd?')";

@@ -1,29 +1,29 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.Files;
-import java.util.function.UnaryOperator;
-import java.util.Map;
-import org.junit.jupiter.api.AutoClose;
-import java.util.List;
-import dev.lanternfish.acceptance.TestCluster;
-import java.nio.file.Path;
-import dev.lanternfish.cli.demo.Sql;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Collections;
-import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.stream.Collectors.joining;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * However files are divided among loads with {@code only_new}, the table gets what one read of them
@@ -408,7 +408,9 @@ class LaterLoadsTest {
 
   @Test
   void anArrayThatWasOnlyFoundDoesNotHideALaterFilesOtherRows() throws Exception {
-    String rows = String.join(",", Collections.nCopies(20, "{'id': 1, 'body': '" + "x".repeat(1 << 20) + "'}"));
+    String rows =
+        String.join(
+            ",", Collections.nCopies(20, "{'id': 1, 'body': '" + "x".repeat(1 << 20) + "'}"));
     String load = load("id", "json", "");
     arrive("a.json", "{'created': [" + rows + "], 'updated': []}");
     sql.run(load);

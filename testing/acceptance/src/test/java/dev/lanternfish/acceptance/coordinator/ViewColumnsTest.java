@@ -1,32 +1,32 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.Instant;
-import dev.lanternfish.store.InMemoryStore;
-import dev.lanternfish.store.catalog.Change;
-import dev.lanternfish.core.Json;
-import dev.lanternfish.catalog.Dependency;
-import java.util.function.UnaryOperator;
-import dev.lanternfish.sql.syntax.QualifiedName;
-import java.util.Collections;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Change;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -114,7 +114,9 @@ class ViewColumnsTest {
   void aViewFromBeforeFoldersGaveColumnsGainsNone() throws Exception {
     Path folder = Files.createDirectories(cluster.dir().resolve("in/day=mon"));
     Files.writeString(folder.resolve("a.csv"), "id,body\n1,hello\n");
-    sql.run("CREATE VIEW labelled (id, body, label) AS SELECT *, upper(body) FROM read_csv(%s)".formatted(Sql.literal(folder.getParent())));
+    sql.run(
+        "CREATE VIEW labelled (id, body, label) AS SELECT *, upper(body) FROM read_csv(%s)"
+            .formatted(Sql.literal(folder.getParent())));
 
     upgrade(ViewColumnsTest::asReleased);
 
@@ -129,7 +131,9 @@ class ViewColumnsTest {
     Path plain = Files.createDirectories(drop.resolve("mon"));
     Files.writeString(plain.resolve("a.csv"), "id,body\n1,hello\n");
     sql.run("CREATE TABLE t (id int, body text, label text, note text)");
-    sql.run("SUBMIT JOB old SCHEDULE '0 0 1 1 *' AS INSERT INTO t SELECT *, upper(body) FROM read_csv(%s)".formatted(Sql.literal(drop)));
+    sql.run(
+        "SUBMIT JOB old SCHEDULE '0 0 1 1 *' AS INSERT INTO t SELECT *, upper(body) FROM read_csv(%s)"
+            .formatted(Sql.literal(drop)));
     Files.move(plain, drop.resolve("day=mon"));
 
     var catalog = new Catalog(new DirectoryStore(cluster.dir().resolve("store")));
@@ -139,7 +143,8 @@ class ViewColumnsTest {
     overdue.withObject("/template").set("now", overdue.get("next"));
     var earlier = new Catalog(new InMemoryStore());
     earlier.commit(_ -> Change.NONE.put(key, overdue));
-    ObjectNode upgraded = earlier.commit(Upgrade.STEPS::changeOf).get(key, ObjectNode.class).orElseThrow();
+    ObjectNode upgraded =
+        earlier.commit(Upgrade.STEPS::changeOf).get(key, ObjectNode.class).orElseThrow();
     catalog.commit(_ -> Change.NONE.put(key, upgraded));
     sql.run("WAIT FOR JOB old");
     sql.run("DROP JOB old");
@@ -153,10 +158,15 @@ class ViewColumnsTest {
     var name = new QualifiedName("", "");
     Dependency without = Dependency.on(name, name, List.of());
 
-    upgrade(entry -> {
-      RelationEntry.View view = entry.query().orElseThrow();
-      return entry.withQuery(view.withDependencies(view.dependencies().stream().map(on -> on.withInterpretationOf(without)).toList()));
-    });
+    upgrade(
+        entry -> {
+          RelationEntry.View view = entry.query().orElseThrow();
+          return entry.withQuery(
+              view.withDependencies(
+                  view.dependencies().stream()
+                      .map(on -> on.withInterpretationOf(without))
+                      .toList()));
+        });
 
     var _ = exportTickets(2);
     try (Sql later = cluster.connect()) {
@@ -167,11 +177,18 @@ class ViewColumnsTest {
   /** Stores the views as an earlier release did, and has a coordinator take the last steps. */
   private static void upgrade(UnaryOperator<RelationEntry> asStored) throws Exception {
     var catalog = new Catalog(new DirectoryStore(cluster.dir().resolve("store")));
-    Edit forget = draft -> draft.list(Keyspace.RELATIONS).forEach(entry -> draft.put(Keyspace.RELATIONS, entry.key(), asStored.apply(entry)));
+    Edit forget =
+        draft ->
+            draft
+                .list(Keyspace.RELATIONS)
+                .forEach(
+                    entry -> draft.put(Keyspace.RELATIONS, entry.key(), asStored.apply(entry)));
     catalog.commit(latest -> forget.changeOf(latest).put(Upgrade.UNFINISHED, true));
     cluster.nodes().down();
     cluster.nodes().up();
-    await().atMost(Duration.ofSeconds(60)).until(() -> !catalog.snapshot().contains(Upgrade.UNFINISHED));
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> !catalog.snapshot().contains(Upgrade.UNFINISHED));
   }
 
   @Test
@@ -310,7 +327,8 @@ class ViewColumnsTest {
   private String exportTickets(int count) throws Exception {
     String ticket = "{\"status\": \"open\", \"body\": \"" + "x".repeat(1 << 20) + "\"}";
     Path export = cluster.dir().resolve("export.json");
-    Files.writeString(export, "{\"status\": \"ok\", \"tickets\": " + Collections.nCopies(count, ticket) + "}");
+    Files.writeString(
+        export, "{\"status\": \"ok\", \"tickets\": " + Collections.nCopies(count, ticket) + "}");
     return "SELECT status, count(*) FROM read_json(" + Sql.literal(export) + ") GROUP BY 1";
   }
 

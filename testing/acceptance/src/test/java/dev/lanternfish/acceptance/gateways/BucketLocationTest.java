@@ -1,33 +1,33 @@
 package dev.lanternfish.acceptance.gateways;
 
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpExchange;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.lanternfish.store.DirectoryStore;
-import dev.lanternfish.store.S3Settings;
-import dev.lanternfish.knownbugs.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.AtomicLongMap;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.attachment.AttachmentSource;
 import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.core.attachment.UnusableFile;
+import dev.lanternfish.knownbugs.KnownBug;
+import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.Minio;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.outside.ConfinedFiles;
 import dev.lanternfish.tables.outside.NodeEnvironment;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -101,29 +101,42 @@ class BucketLocationTest {
   @Test
   @KnownBug("Z3240")
   void soIsOneJustAfterAnotherWasReallyMissing(@TempDir Path directory) throws IOException {
-    readThroughDenials(directory, files ->
-        assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", BUCKET, "gone"))).isInstanceOf(UnusableFile.class));
+    readThroughDenials(
+        directory,
+        files ->
+            assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", BUCKET, "gone")))
+                .isInstanceOf(UnusableFile.class));
   }
 
-  /** The bucket has one object, and denies it in three of each four requests. */
-  private static void readThroughDenials(Path directory, Consumer<LocationFiles> before) throws IOException {
-    var requests = new AtomicInteger();
-    HttpServer bucket = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    bucket.createContext("/", exchange -> {
-      try (exchange) {
-        if (!exchange.getRequestURI().getPath().endsWith("/there") || requests.incrementAndGet() % 4 != 0) {
-          reply(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
-        } else {
-          reply(exchange, 200, "x");
-        }
-      }
-    });
+  /** The bucket has one object, and denies it in three of each four requests of a method. */
+  private static void readThroughDenials(Path directory, Consumer<LocationFiles> before)
+      throws IOException {
+    AtomicLongMap<String> requests = AtomicLongMap.create();
+    HttpServer bucket =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    bucket.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            if (!exchange.getRequestURI().getPath().endsWith("/there")
+                || requests.incrementAndGet(exchange.getRequestMethod()) % 4 != 0) {
+              reply(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+            } else {
+              reply(exchange, 200, "x");
+            }
+          }
+        });
     bucket.start();
-    var settings = new S3Settings(URI.create("http://127.0.0.1:" + bucket.getAddress().getPort()), Minio.CREDENTIALS);
-    try (ObjectStore store = new DirectoryStore(directory); Locations locations = new Locations(store, settings)) {
+    var settings =
+        new S3Settings(
+            URI.create("http://127.0.0.1:" + bucket.getAddress().getPort()), Minio.CREDENTIALS);
+    try (ObjectStore store = new DirectoryStore(directory);
+        Locations locations = new Locations(store, settings)) {
       var files = new ConfinedFiles(store, locations, NodeEnvironment.NONE);
       before.accept(files);
-      assertThat(files.read(new AttachmentSource.File("l", BUCKET, "there"))).asString(UTF_8).isEqualTo("x");
+      assertThat(files.read(new AttachmentSource.File("l", BUCKET, "there")))
+          .asString(UTF_8)
+          .isEqualTo("x");
     } finally {
       bucket.stop(0);
     }

@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
@@ -134,6 +135,7 @@ class OutsideCommitSimulationTest {
     "-4, true, expire, committed",
     "-8, true, compact, 08007",
     "-12, true, rename, 08007",
+    "-24, true, rename and clean, 08007",
     "-16, false, race, committed"
   })
   void aRestoredJobDoesNotRepeatACommitThatItsBackupLacks(
@@ -141,17 +143,41 @@ class OutsideCommitSimulationTest {
     assertThat(new Night(seed).only().restore(committed, since)).isEqualTo(ending);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "-31, true, compact, 08007",
+    "-33, true, race, committed",
+    "-34, false, race, committed"
+  })
+  void aRestoredRunThatHadNotStartedLooksAtAllCommitsSinceItsTick(
+      int seed, boolean committed, String since, String ending) {
+    Night night = new Night(seed).only();
+    night.startedBeforeBackup = false;
+    assertThat(night.restore(committed, since)).isEqualTo(ending);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-41, race", "-42, expire"})
+  void aRestoredJobReportsTheRowsThatItsOriginalCommitted(int seed, String since) {
+    Night night = new Night(seed).only();
+    assertThat(night.restore(true, since)).isEqualTo("committed");
+    assertThat(night.reportedRows).isOne();
+  }
+
   private static final class Night {
     private final Random random;
     private final Catalog store;
     private final TableIdentifier table;
-    private final IcebergTarget target;
+    private IcebergTarget target;
     private final List<WrittenFile> files;
     private final List<Runnable> delayed = new ArrayList<>();
     private final List<String> history = new ArrayList<>();
     private final Queue<String> scripted = new ArrayDeque<>();
     private int faultsLeft;
     private int landings;
+    private boolean startedBeforeBackup = true;
+    private long computedRows = 1;
+    private long reportedRows;
     private boolean evidenceRemoved;
 
     Night(int seed) {
@@ -169,10 +195,13 @@ class OutsideCommitSimulationTest {
       }
     }
 
+    private static CatalogConfig.IcebergRest config() {
+      return new CatalogConfig.IcebergRest(
+          "lake", URI.create(lake.uri()), null, "TOKEN", null, null, null, false, null);
+    }
+
     private ScanSource pin(boolean isNew) {
-      var config =
-          new CatalogConfig.IcebergRest(
-              "lake", URI.create(lake.uri()), null, "TOKEN", null, null, null, false, null);
+      CatalogConfig.IcebergRest config = config();
       var name = new OutsideName("sim", table.name());
       if (isNew) {
         return storage.catalogs().targets().stage(config, name, COLUMNS, Map.of()).join();
@@ -249,16 +278,41 @@ class OutsideCommitSimulationTest {
       switch (since) {
         case "expire" -> expire();
         case "compact" -> compact();
-        case "rename" ->
-            lake.catalog.renameTable(table, TableIdentifier.of("sim", table.name() + "-moved"));
+        case "rename" -> rename();
+        case "rename and clean" -> {
+          rename();
+          var folder = new DirectoryStore(warehouse);
+          folder
+              .list("lake/sim/%s/metadata/snap-".formatted(table.name()))
+              .forEach(list -> folder.delete(list.key()));
+        }
         default -> race();
       }
       edit(catalog -> catalog.put(JobEntry.KEYSPACE, "night", backup));
       edit(catalog -> OpenCommit.forget(catalog, "night"));
       store.commit(JobRestore::pauseAll);
+      // Its sources in other systems have grown.
+      computedRows++;
+      if (!startedBeforeBackup) {
+        target =
+            storage
+                .catalogs()
+                .targets()
+                .of(
+                    (ScanSource.Table)
+                        storage
+                            .catalogs()
+                            .table(config(), new OutsideName("sim", table.name()))
+                            .join());
+        edit(catalog -> JobRestore.noteLateStart(catalog, "night"));
+      }
       takeOver();
       assertThat(landings).as("%s", history).isOne();
       return ending();
+    }
+
+    private void rename() {
+      lake.catalog.renameTable(table, TableIdentifier.of("sim", table.name() + "-moved"));
     }
 
     private String ending() {
@@ -278,12 +332,21 @@ class OutsideCommitSimulationTest {
           meanwhile();
           OutsideWrite append = target.append(files, job.queryId());
           OutsideWrite slow =
-              () -> {
-                OutsideWrite.State seen = append.read();
-                meanwhile();
-                return seen;
+              new OutsideWrite() {
+                @Override
+                public State read() {
+                  State seen = append.read();
+                  meanwhile();
+                  return seen;
+                }
+
+                @Override
+                public OptionalLong landedRows() {
+                  return append.landedRows();
+                }
               };
-          commit.commit(new StagedOutsideWrite("t", slow, _ -> {}), () -> 1);
+          reportedRows =
+              commit.commit(new StagedOutsideWrite("t", slow, _ -> {}), () -> computedRows);
         }
         meanwhile();
         edit(job.whileHeld(catalog -> catalog.put(JobEntry.KEYSPACE, "night", job.committed())));
