@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.knownbugs.KnownBug;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
@@ -400,6 +401,20 @@ class ConnectionsTest extends ClientFixture {
       awaitTrouble();
       front.certificateFile(directory);
       assertThat(call.ending()).contains(Answers.to("row").text());
+    }
+  }
+
+  @Test
+  @KnownBug("Z3046")
+  void theLastGoodAuthoritiesOutlastTheirFile(@TempDir Path directory) throws Exception {
+    try (TlsFront front = new TlsFront(model.url(), "h2")) {
+      Path file = front.certificateFile(directory);
+      Gateway gateway = gateway(front.url("localhost"), List.of(), file.toString());
+      assertThat(Connector.tls(gateway).isClient()).isTrue();
+
+      Files.delete(file);
+
+      assertThat(Connector.tls(gateway).isClient()).isTrue();
     }
   }
 

@@ -11,6 +11,7 @@ import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
@@ -79,6 +80,26 @@ class ClusterCommandTest {
       assertThat(scratch.cluster().nodes())
           .allSatisfy(node -> assertThat(node.status().up()).isFalse());
     }
+  }
+
+  @Test
+  @KnownBug("Z3050")
+  void aRetryOnAnotherPortDoesNotMakeAnotherStore() throws Exception {
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(
+              cluster(
+                  "up",
+                  "--workers=1",
+                  "--port=" + taken.getLocalPort(),
+                  "--store=" + scratch.dir().resolve("elsewhere")))
+          .isOne();
+    }
+
+    var _ =
+        cluster(
+            "up", "--workers=1", "--port=" + ClusterShape.onFreePorts(scratch.dir(), 1, 1).port());
+
+    assertThat(scratch.dir().resolve("store")).doesNotExist();
   }
 
   @Test

@@ -2,7 +2,10 @@ package dev.lanternfish.acceptance.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.acceptance.execution.Rig;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -41,6 +44,31 @@ class ConsoleOutageTest extends InBrowser {
       // A copy of the refused request may still be on its way.
       post(0, "query", token, late);
       eventually(() -> assertThat(sql.rows("TABLE notes")).hasSize(1));
+    }
+  }
+
+  @Test
+  @KnownBug("Z3029")
+  void aPauseOfItsCoordinatorDoesNotEndASignIn() throws Exception {
+    LocalNode home = cluster.nodes().nodes().get(1);
+    try (Sql sql = new Sql(cluster.nodes().connect(0))) {
+      sql.run("CREATE USER bo PASSWORD 'his-password'");
+      browser.get(address(0));
+      String token =
+          post(1, "sign-in", "", Map.of("user", "bo", "password", "his-password"))
+              .path("token")
+              .asText();
+      String listed = "SELECT count(*) FROM system.nodes WHERE name = '%s'".formatted(home.name());
+
+      Rig.signal("STOP", home);
+      try {
+        eventually(() -> assertThat(sql.number(listed)).isZero());
+        assertThat(post(0, "overview", token, Map.of()).toString())
+            .doesNotContain("session has ended");
+      } finally {
+        Rig.signal("CONT", home);
+        eventually(() -> assertThat(sql.number(listed)).isOne());
+      }
     }
   }
 }
