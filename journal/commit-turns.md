@@ -13,4 +13,6 @@ That holds off only its own coordinator. Beside small updates on another, a job 
 Only the last was built. A turn lasts until its commit, or else 5 s plus three times the longest catch-up, doubling if that was too short. After five turns the commit fails as a conflict.
 A commit takes all its tables in one entry, so turns cannot deadlock. No result rests on one, so clocks may end it. A coordinator that dies in its turn holds up that table's writers until it lapses.
 
+In one run of the tester's case, the job now committed in 9 s, and no insert into the other table took over 0.1 s.
+
 The same wait serves an append that meets a job's claim, which used to fail ([Z2304](bugs/Z2304-claim-fails-every-copy.md)).

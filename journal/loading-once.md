@@ -47,3 +47,5 @@ With the skim, `LIMIT 1` on 550 MB of local files took 0.5 to 0.7 s. Skimming ev
 **An object around an array.** Such an object has always been one row, which queries take apart with `jsonb_array_elements`. So it is unwrapped unasked only where it is too large
 to be a row and used to fail. If it has a second array of objects, `records` must choose.
 A load remembers the array. We first forgot that, and the next, smaller export would have loaded as one row of NULLs. For the same reason, files that share no column with earlier ones do not inherit theirs.
+
+[Later loads of a pattern](later-loads.md) has since replaced the limit of 16 patterns, the rule for large files, and how a raced job chooses its files.

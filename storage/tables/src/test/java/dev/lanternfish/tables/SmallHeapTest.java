@@ -7,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.tables.derived.DerivedFiles;
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.spi.WrittenFile;
+import io.airlift.slice.Slices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,13 +41,20 @@ class SmallHeapTest {
     LONG_VECTORS,
     MANY_INDEX_BUILDS,
     MANY_FILES,
+    MANY_WRITTEN_FILES,
     MANY_EQUALITY_DELETES,
     LONG_HISTORY,
     LARGE_FILE
   }
 
+  @Test
+  @KnownBug("Z3004")
+  void aWriteOfManyFilesFits(@TempDir Path directory) throws Exception {
+    itFits(Input.MANY_WRITTEN_FILES, directory);
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "MANY_WRITTEN_FILES")
   void itFits(Input input, @TempDir Path directory) throws Exception {
     Path log = directory.resolve("log");
     Process node =
@@ -82,6 +94,7 @@ class SmallHeapTest {
         assertThat(DerivedFiles.roots(warehouse.catalog.snapshot())).hasSize(1);
       }
       case MANY_FILES -> listManyFiles(warehouse);
+      case MANY_WRITTEN_FILES -> appendManyFiles(warehouse);
       case MANY_EQUALITY_DELETES -> applyManyDeletes(warehouse);
       case LONG_HISTORY -> loadLongHistories(warehouse);
       case LARGE_FILE -> readLargeFile(store);
@@ -124,6 +137,32 @@ class SmallHeapTest {
             warehouse.storage.splits(
                 scanAll(warehouse.files("iceberg", table.metadataLocation()), null)))
         .hasSize(25_000);
+  }
+
+  private static void appendManyFiles(Warehouse warehouse) {
+    warehouse.create(
+        "",
+        IntStream.range(0, 60)
+            .mapToObj(i -> column("c" + i, SqlType.BIGINT))
+            .toArray(TableColumn[]::new));
+    Table table = warehouse.table();
+    String one =
+        warehouse
+            .write(table.writeTarget(), List.of(Collections.nCopies(60, 1L)))
+            .getFirst()
+            .description()
+            .toStringUtf8();
+    List<WrittenFile> written =
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                i -> new WrittenFile(1, Slices.utf8Slice(one.replace(".parquet", i + ".parquet"))))
+            .toList();
+
+    assertThat(table.scatteredFiles(written)).hasSize(10_000);
+    warehouse.commit(transaction -> transaction.append(Warehouse.T, written));
+
+    assertThat(warehouse.table().metadata().currentSnapshot().summary())
+        .containsEntry("total-data-files", "10000");
   }
 
   private static void applyManyDeletes(Warehouse warehouse) {
