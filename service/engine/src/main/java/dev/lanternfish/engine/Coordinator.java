@@ -1,5 +1,7 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.engine.query.ViewFiles;
+import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.batch.BatchTask;
@@ -346,9 +348,9 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private void eraseAnswers() {
     if (services.coordinators().isLeader()) {
-      Erasures.finish(services.catalog(), services::eraseAnswers);
-    }
-  }
+      Erasures.finish(services.catalog(), retired -> { services.eraseAnswers(retired); collectProxies(); }); } }
+
+ private void collectProxies() { new ProxyStore(services.storage().store()).collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN); }
 
   private void tidyRecords() {
     if (services.coordinators().isLeader()) {

@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
@@ -41,7 +45,7 @@ public final class DiskAnswers implements AnswerDisk {
   private final AnswerStore.Node node;
   private final LocalAnswers local;
   private final RunCache runs;
-  private final Upkeep upkeep;
+  final Upkeep upkeep;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("answers").daemon().factory());
   private final AtomicLong unwrittenBytes = new AtomicLong();
@@ -304,8 +308,26 @@ public final class DiskAnswers implements AnswerDisk {
           thread);
     }
 
-    /** Blocks. A series that lacks a key may have been compacted since the runs were listed. */
+    /** Blocks. The index may learn of newer answers meanwhile, and those are then read too. */
     private Map<CallKey, Stored> readStore(long inSeries, Set<CallKey> keys) {
+      Map<CallKey, Stored> found = readAsIndexed(inSeries, keys);
+      found.entrySet().removeIf(each -> local.isReplaced(id, each.getKey(), each.getValue().storedAtMillis()));
+      List<CallKey> lacking = List.copyOf(Sets.difference(keys, found.keySet()));
+      List<Found> places = local.get(id, lacking);
+      SetMultimap<Long, CallKey> moved = HashMultimap.create();
+      for (int i = 0; i < lacking.size(); i++) {
+        if (places.get(i) instanceof Found.Here(Stored newer)) {
+          found.put(lacking.get(i), newer);
+        } else if (places.get(i) instanceof Found.InStore(long other) && other != inSeries) {
+          moved.put(other, lacking.get(i));
+        }
+      }
+      Multimaps.asMap(moved).forEach((other, some) -> found.putAll(readStore(other, some)));
+      return found;
+    }
+
+    /** A series that lacks a key may have been compacted since the runs were listed. */
+    private Map<CallKey, Stored> readAsIndexed(long inSeries, Set<CallKey> keys) {
       if (ReadThrough.isInRuns(inSeries)) {
         return runs.of(id).read(keys, Map.of());
       }
@@ -313,12 +335,7 @@ public final class DiskAnswers implements AnswerDisk {
       if (found.size() < keys.size()) {
         runs.of(id).refresh();
       }
-      found = runs.of(id).read(keys, found);
-      // A run's answer does not stand in for a newer one that is damaged.
-      found
-          .entrySet()
-          .removeIf(each -> local.isReplaced(id, each.getKey(), each.getValue().storedAtMillis()));
-      return found;
+      return runs.of(id).read(keys, found);
     }
 
     private void answer(List<Lookup> asked, List<Found> found) {

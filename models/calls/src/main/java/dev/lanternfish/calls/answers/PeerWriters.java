@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.cluster.ShardAssignment;
+import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -130,9 +132,10 @@ final class PeerWriters implements Flusher.Flushable {
   /** The peers that were lost since the last roll call began. */
   private final Set<Peer> lost = new HashSet<>();
 
-  private long epoch;
+  /** By shard, the epoch before which a look-up may have missed answers that no peer now claims. */
+ private final long[] staleBefore = new long[ShardAssignment.SHARDS];
 
-  private boolean greeted;
+ private long epoch; private boolean greeted;
   private long claims;
   private long shrunkAtNanos;
   private boolean untold;
@@ -156,7 +159,7 @@ final class PeerWriters implements Flusher.Flushable {
     }
   }
 
-  /** Rises whenever a look-up that began earlier may have missed a lost worker's answers. */
+  /** Rises whenever a look-up that began earlier may have missed another worker's answers. */
   long epoch() {
     return epoch;
   }
@@ -198,7 +201,7 @@ final class PeerWriters implements Flusher.Flushable {
         .run(workers)
         .thenAcceptAsync(
             adopted -> {
-              epoch += afterLoss || adopted ? 1 : 0;
+              if (afterLoss || adopted) { Arrays.fill(staleBefore, ++epoch); }
               called.clear();
               List<Inquiry> due = List.copyOf(awaitingRollCall);
               awaitingRollCall.clear();
@@ -238,7 +241,7 @@ final class PeerWriters implements Flusher.Flushable {
       if (called.isEmpty()) {
         callRoll();
       }
-    } else if (inquiry.epoch != epoch) {
+    } else if (inquiry.isStale()) {
       inquiry.again.run();
     } else if (claimedByOthers.get(shard)) {
       inquiries.put(lookup.key(), inquiry);
@@ -423,7 +426,7 @@ final class PeerWriters implements Flusher.Flushable {
             (_, failure) -> {
               peerWriter.settling = null;
               if (failure == null) {
-                peerWriter.shards.andNot(givenUp);
+                epoch++; givenUp.stream().forEach(shard -> staleBefore[shard] = epoch); peerWriter.shards.andNot(givenUp);
                 recount();
                 stopAsking(peerWriter, givenUp);
               }
@@ -536,7 +539,9 @@ final class PeerWriters implements Flusher.Flushable {
       }
     }
 
-    private void end() {
+    boolean isStale() { return epoch < staleBefore[lookup.key().shard()]; }
+
+ private void end() {
       ended = true;
       inquiries.remove(lookup.key(), this);
     }
@@ -545,7 +550,7 @@ final class PeerWriters implements Flusher.Flushable {
       if (ended) {
         return;
       }
-      if (epoch != PeerWriters.this.epoch || needsRollCall(lookup.key().shard())) {
+      if (isStale() || needsRollCall(lookup.key().shard())) {
         startOver();
       } else {
         ask();

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import java.time.Instant;
+import dev.lanternfish.store.StoreClock;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.net.Timers;
 import dev.lanternfish.store.ObjectStore;
@@ -130,15 +132,15 @@ final class Upkeep implements AutoCloseable {
 
   /** In the store, of any node and any namespace. */
   private void expire() {
-    long now = System.currentTimeMillis();
     mayHaveMissedNews();
-    Lifetimes.fetch(node)
-        .ifPresent(
-            lifetimes -> {
-              local.expire(lifetimes, now);
-              deleteExpired(store, lifetimes, now);
-              compactor.purge(lifetimes, now);
-            });
+    Lifetimes.fetch(node).ifPresent(lifetimes -> expire(lifetimes, Instant.now())); }
+
+  /** A clock that is ahead of the store's deletes nothing early. */
+  void expire(Lifetimes lifetimes, Instant ownTime) {
+    long now = StoreClock.agreedTime(store, ownTime).toEpochMilli();
+    local.expire(lifetimes, now);
+    deleteExpired(store, lifetimes, now);
+    compactor.purge(lifetimes, now);
   }
 
   static void deleteExpired(ObjectStore store, Lifetimes lifetimes, long nowMillis) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.batch;
 
+import dev.lanternfish.store.StoreException;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.batch.BatchTask.Receipt;
@@ -40,9 +41,10 @@ public record BatchSteps(
       return Report.failed(e.kind(), e.getMessage());
     } catch (SqlException e) {
       if (BatchLines.isLost(e)) {
-        return Report.failed(Kind.MISSING, e.getMessage());
-      }
-      throw e;
+        return Report.failed(Kind.MISSING, e.getMessage()); }
+ if (e instanceof StoreException) {
+ // A creation reads all its lines before it sends any.
+ return Report.failed(Kind.TRANSIENT, e.getMessage()); } throw e;
     }
   }
 

@@ -25,7 +25,7 @@ final class BatchAnswers {
   BatchAnswers(Delivery delivery, StatementAnswers answers, Flight.Table flights) {
     this.delivery = delivery;
     this.answers = answers;
-    this.flights = flights;
+    this.flights = flights; answers.own.keepUntil(delivery.purchase().readBy());
   }
 
   CompletableFuture<Void> keep() {

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import java.time.Instant;
 import static dev.lanternfish.core.model.AnswerLifetime.GRACE_MILLIS;
 
 import dev.lanternfish.calls.answers.AnswerPage;
@@ -31,7 +32,7 @@ final class NamespaceAccess {
   private final StatementContext statement;
   private final Room.Share share;
 
-  private final long startedAtMillis;
+  private final long startedAtMillis; private long neededUntilMillis;
   private @Nullable CompletableFuture<VectorSpace> vectorSpace;
   private @Nullable CompletableFuture<VectorSpace> namedVectorSpace;
 
@@ -52,7 +53,10 @@ final class NamespaceAccess {
             : Math.clamp(statement.now().toEpochMilli(), now - GRACE_MILLIS, now);
   }
 
-  boolean isLarge() {
+  /** What it stores must last until its statement reads it, however short the cache_ttl is. */
+ void keepUntil(Instant read) { neededUntilMillis = read.toEpochMilli(); }
+
+ boolean isLarge() {
     return statement.workload().job() || share.isLarge();
   }
 
@@ -162,6 +166,6 @@ final class NamespaceAccess {
   }
 
   private long expiry() {
-    return services.loop().epochMillis() + model.cacheTtl().toMillis() + GRACE_MILLIS;
+    long used = services.loop().epochMillis() + model.cacheTtl().toMillis(); return Math.max(used, neededUntilMillis) + GRACE_MILLIS;
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import java.time.Instant;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -50,6 +51,16 @@ class ExpiryTest {
     }
     Upkeep.deleteExpired(store, lifetimes, NOW + 367 * DAY);
     assertThat(SegmentListing.list(store, "")).isEmpty();
+  }
+
+  @Test
+  void aWorkerWhoseClockIsFarAheadDeletesNothing() {
+    List<Entry> entries = new Samples().entries(50, 9);
+    store.put(CacheNamespace.prefix(NAMESPACE.id()) + Segment.Name.of(NOW, 1, entries), Segment.encode(entries));
+    try (var worker = new Worker(folder.resolve("worker"), store, 1 << 30)) {
+      ((DiskAnswers) worker.answers.disk).upkeep.expire(Lifetimes.AS_WRITTEN, Instant.now().plus(Duration.ofDays(100)));
+      assertThat(worker.find(entries)).isEqualTo(entries);
+    }
   }
 
   /** One input is asked about again and again, and each answer is deleted at any time once due. */

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.reflect.Reflection;
+import java.util.concurrent.CompletableFuture;
+import dev.lanternfish.store.ObjectStore;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -56,6 +59,30 @@ class ReplacementsTest {
     }
     assertThat(recorded()).isNotEmpty();
     assertThat(Manifest.missingFiles(store, NAMESPACE.id())).isEmpty();
+  }
+
+  @Test
+  void anAnswerThatIsReplacedWhileItIsReadFromTheStoreIsNotUsed() {
+    uploadUnmarked(first, 1);
+    new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, null, () -> false).run(_ -> 0);
+    var reading = new CompletableFuture<Void>();
+    var gate = new CompletableFuture<Void>();
+    ObjectStore slow = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+              boolean forALookup = StackWalker.getInstance().walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith("ReadThrough")));
+              if (forALookup ) {
+                reading.complete(null);
+                gate.join();
+              }
+              return method.invoke(store, arguments);
+            });
+    try (var worker = new Worker(folder.resolve("worker"), slow, 1 << 30)) {
+      
+      var found = worker.find(replacements(1), true);
+      reading.join();
+      worker.putAndReplicate(replacements(1));
+      gate.complete(null);
+      assertThat(found.join()).hasSameSizeAs(first);
+    }
   }
 
   private List<String> recorded() {

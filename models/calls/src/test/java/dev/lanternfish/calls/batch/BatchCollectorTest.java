@@ -81,7 +81,7 @@ class BatchCollectorTest implements Delivery.Sink {
     var task =
         new BatchTask(
             BatchTask.Step.COLLECT,
-            new BatchTask.Purchase(statement, model, now),
+            new BatchTask.Purchase(statement, model, now, now),
             gateway,
             file(replies.size()),
             "tag",

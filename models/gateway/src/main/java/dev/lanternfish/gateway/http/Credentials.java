@@ -91,7 +91,10 @@ public final class Credentials implements AutoCloseable {
     return target;
   }
 
-  /** Why there is no target, if a try for a token has failed. */
+  /** Reads the key file again at once. */
+ boolean hasOtherKeyThan(Target used) { target = read(); return !target.headers.equals(used.headers); }
+
+ /** Why there is no target, if a try for a token has failed. */
   public GatewayClient.@Nullable Trouble trouble() {
     return tokens != null && token == null ? tokens.trouble() : null;
   }

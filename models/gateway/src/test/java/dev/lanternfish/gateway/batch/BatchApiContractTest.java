@@ -1,5 +1,7 @@
 package dev.lanternfish.gateway.batch;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -156,6 +158,23 @@ class BatchApiContractTest {
   }
 
   @Test
+  void aKeyThatHasJustBeenReplacedIsNoRefusal() throws IOException {
+    Path key = Files.writeString(scratch.resolve("key"), "sk-test");
+    api.close();
+    api = open(null, key.toString(), null);
+    create("one", TEXTS, () -> true);
+    Files.writeString(key, "sk-next");
+    model.client().configure(Map.of("api_key", "sk-next"));
+
+    try {
+      create("two", TEXTS, () -> true);
+    } catch (BatchException withOldKey) {
+      assertThat(withOldKey.kind()).isEqualTo(Kind.TRANSIENT);
+    }
+    assertThat(results("three", create("three", TEXTS, () -> true).id())).hasSize(3);
+  }
+
+  @Test
   void itLogsInByOAuth() {
     model.client().configure(Map.of("oauth_client", "id:secret"));
     logInByOAuth();
@@ -189,7 +208,9 @@ class BatchApiContractTest {
     api = open(null, new Gateway.OAuth(model.url().resolve("/oauth/token"), "CLIENT", null));
   }
 
-  private BatchApi open(String keyVariable, Gateway.OAuth oauth) {
+  private BatchApi open(String keyVariable, Gateway.OAuth oauth) { return open(keyVariable, null, oauth); }
+
+ private BatchApi open(String keyVariable, String keyFile, Gateway.OAuth oauth) {
     var gateway =
         new Gateway(
             "main",
@@ -197,8 +218,7 @@ class BatchApiContractTest {
             new Quota(Quota.NONE, Quota.NONE, Quota.NONE, Quota.NONE),
             keyVariable,
             Gateway.DEFAULT_TIMEOUT,
-            Gateway.Http.AUTO,
-            null,
+            Gateway.Http.AUTO, keyFile,
             List.of(),
             null,
             0,

@@ -308,11 +308,9 @@ public final class ModelCommands {
     ProxyStore proxies = new ProxyStore(services.storage().store());
     // Not in the commit, whose later steps may still give a model one of those generations.
     scope.transaction().afterCommit(_ -> StagedGenerations.retire(services.catalog(), models));
-    scope.transaction().afterCommit(_ -> onceRetired.run());
     scope
         .transaction()
-        .afterCommit(_ -> proxies.collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN));
-  }
+        .afterCommit(_ -> proxies.collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN)); scope.transaction().afterCommit(_ -> onceRetired.run()); }
 
   /** Random, so that a model never finds the answers of a dropped one with its name. */
   private static long newGeneration() {

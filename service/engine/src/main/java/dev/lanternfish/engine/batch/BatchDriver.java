@@ -185,12 +185,12 @@ public final class BatchDriver {
         || Duration.between(last.began, now).abs().compareTo(pause) >= 0;
   }
 
-  private static BatchTask task(CatalogView view, BatchEntry batch, Step step) {
+  private BatchTask task(CatalogView view, BatchEntry batch, Step step) {
     BatchOrder order = batch.order(view);
     BatchFile file = batch.file();
     return new BatchTask(
         step,
-        new BatchTask.Purchase(order.statement(), order.model(batch), order.surveyedAt()),
+        new BatchTask.Purchase(order.statement(), order.model(batch), order.surveyedAt(), buyers.deadline(view, order)),
         BatchReview.gateway(view, batch),
         file,
         batch.tag(),

@@ -1,5 +1,12 @@
 package dev.lanternfish.engine.batch;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Map;
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
+import dev.lanternfish.net.Peer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.calls.batch.BatchTask;
@@ -11,8 +18,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Gives each step to any active worker. */
-public record BatchWorkers(Rpc rpc, Membership membership) implements BatchDriver.Workers {
+/** Gives each step to an active worker, if possible to one that has not just failed a step. */
+public final class BatchWorkers implements BatchDriver.Workers {
+  /** A provider's outage makes most workers fail, and the rest must not get all the steps then. */
+  private static final int CANDIDATES = 3;
+
+  private final Rpc rpc;
+  private final Membership membership;
+  private final Map<Peer, Long> failedAt = CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).<Peer, Long>build().asMap();
+
+  public BatchWorkers(Rpc rpc, Membership membership) { this.rpc = rpc; this.membership = membership; }
   @Override
   public int count() {
     return membership.activeWorkers().size();
@@ -20,12 +35,19 @@ public record BatchWorkers(Rpc rpc, Membership membership) implements BatchDrive
 
   @Override
   public CompletableFuture<BatchTask.Report> run(BatchTask task) {
-    List<Member> workers = membership.activeWorkers();
-    return workers.isEmpty()
-        ? completedFuture(BatchTask.Report.failed(BatchException.Kind.TRANSIENT, "no worker is up"))
-        : rpc.call(
-            workers.get(ThreadLocalRandom.current().nextInt(workers.size())).peer(),
-            BatchTask.RUN,
-            task);
+    List<Member> workers = new ArrayList<>(membership.activeWorkers());
+    Collections.shuffle(workers);
+    return workers.stream().limit(CANDIDATES).map(Member::peer)
+        .min(Comparator.comparing(membership::isSlow).thenComparing(worker -> failedAt.getOrDefault(worker, Long.MIN_VALUE)))
+        .map(worker -> run(worker, task))
+        .orElseGet(() -> completedFuture(BatchTask.Report.failed(BatchException.Kind.TRANSIENT, "no worker is up")));
+  }
+
+  private CompletableFuture<BatchTask.Report> run(Peer worker, BatchTask task) {
+    return rpc.call(worker, BatchTask.RUN, task).whenComplete((report, error) -> {
+              if (error != null || (report.fault() != null && report.fault() != BatchException.Kind.MISSING)) {
+                failedAt.put(worker, System.nanoTime());
+              }
+            });
   }
 }
