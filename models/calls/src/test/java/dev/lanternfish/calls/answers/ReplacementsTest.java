@@ -64,7 +64,7 @@ class ReplacementsTest {
   @Test
   void anAnswerThatIsReplacedWhileItIsReadFromTheStoreIsNotUsed() {
     uploadUnmarked(first, 1);
-    new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, null, () -> false).run(_ -> 0);
+    
     var reading = new CompletableFuture<Void>();
     var gate = new CompletableFuture<Void>();
     ObjectStore slow = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
@@ -78,7 +78,7 @@ class ReplacementsTest {
     try (var worker = new Worker(folder.resolve("worker"), slow, 1 << 30)) {
       
       var found = worker.find(replacements(1), true);
-      reading.join();
+      assertThat(reading).succeedsWithin(Duration.ofMinutes(1));
       worker.putAndReplicate(replacements(1));
       gate.complete(null);
       assertThat(found.join()).hasSameSizeAs(first);

@@ -105,7 +105,7 @@ class ReplacedAnswersTest extends Simulated {
                 ModelFunction.SUMMARIZE.question(List.of()), "",
                 List.of(new Delivery.Item(key, new byte[] {'a'}, null)))));
 
-    var stored = owner.disk.read(CacheNamespace.of(model).id(), List.of(key));
+    world.time.run(0.1); var stored = owner.disk.read(CacheNamespace.of(model).id(), List.of(key));
     world.time.await(stored);
     assertThat(stored.join().getFirst().expiresAtMillis()).isGreaterThan(deadline.toEpochMilli());
   }

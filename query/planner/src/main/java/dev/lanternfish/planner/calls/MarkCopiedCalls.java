@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.planner.algebra.Rels;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import dev.lanternfish.plan.logical.Rel;
@@ -22,7 +23,8 @@ public final class MarkCopiedCalls {
   private MarkCopiedCalls(Rel rel) {
     Multimap<List<Object>, Rel.CallValue> copies = LinkedHashMultimap.create();
     Map<Variable, Variable> firstAnswers = new HashMap<>();
-    // A call has a higher id than those whose answers it takes.
+    Map<Integer, Object> branches = branchesOfResult(rel);
+ // A call has a higher id than those whose answers it takes.
     for (Rel.CallValue call : calls(rel)) {
       List<Term> arguments =
           call.arguments().stream()
@@ -36,7 +38,7 @@ public final class MarkCopiedCalls {
                                   : part))
               .toList();
       List<Object> written =
-          List.of(call.written(), call.site().function(), call.site().model(), arguments);
+          List.of(call.written(), call.site().function(), call.site().model(), arguments, branches.getOrDefault(call.site().id(), -1));
       copies.put(written, call);
       Rel.CallValue first = copies.get(written).iterator().next();
       firstAnswers.put(call.answer(), first.answer());
@@ -51,6 +53,30 @@ public final class MarkCopiedCalls {
   public static Rel apply(Rel rel) {
     MarkCopiedCalls rule = new MarkCopiedCalls(rel);
     return rule.originals.isEmpty() ? rel : rule.mark(rel);
+  }
+
+  /**
+   * By call site, its branch of a UNION ALL whose rows all reach the result, and so are no copies
+   * of each other. One with a join may be the planner's own, which reads a row in two branches.
+   */
+  private static Map<Integer, Object> branchesOfResult(Rel result) {
+    Rel top = result;
+    while (Rels.inputs(top).size() == 1 && !(top instanceof Rel.Aggregate)) {
+      top = Rels.inputs(top).getFirst();
+    }
+    Map<Integer, Object> branches = new HashMap<>(); 
+    if (top instanceof Rel.SetOperation union && union.kind() == Rel.SetKind.UNION_ALL
+        && SharedQueries.nodes(union).stream().noneMatch(Rel.Join.class::isInstance)) {
+      // A call that was lifted above the union is guarded by its branch.
+ calls(result).forEach(call -> branches.put(call.site().id(), call.guard()));
+ List<Rel> inputs = Rels.inputs(union);
+      for (int branch = 0; branch < inputs.size(); branch++) {
+        for (Rel.CallValue call : calls(inputs.get(branch))) {
+          branches.put(call.site().id(), branch);
+        }
+      }
+    }
+    return branches;
   }
 
   private static List<Rel.CallValue> calls(Rel rel) {

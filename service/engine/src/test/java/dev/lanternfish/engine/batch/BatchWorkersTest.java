@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.batch;
 
+import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.Member;

@@ -652,10 +652,8 @@ class MovedCallsTest {
   }
 
   @Test
-  void aFailedTextCountsInTheReaderThatHadMostOfItsRows() throws Exception {
-    double expected =
-        sql.number(
-            "SELECT sum(most) FROM (SELECT greatest(count(*) FILTER (WHERE id < 30), count(*) FILTER (WHERE id >= 30)) AS most FROM tickets WHERE team = 0 GROUP BY subject) texts");
+  void failedRowsThatTwoReadersDivideAllCount() throws Exception {
+ double expected = sql.number("SELECT count(*) FROM tickets WHERE team = 0");
 
     aFailedRowIsCountedOnceThoughASubqueryUsesItsAnswer(
         (int) expected,
