@@ -12,8 +12,7 @@ import java.util.SequencedSet;
  * probed, since it may be failing every request. See journal/second-opinions.md.
  */
 final class BilledFailures {
-  /** A failure that no other gateway has confirmed yet. */
-  record Unconfirmed(String gateway, Result.Failure failure, long since) {}
+  
 
   private final SequencedSet<Call> held = new LinkedHashSet<>();
   private long lastRequestWithValue;
@@ -43,7 +42,7 @@ final class BilledFailures {
   }
 
   /** Another gateway had a value for a row that this one failed. */
-  void overturned(Unconfirmed failure) {
+  void overturned(Call.Unconfirmed failure) {
     lastOverturned = Math.max(lastOverturned, failure.since());
   }
 

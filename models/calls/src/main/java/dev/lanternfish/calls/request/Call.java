@@ -33,7 +33,10 @@ public abstract class Call extends Chain.Element<Call> {
    */
   public record FailureMark(boolean exists, Runnable leave) {}
 
-  public enum State {
+  /** A billed failure that no other gateway has confirmed yet. */
+ record Unconfirmed(String gateway, Result.Failure failure, long since) {}
+
+ public enum State {
     /** Not submitted yet. */
     NEW,
     QUEUED,
@@ -55,7 +58,7 @@ public abstract class Call extends Chain.Element<Call> {
   /** The routes that have passed it on, since they cannot take a text so long. */
   Set<Way> tooLongFor = Set.of();
 
-  BilledFailures.@Nullable Unconfirmed unconfirmed;
+  @Nullable Unconfirmed unconfirmed;
 
   /** How often the flex tier may yet fail it, before it is asked at the standard tier. */
   int flexTriesLeft = FlexBackoff.TRIES_OF_A_CALL;

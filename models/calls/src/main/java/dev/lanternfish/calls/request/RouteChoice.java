@@ -189,7 +189,7 @@ final class RouteChoice implements Siblings<RouteQueue> {
   }
 
   @Override
-  public void overturned(BilledFailures.Unconfirmed failure) {
+  public void overturned(Call.Unconfirmed failure) {
     if (through(failure.gateway()) instanceof RouteQueue route) {
       route.billedFailures.overturned(failure);
     }

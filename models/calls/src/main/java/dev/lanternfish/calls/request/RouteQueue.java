@@ -264,7 +264,7 @@ final class RouteQueue
     if (confirms || siblings.secondOpinions(gateway).isEmpty()) {
       site.failedRows().fail(call, failure);
     } else {
-      call.unconfirmed = new BilledFailures.Unconfirmed(gateway, failure, site.loop().nanos());
+      call.unconfirmed = new Call.Unconfirmed(gateway, failure, site.loop().nanos());
       call.failedOnce(gateway, failure);
       hold(call);
     }
@@ -306,7 +306,7 @@ final class RouteQueue
   }
 
   private void seekSecondOpinion(Call call) {
-    BilledFailures.Unconfirmed first = requireNonNull(call.unconfirmed);
+    Call.Unconfirmed first = requireNonNull(call.unconfirmed);
     List<RouteQueue> others = siblings.secondOpinions(first.gateway());
     if (!call.isWanted()) {
       call.abandoned();

@@ -27,7 +27,7 @@ interface Siblings<R> {
   boolean isDiscredited(String gateway);
 
   /** A row that the gateway failed has a value from another. */
-  void overturned(BilledFailures.Unconfirmed failure);
+  void overturned(Call.Unconfirmed failure);
 
   boolean anyHasAnsweredProbe();
 

@@ -158,7 +158,7 @@ public final class SiteQueue {
     checkState(call.state == Call.State.NEW && !closed, "a call was submitted out of turn");
     if (call.lookingAgain) {
       call.lookingAgain = false;
-      if (call.unconfirmed instanceof BilledFailures.Unconfirmed first) {
+      if (call.unconfirmed instanceof Call.Unconfirmed first) {
         routes.all().getFirst().judge(call, first.gateway(), first.failure());
       } else {
         calls.retry(call);
