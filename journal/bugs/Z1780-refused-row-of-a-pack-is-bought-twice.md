@@ -8,3 +8,5 @@ The promises say that a billed refusal is bought once. With `pack_rows`, a refus
 Ten such rows among 10,000 were in 20 billed requests with `pack_rows = 16`, and in 10 without. Either way, ten rows became NULL.
 
 A refusal of a whole pack does not say which row caused it, so this may have to stay as a limit.
+
+In a pool it is now bought once more, at [a second gateway](../second-opinions.md).

@@ -17,3 +17,5 @@ which by arithmetic would hold them to about a tenth. That ends once the share r
 **Why the rest stays open.** A share within a fifth of the noise counts as noise. Beyond 80% that would cover a gateway that refuses everything, which must be left alone. A narrower test was not tried.
 
 **A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+
+**Tried since.** A gateway counted as shut only after 100 refusals with no answer, and as noisy if a quarter of the rate did not double its share of answers. The test had 0.6 requests a second. A floor of an eighth of the rate during the trial gave 0.6 too, perhaps since the owners brake before the leader has a sample. Both were undone.

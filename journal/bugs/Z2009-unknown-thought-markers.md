@@ -1,0 +1,6 @@
+# Z2009. A thought with no known marker is stored as the answer
+Status: open
+Found by: a reviewer (a model), on what the project admits
+Test: `RealRepliesTest.aThoughtUnderAnUnknownMarkerIsNoPartOfTheAnswer`
+
+Nothing in the reply tells such a thought from an answer. Cutting any leading element would also cut HTML or XML that was asked for in words, as in [C6](C6-answers-dropped-as-thoughts.md), and a thought with no marker has the very bytes of some right answer. Only the server can set it apart. No fix was built.
