@@ -1,7 +1,5 @@
 package dev.lanternfish.engine;
 
-import dev.lanternfish.engine.query.ViewFiles;
-import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.batch.BatchTask;
@@ -37,9 +35,11 @@ import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Leftovers;
 import dev.lanternfish.engine.job.Schedules;
+import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StagedGenerations;
+import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.engine.system.BuiltInCatalog;
@@ -348,9 +348,19 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private void eraseAnswers() {
     if (services.coordinators().isLeader()) {
-      Erasures.finish(services.catalog(), retired -> { services.eraseAnswers(retired); collectProxies(); }); } }
+      Erasures.finish(
+          services.catalog(),
+          retired -> {
+            services.eraseAnswers(retired);
+            collectProxies();
+          });
+    }
+  }
 
- private void collectProxies() { new ProxyStore(services.storage().store()).collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN); }
+  private void collectProxies() {
+    new ProxyStore(services.storage().store())
+        .collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN);
+  }
 
   private void tidyRecords() {
     if (services.coordinators().isLeader()) {

@@ -1,11 +1,11 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.Resource;
@@ -311,7 +311,9 @@ public final class DiskAnswers implements AnswerDisk {
     /** Blocks. The index may learn of newer answers meanwhile, and those are then read too. */
     private Map<CallKey, Stored> readStore(long inSeries, Set<CallKey> keys) {
       Map<CallKey, Stored> found = readAsIndexed(inSeries, keys);
-      found.entrySet().removeIf(each -> local.isReplaced(id, each.getKey(), each.getValue().storedAtMillis()));
+      found
+          .entrySet()
+          .removeIf(each -> local.isReplaced(id, each.getKey(), each.getValue().storedAtMillis()));
       List<CallKey> lacking = List.copyOf(Sets.difference(keys, found.keySet()));
       List<Found> places = local.get(id, lacking);
       SetMultimap<Long, CallKey> moved = HashMultimap.create();

@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.cluster.ShardAssignment;
-import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,10 +13,12 @@ import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -133,9 +133,10 @@ final class PeerWriters implements Flusher.Flushable {
   private final Set<Peer> lost = new HashSet<>();
 
   /** By shard, the epoch before which a look-up may have missed answers that no peer now claims. */
- private final long[] staleBefore = new long[ShardAssignment.SHARDS];
+  private final long[] staleBefore = new long[ShardAssignment.SHARDS];
 
- private long epoch; private boolean greeted;
+  private long epoch;
+  private boolean greeted;
   private long claims;
   private long shrunkAtNanos;
   private boolean untold;
@@ -201,7 +202,9 @@ final class PeerWriters implements Flusher.Flushable {
         .run(workers)
         .thenAcceptAsync(
             adopted -> {
-              if (afterLoss || adopted) { Arrays.fill(staleBefore, ++epoch); }
+              if (afterLoss || adopted) {
+                Arrays.fill(staleBefore, ++epoch);
+              }
               called.clear();
               List<Inquiry> due = List.copyOf(awaitingRollCall);
               awaitingRollCall.clear();
@@ -426,7 +429,9 @@ final class PeerWriters implements Flusher.Flushable {
             (_, failure) -> {
               peerWriter.settling = null;
               if (failure == null) {
-                epoch++; givenUp.stream().forEach(shard -> staleBefore[shard] = epoch); peerWriter.shards.andNot(givenUp);
+                epoch++;
+                givenUp.stream().forEach(shard -> staleBefore[shard] = epoch);
+                peerWriter.shards.andNot(givenUp);
                 recount();
                 stopAsking(peerWriter, givenUp);
               }
@@ -539,9 +544,11 @@ final class PeerWriters implements Flusher.Flushable {
       }
     }
 
-    boolean isStale() { return epoch < staleBefore[lookup.key().shard()]; }
+    boolean isStale() {
+      return epoch < staleBefore[lookup.key().shard()];
+    }
 
- private void end() {
+    private void end() {
       ended = true;
       inquiries.remove(lookup.key(), this);
     }

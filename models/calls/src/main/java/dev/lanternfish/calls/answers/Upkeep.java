@@ -1,11 +1,11 @@
 package dev.lanternfish.calls.answers;
 
-import java.time.Instant;
-import dev.lanternfish.store.StoreClock;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.net.Timers;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreClock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -133,7 +133,8 @@ final class Upkeep implements AutoCloseable {
   /** In the store, of any node and any namespace. */
   private void expire() {
     mayHaveMissedNews();
-    Lifetimes.fetch(node).ifPresent(lifetimes -> expire(lifetimes, Instant.now())); }
+    Lifetimes.fetch(node).ifPresent(lifetimes -> expire(lifetimes, Instant.now()));
+  }
 
   /** A clock that is ahead of the store's deletes nothing early. */
   void expire(Lifetimes lifetimes, Instant ownTime) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import dev.lanternfish.store.StoreException;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.batch.BatchTask.Receipt;
@@ -13,6 +12,7 @@ import dev.lanternfish.gateway.batch.BatchException;
 import dev.lanternfish.gateway.batch.BatchException.Kind;
 import dev.lanternfish.gateway.batch.RemoteBatch;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -41,10 +41,13 @@ public record BatchSteps(
       return Report.failed(e.kind(), e.getMessage());
     } catch (SqlException e) {
       if (BatchLines.isLost(e)) {
-        return Report.failed(Kind.MISSING, e.getMessage()); }
- if (e instanceof StoreException) {
- // A creation reads all its lines before it sends any.
- return Report.failed(Kind.TRANSIENT, e.getMessage()); } throw e;
+        return Report.failed(Kind.MISSING, e.getMessage());
+      }
+      if (e instanceof StoreException) {
+        // A creation reads all its lines before it sends any.
+        return Report.failed(Kind.TRANSIENT, e.getMessage());
+      }
+      throw e;
     }
   }
 

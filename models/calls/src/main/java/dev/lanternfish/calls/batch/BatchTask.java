@@ -55,8 +55,10 @@ public record BatchTask(
    *
    * @param model as seen by the batch's route
    * @param surveyedAt when the search for stored answers began
- * @param readBy when the job may come to read them
- */ public record Purchase(StatementContext statement, Model model, Instant surveyedAt, Instant readBy) {}
+   * @param readBy when the job may come to read them
+   */
+  public record Purchase(
+      StatementContext statement, Model model, Instant surveyedAt, Instant readBy) {}
 
   /**
    * @param answers how many inputs have an outcome

@@ -25,7 +25,8 @@ final class BatchAnswers {
   BatchAnswers(Delivery delivery, StatementAnswers answers, Flight.Table flights) {
     this.delivery = delivery;
     this.answers = answers;
-    this.flights = flights; answers.own.keepUntil(delivery.purchase().readBy());
+    this.flights = flights;
+    answers.own.keepUntil(delivery.purchase().readBy());
   }
 
   CompletableFuture<Void> keep() {

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import java.time.Instant;
 import static dev.lanternfish.core.model.AnswerLifetime.GRACE_MILLIS;
 
 import dev.lanternfish.calls.answers.AnswerPage;
@@ -15,6 +14,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,8 @@ final class NamespaceAccess {
   private final StatementContext statement;
   private final Room.Share share;
 
-  private final long startedAtMillis; private long neededUntilMillis;
+  private final long startedAtMillis;
+  private long neededUntilMillis;
   private @Nullable CompletableFuture<VectorSpace> vectorSpace;
   private @Nullable CompletableFuture<VectorSpace> namedVectorSpace;
 
@@ -54,9 +55,11 @@ final class NamespaceAccess {
   }
 
   /** What it stores must last until its statement reads it, however short the cache_ttl is. */
- void keepUntil(Instant read) { neededUntilMillis = read.toEpochMilli(); }
+  void keepUntil(Instant read) {
+    neededUntilMillis = read.toEpochMilli();
+  }
 
- boolean isLarge() {
+  boolean isLarge() {
     return statement.workload().job() || share.isLarge();
   }
 
@@ -166,6 +169,7 @@ final class NamespaceAccess {
   }
 
   private long expiry() {
-    long used = services.loop().epochMillis() + model.cacheTtl().toMillis(); return Math.max(used, neededUntilMillis) + GRACE_MILLIS;
+    long used = services.loop().epochMillis() + model.cacheTtl().toMillis();
+    return Math.max(used, neededUntilMillis) + GRACE_MILLIS;
   }
 }

@@ -12,7 +12,6 @@ import java.util.SequencedSet;
  * probed, since it may be failing every request. See journal/second-opinions.md.
  */
 final class BilledFailures {
-  
 
   private final SequencedSet<Call> held = new LinkedHashSet<>();
   private long lastRequestWithValue;

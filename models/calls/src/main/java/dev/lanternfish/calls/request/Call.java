@@ -34,9 +34,9 @@ public abstract class Call extends Chain.Element<Call> {
   public record FailureMark(boolean exists, Runnable leave) {}
 
   /** A billed failure that no other gateway has confirmed yet. */
- record Unconfirmed(String gateway, Result.Failure failure, long since) {}
+  record Unconfirmed(String gateway, Result.Failure failure, long since) {}
 
- public enum State {
+  public enum State {
     /** Not submitted yet. */
     NEW,
     QUEUED,

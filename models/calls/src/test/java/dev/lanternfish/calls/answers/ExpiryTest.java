@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import java.time.Instant;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.core.model.AnswerLifetime;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,9 +56,12 @@ class ExpiryTest {
   @Test
   void aWorkerWhoseClockIsFarAheadDeletesNothing() {
     List<Entry> entries = new Samples().entries(50, 9);
-    store.put(CacheNamespace.prefix(NAMESPACE.id()) + Segment.Name.of(NOW, 1, entries), Segment.encode(entries));
+    store.put(
+        CacheNamespace.prefix(NAMESPACE.id()) + Segment.Name.of(NOW, 1, entries),
+        Segment.encode(entries));
     try (var worker = new Worker(folder.resolve("worker"), store, 1 << 30)) {
-      ((DiskAnswers) worker.answers.disk).upkeep.expire(Lifetimes.AS_WRITTEN, Instant.now().plus(Duration.ofDays(100)));
+      ((DiskAnswers) worker.answers.disk)
+          .upkeep.expire(Lifetimes.AS_WRITTEN, Instant.now().plus(Duration.ofDays(100)));
       assertThat(worker.find(entries)).isEqualTo(entries);
     }
   }

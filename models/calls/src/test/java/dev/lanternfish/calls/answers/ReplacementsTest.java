@@ -1,8 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.reflect.Reflection;
-import java.util.concurrent.CompletableFuture;
-import dev.lanternfish.store.ObjectStore;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -10,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
+import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,19 +64,27 @@ class ReplacementsTest {
   @Test
   void anAnswerThatIsReplacedWhileItIsReadFromTheStoreIsNotUsed() {
     uploadUnmarked(first, 1);
-    
+
     var reading = new CompletableFuture<Void>();
     var gate = new CompletableFuture<Void>();
-    ObjectStore slow = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
-              boolean forALookup = StackWalker.getInstance().walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith("ReadThrough")));
-              if (forALookup ) {
+    ObjectStore slow =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              boolean forALookup =
+                  StackWalker.getInstance()
+                      .walk(
+                          frames ->
+                              frames.anyMatch(
+                                  frame -> frame.getClassName().endsWith("ReadThrough")));
+              if (forALookup) {
                 reading.complete(null);
                 gate.join();
               }
               return method.invoke(store, arguments);
             });
     try (var worker = new Worker(folder.resolve("worker"), slow, 1 << 30)) {
-      
+
       var found = worker.find(replacements(1), true);
       assertThat(reading).succeedsWithin(Duration.ofMinutes(1));
       worker.putAndReplicate(replacements(1));

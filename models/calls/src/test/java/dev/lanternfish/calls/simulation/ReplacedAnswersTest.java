@@ -1,22 +1,22 @@
 package dev.lanternfish.calls.simulation;
 
-import dev.lanternfish.calls.answers.CacheNamespace;
-import dev.lanternfish.core.model.ModelFunction;
-import dev.lanternfish.calls.batch.BatchTask;
-import dev.lanternfish.calls.batch.Delivery;
-import dev.lanternfish.calls.wire.CallKey;
-import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.core.statement.StatementContext;
-import java.time.ZoneOffset;
-import java.time.Duration;
-import java.time.Instant;
-import dev.lanternfish.core.model.Model;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.batch.BatchTask;
+import dev.lanternfish.calls.batch.Delivery;
+import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.ModelSettings.Cache;
+import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slices;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -97,15 +97,20 @@ class ReplacedAnswersTest extends Simulated {
     Model model = open(true, Cache.ON).site(0).model();
     Instant now = Instant.now();
     Instant deadline = now.plus(model.cacheTtl()).plus(Duration.ofDays(10_000));
-    var statement = new StatementContext("job", "c", "ana", true, now, ZoneOffset.UTC, ModelSettings.DEFAULT);
+    var statement =
+        new StatementContext("job", "c", "ana", true, now, ZoneOffset.UTC, ModelSettings.DEFAULT);
     var key = new CallKey(1, 2, 3, 4);
     World.Node owner = world.workers.getFirst();
-    world.time.await(owner.path.owner.keep(new Delivery(
+    world.time.await(
+        owner.path.owner.keep(
+            new Delivery(
                 new BatchTask.Purchase(statement, model, now, deadline),
-                ModelFunction.SUMMARIZE.question(List.of()), "",
+                ModelFunction.SUMMARIZE.question(List.of()),
+                "",
                 List.of(new Delivery.Item(key, new byte[] {'a'}, null)))));
 
-    world.time.run(0.1); var stored = owner.disk.read(CacheNamespace.of(model).id(), List.of(key));
+    world.time.run(0.1);
+    var stored = owner.disk.read(CacheNamespace.of(model).id(), List.of(key));
     world.time.await(stored);
     assertThat(stored.join().getFirst().expiresAtMillis()).isGreaterThan(deadline.toEpochMilli());
   }

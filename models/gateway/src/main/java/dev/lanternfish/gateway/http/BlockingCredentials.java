@@ -65,13 +65,17 @@ public final class BlockingCredentials implements AutoCloseable {
   /**
    * Takes the status of a reply.
    *
-   * @throws ConnectException if the request was refused for a token or key that another will replace
+   * @throws ConnectException if the request was refused for a token or key that another will
+   *     replace
    */
   void replied(Target used, int status) throws ConnectException {
     loop.execute(() -> used.onStatus.drew(status));
     if (status == 401 && gateway.oauth() != null && onLoop(this::target).orElse(null) != used) {
-      throw new ConnectException("its access token was revoked"); }
-    if (status == 401 && gateway.apiKeyFile() != null && onLoop(() -> credentials.hasOtherKeyThan(used))) {
+      throw new ConnectException("its access token was revoked");
+    }
+    if (status == 401
+        && gateway.apiKeyFile() != null
+        && onLoop(() -> credentials.hasOtherKeyThan(used))) {
       throw new ConnectException("its key was replaced");
     }
   }

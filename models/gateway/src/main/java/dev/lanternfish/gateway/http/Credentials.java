@@ -92,9 +92,12 @@ public final class Credentials implements AutoCloseable {
   }
 
   /** Reads the key file again at once. */
- boolean hasOtherKeyThan(Target used) { target = read(); return !target.headers.equals(used.headers); }
+  boolean hasOtherKeyThan(Target used) {
+    target = read();
+    return !target.headers.equals(used.headers);
+  }
 
- /** Why there is no target, if a try for a token has failed. */
+  /** Why there is no target, if a try for a token has failed. */
   public GatewayClient.@Nullable Trouble trouble() {
     return tokens != null && token == null ? tokens.trouble() : null;
   }

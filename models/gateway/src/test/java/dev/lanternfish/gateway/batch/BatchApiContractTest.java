@@ -1,7 +1,5 @@
 package dev.lanternfish.gateway.batch;
 
-import java.nio.file.Files;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,7 +14,9 @@ import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.gateway.batch.BatchException.Kind;
 import dev.lanternfish.gateway.batch.RemoteBatch.Stage;
 import dev.lanternfish.net.Transport;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -208,9 +208,11 @@ class BatchApiContractTest {
     api = open(null, new Gateway.OAuth(model.url().resolve("/oauth/token"), "CLIENT", null));
   }
 
-  private BatchApi open(String keyVariable, Gateway.OAuth oauth) { return open(keyVariable, null, oauth); }
+  private BatchApi open(String keyVariable, Gateway.OAuth oauth) {
+    return open(keyVariable, null, oauth);
+  }
 
- private BatchApi open(String keyVariable, String keyFile, Gateway.OAuth oauth) {
+  private BatchApi open(String keyVariable, String keyFile, Gateway.OAuth oauth) {
     var gateway =
         new Gateway(
             "main",
@@ -218,7 +220,8 @@ class BatchApiContractTest {
             new Quota(Quota.NONE, Quota.NONE, Quota.NONE, Quota.NONE),
             keyVariable,
             Gateway.DEFAULT_TIMEOUT,
-            Gateway.Http.AUTO, keyFile,
+            Gateway.Http.AUTO,
+            keyFile,
             List.of(),
             null,
             0,

@@ -1,11 +1,11 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.Rels;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.Comparator;
@@ -24,7 +24,7 @@ public final class MarkCopiedCalls {
     Multimap<List<Object>, Rel.CallValue> copies = LinkedHashMultimap.create();
     Map<Variable, Variable> firstAnswers = new HashMap<>();
     Map<Integer, Object> branches = branchesOfResult(rel);
- // A call has a higher id than those whose answers it takes.
+    // A call has a higher id than those whose answers it takes.
     for (Rel.CallValue call : calls(rel)) {
       List<Term> arguments =
           call.arguments().stream()
@@ -38,7 +38,12 @@ public final class MarkCopiedCalls {
                                   : part))
               .toList();
       List<Object> written =
-          List.of(call.written(), call.site().function(), call.site().model(), arguments, branches.getOrDefault(call.site().id(), -1));
+          List.of(
+              call.written(),
+              call.site().function(),
+              call.site().model(),
+              arguments,
+              branches.getOrDefault(call.site().id(), -1));
       copies.put(written, call);
       Rel.CallValue first = copies.get(written).iterator().next();
       firstAnswers.put(call.answer(), first.answer());
@@ -64,12 +69,13 @@ public final class MarkCopiedCalls {
     while (Rels.inputs(top).size() == 1 && !(top instanceof Rel.Aggregate)) {
       top = Rels.inputs(top).getFirst();
     }
-    Map<Integer, Object> branches = new HashMap<>(); 
-    if (top instanceof Rel.SetOperation union && union.kind() == Rel.SetKind.UNION_ALL
+    Map<Integer, Object> branches = new HashMap<>();
+    if (top instanceof Rel.SetOperation union
+        && union.kind() == Rel.SetKind.UNION_ALL
         && SharedQueries.nodes(union).stream().noneMatch(Rel.Join.class::isInstance)) {
       // A call that was lifted above the union is guarded by its branch.
- calls(result).forEach(call -> branches.put(call.site().id(), call.guard()));
- List<Rel> inputs = Rels.inputs(union);
+      calls(result).forEach(call -> branches.put(call.site().id(), call.guard()));
+      List<Rel> inputs = Rels.inputs(union);
       for (int branch = 0; branch < inputs.size(); branch++) {
         for (Rel.CallValue call : calls(inputs.get(branch))) {
           branches.put(call.site().id(), branch);

@@ -310,7 +310,9 @@ public final class ModelCommands {
     scope.transaction().afterCommit(_ -> StagedGenerations.retire(services.catalog(), models));
     scope
         .transaction()
-        .afterCommit(_ -> proxies.collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN)); scope.transaction().afterCommit(_ -> onceRetired.run()); }
+        .afterCommit(_ -> proxies.collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN));
+    scope.transaction().afterCommit(_ -> onceRetired.run());
+  }
 
   /** Random, so that a model never finds the answers of a dropped one with its name. */
   private static long newGeneration() {

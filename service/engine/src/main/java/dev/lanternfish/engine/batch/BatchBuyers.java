@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.batch;
 
-import java.time.Instant;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.core.model.CallStats;
+import java.time.Instant;
 
 /** What batches need of the jobs that have ordered them. */
 public interface BatchBuyers {
@@ -17,11 +17,11 @@ public interface BatchBuyers {
 
   Standing standing(CatalogView catalog, BatchOrder order);
 
- /** That of the whole job, which may have later rounds. */
- Instant deadline(CatalogView catalog, BatchOrder order);
+  /** That of the whole job, which may have later rounds. */
+  Instant deadline(CatalogView catalog, BatchOrder order);
 
- /**
- * What a job's budget and its owner's limits leave to its batches.
+  /**
+   * What a job's budget and its owner's limits leave to its batches.
    *
    * @param whole if no batch were open
    * @param free beside those that are

@@ -190,7 +190,11 @@ public final class BatchDriver {
     BatchFile file = batch.file();
     return new BatchTask(
         step,
-        new BatchTask.Purchase(order.statement(), order.model(batch), order.surveyedAt(), buyers.deadline(view, order)),
+        new BatchTask.Purchase(
+            order.statement(),
+            order.model(batch),
+            order.surveyedAt(),
+            buyers.deadline(view, order)),
         BatchReview.gateway(view, batch),
         file,
         batch.tag(),

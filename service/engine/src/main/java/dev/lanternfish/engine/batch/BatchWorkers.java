@@ -1,22 +1,21 @@
 package dev.lanternfish.engine.batch;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Map;
-import com.google.common.cache.CacheBuilder;
-import java.time.Duration;
-import dev.lanternfish.net.Peer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.gateway.batch.BatchException;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Gives each step to an active worker, if possible to one that has not just failed a step. */
 public final class BatchWorkers implements BatchDriver.Workers {
@@ -25,9 +24,17 @@ public final class BatchWorkers implements BatchDriver.Workers {
 
   private final Rpc rpc;
   private final Membership membership;
-  private final Map<Peer, Long> failedAt = CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).<Peer, Long>build().asMap();
+  private final Map<Peer, Long> failedAt =
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(Duration.ofMinutes(10))
+          .<Peer, Long>build()
+          .asMap();
 
-  public BatchWorkers(Rpc rpc, Membership membership) { this.rpc = rpc; this.membership = membership; }
+  public BatchWorkers(Rpc rpc, Membership membership) {
+    this.rpc = rpc;
+    this.membership = membership;
+  }
+
   @Override
   public int count() {
     return membership.activeWorkers().size();
@@ -37,15 +44,25 @@ public final class BatchWorkers implements BatchDriver.Workers {
   public CompletableFuture<BatchTask.Report> run(BatchTask task) {
     List<Member> workers = new ArrayList<>(membership.activeWorkers());
     Collections.shuffle(workers);
-    return workers.stream().limit(CANDIDATES).map(Member::peer)
-        .min(Comparator.comparing(membership::isSlow).thenComparing(worker -> failedAt.getOrDefault(worker, Long.MIN_VALUE)))
+    return workers.stream()
+        .limit(CANDIDATES)
+        .map(Member::peer)
+        .min(
+            Comparator.comparing(membership::isSlow)
+                .thenComparing(worker -> failedAt.getOrDefault(worker, Long.MIN_VALUE)))
         .map(worker -> run(worker, task))
-        .orElseGet(() -> completedFuture(BatchTask.Report.failed(BatchException.Kind.TRANSIENT, "no worker is up")));
+        .orElseGet(
+            () ->
+                completedFuture(
+                    BatchTask.Report.failed(BatchException.Kind.TRANSIENT, "no worker is up")));
   }
 
   private CompletableFuture<BatchTask.Report> run(Peer worker, BatchTask task) {
-    return rpc.call(worker, BatchTask.RUN, task).whenComplete((report, error) -> {
-              if (error != null || (report.fault() != null && report.fault() != BatchException.Kind.MISSING)) {
+    return rpc.call(worker, BatchTask.RUN, task)
+        .whenComplete(
+            (report, error) -> {
+              if (error != null
+                  || (report.fault() != null && report.fault() != BatchException.Kind.MISSING)) {
                 failedAt.put(worker, System.nanoTime());
               }
             });

@@ -53,10 +53,12 @@ public final class JobBatches implements BatchBuyers {
   }
 
   @Override
-  public Instant deadline(CatalogView catalog, BatchOrder order) { return job(catalog, order).map(JobEntry::deadline).map(Deadline::at).orElse(Instant.EPOCH); }
+  public Instant deadline(CatalogView catalog, BatchOrder order) {
+    return job(catalog, order).map(JobEntry::deadline).map(Deadline::at).orElse(Instant.EPOCH);
+  }
 
- @Override
- public BatchBuyers.Allowance allowance(CatalogView catalog, BatchOrder order, Amount reserved) {
+  @Override
+  public BatchBuyers.Allowance allowance(CatalogView catalog, BatchOrder order, Amount reserved) {
     Amount whole = JobBudget.leftForBatches(catalog, job(catalog, order).orElseThrow());
     Amount free = whole.minus(reserved);
     return BatchSpending.room(catalog, payer(catalog, order))

@@ -460,10 +460,12 @@ class BatchSimulationTest {
     }
 
     @Override
-    public Instant deadline(CatalogView view, BatchOrder order) { return order.due(); }
+    public Instant deadline(CatalogView view, BatchOrder order) {
+      return order.due();
+    }
 
- @Override
- public Allowance allowance(CatalogView view, BatchOrder order, Amount reserved) {
+    @Override
+    public Allowance allowance(CatalogView view, BatchOrder order, Amount reserved) {
       Job job = view.require(Job.KEYSPACE, order.job());
       var left = new Amount(job.budget() - job.billed(), Long.MAX_VALUE, Double.MAX_VALUE);
       return new Allowance(left, left.minus(reserved));

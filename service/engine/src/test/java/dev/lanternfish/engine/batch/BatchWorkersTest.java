@@ -1,13 +1,13 @@
 package dev.lanternfish.engine.batch;
 
-import dev.lanternfish.calls.batch.BatchTask;
-import dev.lanternfish.net.Rpc;
-import dev.lanternfish.cluster.Membership;
-import dev.lanternfish.cluster.Member;
-import dev.lanternfish.net.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.lanternfish.calls.batch.BatchTask;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Rpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,21 +17,39 @@ import org.junit.jupiter.api.Test;
 class BatchWorkersTest {
   @Test
   void aWorkerThatFailedAStepIsPassedOver() {
-    List<Member> members = IntStream.range(0, 3).mapToObj(i -> new Member(new Peer("w" + i, i, "127.0.0.1", 1), Member.Role.WORKER, Member.State.ACTIVE, 0, 0)).toList();
+    List<Member> members =
+        IntStream.range(0, 3)
+            .mapToObj(
+                i ->
+                    new Member(
+                        new Peer("w" + i, i, "127.0.0.1", 1),
+                        Member.Role.WORKER,
+                        Member.State.ACTIVE,
+                        0,
+                        0))
+            .toList();
     Peer cutOff = members.getFirst().peer();
     List<Object> asked = new ArrayList<>();
-    Rpc rpc = Reflection.newProxy(Rpc.class, (_, _, arguments) -> {
+    Rpc rpc =
+        Reflection.newProxy(
+            Rpc.class,
+            (_, _, arguments) -> {
               asked.add(arguments[0]);
               return arguments[0].equals(cutOff)
                   ? CompletableFuture.failedFuture(new IllegalStateException("no store"))
                   : CompletableFuture.completedFuture(new BatchTask.Report(null, null, null, null));
             });
-    Membership membership = Reflection.newProxy(Membership.class, (_, method, _) -> method.getName().equals("isSlow") ? false : members);
+    Membership membership =
+        Reflection.newProxy(
+            Membership.class,
+            (_, method, _) -> method.getName().equals("isSlow") ? false : members);
 
     var workers = new BatchWorkers(rpc, membership);
     for (int step = 0; step < 200; step++) {
       var _ = workers.run(null);
     }
-    assertThat(asked).containsOnlyOnce(cutOff).containsAll(members.stream().map(Member::peer).toList());
+    assertThat(asked)
+        .containsOnlyOnce(cutOff)
+        .containsAll(members.stream().map(Member::peer).toList());
   }
 }

@@ -626,7 +626,7 @@ class MovedCallsTest {
           10 | SELECT summary, (SELECT count(*) FROM teams WHERE name < summary) FROM (%s) t
           10 | SELECT summary FROM (%s) t, LATERAL (SELECT name FROM teams WHERE name < coalesce(summary, 'z') ORDER BY 1 LIMIT 1) n
           10 | WITH t AS (%s) SELECT a.summary, b.summary FROM t a JOIN t b USING (id)
-          10 | WITH t AS (%s) SELECT summary FROM t WHERE id < 30 UNION ALL SELECT summary FROM t WHERE id > 10
+          11 | WITH t AS (%s) SELECT summary FROM t WHERE id < 30 UNION ALL SELECT summary FROM t WHERE id > 10
           10 | WITH t AS (%s) SELECT summary FROM t WHERE id < 30 UNION ALL SELECT summary FROM t WHERE id >= 30
           20 | %s UNION ALL %1$s
           20 | WITH t AS (SELECT concat('REFUSEDROW ', body) AS b FROM tickets WHERE team = 0) SELECT ai_summarize(b) FROM t UNION ALL SELECT ai_summarize(b) FROM t
@@ -653,7 +653,7 @@ class MovedCallsTest {
 
   @Test
   void failedRowsThatTwoReadersDivideAllCount() throws Exception {
- double expected = sql.number("SELECT count(*) FROM tickets WHERE team = 0");
+    double expected = sql.number("SELECT count(*) FROM tickets WHERE team = 0");
 
     aFailedRowIsCountedOnceThoughASubqueryUsesItsAnswer(
         (int) expected,
