@@ -18,10 +18,10 @@ A PostgreSQL snapshot fixes rows, but not names, partitions or a table's file. A
 | | Ask `pg_locks` what the reader touched, and compare each table's row at the snapshot with its present file, name and parent | Chosen |
 
 That last check runs after a part's last row, which is too late for a cursor that has shown hidden rows. Running the query for one row first takes the locks, but can double a view's cost.
-So a reader does that only if some table's row in `pg_class` has an `xmax`. A `TRUNCATE` that starts after that look, and ends before the function first reads its table, still fails the statement, but only at the end of the part.
+So a reader does that only if some table's row in `pg_class` has a recent `xmax`. A `TRUNCATE` that starts after that look, and ends before the function first reads its table, still fails the statement, but only at the end of the part.
 The check can also refuse a read that was right, as after `VACUUM FULL` of such a table.
 
-A read costs one or two more catalog queries for each table, and a view or a policy three more for each part. A partitioned table can no longer be read by an index-only scan. Neither cost was measured.
+A read costs one or two more catalog queries for each table, and a view or a policy three more for each part. A partitioned table can no longer be read by an index-only scan. A tester's counts of one took two to three times as long, in two noisy timings.
 
 `PostgresSnapshotTest` runs eight kinds of change before each of our queries in turn, through a relay. Six failed before the fixes. Two of those nobody had shown: a filled table that is attached or made to inherit (Z3160).
 

@@ -5,4 +5,4 @@ Test: `PostgresCatalogTest.aViewIsReadInItsUsersTimeZoneOrElseInTheStatements`
 
 A view that groups by `at::date` gave other days than on its server, since our sessions set UTC. Leaving that out would not help: the driver sends the JVM's zone at login, which also hides the zone of `postgresql.conf`.
 
-Views and policies now run in the zone that is set for the server's user or database, or else in the statement's. An offset is sent with PostgreSQL's opposite sign. No tester has tried the fix.
+Views and policies now run in the zone that is set for the server's user or database, or else in the statement's. An offset is sent with PostgreSQL's opposite sign. An independent tester (a model) then failed to break it.

@@ -3,4 +3,4 @@ Status: fixed
 Found by: an independent tester (a model), on connectors
 Test: `EndpointsTest.theIcebergCatalogListsWhatAUserMayRead`
 
-SQL refuses a view `WITH NO DATA`, but our Iceberg catalog served its empty table. It now leaves the view out until it is refreshed. No tester has tried the fix.
+SQL refuses a view `WITH NO DATA`, but our Iceberg catalog served its empty table. It now leaves the view out until it is refreshed. An independent tester (a model) then failed to break it.

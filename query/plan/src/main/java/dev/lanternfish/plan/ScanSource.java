@@ -155,10 +155,16 @@ public sealed interface ScanSource {
      *     needs
      * @param rows an estimate of those
      * @param limit how many of them are enough
+     * @param checked whether readers must look for changes that its locks do not prevent
      * @param timeZone in which the database runs its own code for the read. Null if it runs none
      */
     public record Snapshot(
-        String id, List<String> parts, long rows, long limit, @Nullable String timeZone) {}
+        String id,
+        List<String> parts,
+        long rows,
+        long limit,
+        boolean checked,
+        @Nullable String timeZone) {}
 
     public Remote at(Snapshot taken) {
       return new Remote(name, columns, table, taken, null, only, enums);

@@ -45,7 +45,7 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
     Map<String, String> options = new TreeMap<>(given);
     if (new CatalogEntry(UUID.randomUUID(), name, given).config()
         instanceof CatalogConfig.IcebergRest) {
-      options.putIfAbsent(LOCATIONS, CatalogConfig.IcebergRest.OWN_FOLDER);
+      options.putIfAbsent(LOCATIONS, CatalogConfig.IcebergRest.WAREHOUSE);
     }
     return new CatalogEntry(UUID.randomUUID(), name, options);
   }
@@ -147,9 +147,9 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
         folders.stream()
             .allMatch(
                 each ->
-                    each.equals(CatalogConfig.IcebergRest.OWN_FOLDER)
+                    each.equals(CatalogConfig.IcebergRest.WAREHOUSE)
                         || each.matches("/.*|s3://.+")),
-        "expected a list of folders, such as 'table, s3://lake/imports, /mnt/lake'");
+        "expected a list of folders, such as 'warehouse, s3://lake/imports, /mnt/lake'");
     return folders;
   }
 

@@ -74,10 +74,9 @@ final class CastBinder {
       return explicit(typing.call("one_byte", typing.typed(operand)), type);
     }
     // An enum is bound as text, so only this cast shows that it is to be ordered as one.
-    if (scope.findings().readsEnums()
-        && type.equals(SqlType.TEXT)
+    if (type.equals(SqlType.TEXT)
         && operand.type().equals(type)
-        && !(operand instanceof Term.Literal)) {
+        && scope.findings().mayBeEnum(operand)) {
       return new Term.Special(Expr.Form.CAST, List.of(operand), type);
     }
     return explicit(

@@ -61,10 +61,8 @@ final class TableBinder {
         relation instanceof Relation.Table stored && !stored.rowNames().isEmpty()
             ? all.first(stored.rowNames().size()).renamed(stored.name().name(), stored.rowNames())
             : output;
-    if (all.rel() instanceof Rel.Scan scan
-        && scan.source() instanceof ScanSource.Remote remote
-        && !remote.enums().isEmpty()) {
-      environment.findings().noteEnums();
+    if (all.rel() instanceof Rel.Scan scan) {
+      environment.findings().noteEnumsOf(scan);
     }
     if (all.rel() instanceof Rel.Scan scan && table.asOf() == null) {
       environment

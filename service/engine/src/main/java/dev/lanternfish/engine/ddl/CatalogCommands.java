@@ -67,7 +67,7 @@ final class CatalogCommands {
                     }
                   }
                   if (alter.reset().contains(CatalogEntry.LOCATIONS)) {
-                    options.put(CatalogEntry.LOCATIONS, CatalogConfig.IcebergRest.OWN_FOLDER);
+                    options.put(CatalogEntry.LOCATIONS, CatalogConfig.IcebergRest.WAREHOUSE);
                   }
                   return checked(new CatalogEntry(old.id(), old.name(), options));
                 }));

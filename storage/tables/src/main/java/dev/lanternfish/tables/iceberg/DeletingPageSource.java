@@ -6,6 +6,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.ScanSource;
@@ -41,13 +43,13 @@ import org.roaringbitmap.RoaringBitmap;
 /** Reads a split without the rows that Iceberg's deletion vectors and delete files remove. */
 final class DeletingPageSource implements PageSource {
   /** For as long as any open split uses them. */
-  private static final Cache<KeyFiles, DeletedKeys> SHARED =
+  private static final Cache<KeyFiles, KeyHashes> SHARED =
       Caffeine.newBuilder().weakValues().build();
 
   private record KeyFiles(ParquetFiles reader, List<Split.DeleteFile> files, List<SqlType> types) {}
 
   /** Rows are deleted if they hold one of the keys in the channels from {@code firstChannel}. */
-  private record Keys(int firstChannel, List<SqlType> types, DeletedKeys deleted) {}
+  private record Keys(int firstChannel, List<SqlType> types, KeyHashes deleted) {}
 
   private final ParquetFiles parquet;
   private final int visibleChannels;
@@ -90,7 +92,7 @@ final class DeletingPageSource implements PageSource {
           file -> fields.stream().map(id -> locate.apply(file, id)).toList();
       List<FileColumn> columns = columnsIn.apply(split.file());
       List<SqlType> types = columns.stream().map(FileColumn::type).toList();
-      DeletedKeys deleted =
+      KeyHashes deleted =
           SHARED.get(
               new KeyFiles(parquet, List.copyOf(byFields.get(fields)), types),
               wanted -> loadKeys(wanted.files(), columnsIn));
@@ -128,15 +130,25 @@ final class DeletingPageSource implements PageSource {
     }
   }
 
-  private DeletedKeys loadKeys(
+  private KeyHashes loadKeys(
       List<Split.DeleteFile> deletes, Function<ScanSource.File, List<FileColumn>> columnsIn) {
     var keys =
-        new DeletedKeys(
+        new KeyHashes(
             deletes.stream()
                 .flatMap(delete -> parquet.footer(delete.file()).rowGroups().stream())
                 .mapToLong(BlockMetadata::rowCount)
                 .sum());
-    deletes.forEach(delete -> forEachRow(delete.file(), columnsIn.apply(delete.file()), keys::add));
+    Consumer<List<@Nullable Object>> add =
+        key -> {
+          if (!keys.tryAdd(key)) {
+            throw new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "more than "
+                    + KeyHashes.MOST_KEYS
+                    + " equality deletes apply to one data file; compact the table with the engine that owns it");
+          }
+        };
+    deletes.forEach(delete -> forEachRow(delete.file(), columnsIn.apply(delete.file()), add));
     return keys;
   }
 

@@ -44,8 +44,8 @@ public sealed interface CatalogConfig {
       boolean vendedCredentials,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> locations)
       implements CatalogConfig {
-    /** Stands among the locations for each table's own. */
-    public static final String OWN_FOLDER = "table";
+    /** Stands among the locations for the folder in which the catalog keeps a table. */
+    public static final String WAREHOUSE = "warehouse";
 
     @Override
     public List<String> address() {

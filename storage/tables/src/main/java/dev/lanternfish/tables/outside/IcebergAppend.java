@@ -2,14 +2,11 @@ package dev.lanternfish.tables.outside;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
-import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.Requests;
-import dev.lanternfish.tables.commit.Absence;
 import dev.lanternfish.tables.commit.CommitAttempt;
 import dev.lanternfish.tables.commit.OutsideCommit;
 import dev.lanternfish.tables.commit.OutsideWrite;
@@ -22,21 +19,14 @@ import dev.lanternfish.tables.outside.IcebergRestCatalog.Loaded;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.AppendFiles;
-import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotChanges;
-import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Adds data files to a catalog's table, or creates the table with them, in one snapshot. */
@@ -50,7 +40,7 @@ public final class IcebergAppend implements OutsideWrite {
   private volatile boolean filesChecked;
   private volatile @Nullable LookUp lookUp;
 
-  private record LookUp(List<Set<Integer>> keys, Function<String, SqlException> conflict) {}
+  private record LookUp(InsertedKeys keys, Function<String, SqlException> conflict) {}
 
   IcebergAppend(IcebergTarget target, List<WrittenFile> written, String queryId) {
     this.target = target;
@@ -67,7 +57,7 @@ public final class IcebergAppend implements OutsideWrite {
    * @param conflict makes the error from its message
    */
   public void relyOnAbsence(List<Set<Integer>> keys, Function<String, SqlException> conflict) {
-    lookUp = keys.isEmpty() ? null : new LookUp(keys, conflict);
+    lookUp = keys.isEmpty() ? null : new LookUp(new InsertedKeys(target, written, keys), conflict);
   }
 
   /** The ids of the written columns. A new table's are known only once an attempt is prepared. */
@@ -115,7 +105,7 @@ public final class IcebergAppend implements OutsideWrite {
     if (!WritableColumns.stillFit(target.metadata(), base.metadata())) {
       throw changed();
     }
-    if (lookUp instanceof LookUp made && mayHaveOurKeys(base.metadata(), made.keys)) {
+    if (lookUp instanceof LookUp made && made.keys.mayBeIn(base.metadata())) {
       throw made.conflict.apply(
           "could not serialize access: table \"%s\" may have gained the rows that this write found missing"
               .formatted(target.source().name()));
@@ -145,46 +135,6 @@ public final class IcebergAppend implements OutsideWrite {
                 });
       }
     };
-  }
-
-  private boolean mayHaveOurKeys(TableMetadata now, List<Set<Integer>> keys) {
-    TableMetadata then = target.metadata();
-    TableSchema schema = TableSchema.of(now);
-    // Their files' bounds are in the present types.
-    List<Integer> ids = Lists.transform(now.schema().columns(), Types.NestedField::fieldId);
-    List<Integer> moved =
-        Lists.transform(then.schema().columns(), field -> ids.indexOf(field.fieldId()));
-    Absence absence =
-        Absence.UNCHECKED
-            .lookedUpBy(
-                schema,
-                Lists.transform(keys, key -> Set.copyOf(Collections2.transform(key, moved::get))))
-            .adding(Lists.transform(written, file -> TableEditor.dataFile(then, file)));
-    var table =
-        new BaseTable(
-            new StaticTableOperations(now, new MetadataFiles(target.files())), now.uuid());
-    Long seen = then.currentSnapshot() == null ? null : then.currentSnapshot().snapshotId();
-    Long id = now.currentSnapshot() == null ? null : now.currentSnapshot().snapshotId();
-    while (!Objects.equals(id, seen)) {
-      // After an expiry or a rollback, nothing tells what was added.
-      Snapshot theirs = id == null ? null : now.snapshot(id);
-      if (theirs == null || !absence.suspects(newRowsOf(table, theirs)).isEmpty()) {
-        return true;
-      }
-      id = theirs.parentId();
-    }
-    return false;
-  }
-
-  private static List<DataFile> newRowsOf(BaseTable table, Snapshot snapshot) {
-    return DataOperations.REPLACE.equals(snapshot.operation())
-        ? List.of()
-        : Lists.newArrayList(
-            SnapshotChanges.builderFor(table)
-                .snapshot(snapshot)
-                .executeWith(MoreExecutors.newDirectExecutorService())
-                .build()
-                .addedDataFiles());
   }
 
   /** To the other engines' upkeep, the files of a job that was paused for days are orphans. */

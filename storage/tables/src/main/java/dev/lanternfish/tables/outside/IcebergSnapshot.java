@@ -52,7 +52,7 @@ record IcebergSnapshot(
                 loaded.vended().isPresent(),
                 trimmed(table),
                 loaded.staged(),
-                folders(catalog, table)));
+                folders(catalog, name, table)));
     String fullName = catalog.name() + "." + name;
     return TableSchema.foreignSource(
             table, fullName, fullName + "#" + Hashing.sha256().hashBytes(json))
@@ -65,7 +65,7 @@ record IcebergSnapshot(
 
   /** A writer may set any location, so it counts only if the catalog itself has written there. */
   private static @Nullable List<String> folders(
-      CatalogConfig.IcebergRest catalog, TableMetadata table) {
+      CatalogConfig.IcebergRest catalog, OutsideName name, TableMetadata table) {
     String own = LocationUtil.stripTrailingSlash(table.location()) + "/";
     boolean proved =
         requireNonNullElse(table.metadataFileLocation(), own + "metadata/")
@@ -75,10 +75,18 @@ record IcebergSnapshot(
         : catalog.locations().stream()
             .flatMap(
                 folder ->
-                    folder.equals(CatalogConfig.IcebergRest.OWN_FOLDER)
-                        ? Stream.of(own).filter(_ -> proved)
+                    folder.equals(CatalogConfig.IcebergRest.WAREHOUSE)
+                        ? Stream.of(warehouse(own, name)).filter(_ -> proved)
                         : Stream.of(folder))
             .toList();
+  }
+
+  /** A table's folder, less its namespace and name if it ends with those. */
+  private static String warehouse(String folder, OutsideName name) {
+    return folder.replaceFirst(
+        "(?<=[^/:])/%s(\\.db)?/%s/$"
+            .formatted(Pattern.quote(name.schema().replace('.', '/')), Pattern.quote(name.table())),
+        "");
   }
 
   private static JsonNode trimmed(TableMetadata table) {

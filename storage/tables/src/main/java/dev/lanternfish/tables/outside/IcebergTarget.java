@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.StoreException;
@@ -14,6 +15,8 @@ import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.outside.IcebergRestCatalog.Loaded;
 import dev.lanternfish.tables.spi.PageSink;
+import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.trino.spi.Page;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
@@ -34,13 +38,16 @@ public final class IcebergTarget {
   private final IcebergSnapshot snapshot;
   private final TableMetadata metadata;
   private final Locations files;
+  private final CatalogScanner scanner;
   private final IcebergTargets.Clients clients;
 
   IcebergTarget(
       ScanSource.Table source,
       IcebergSnapshot snapshot,
       Locations files,
-      IcebergTargets.Clients clients) {
+      IcebergTargets.Clients clients,
+      CatalogScanner scanner) {
+    this.scanner = scanner;
     this.source = source;
     this.snapshot = snapshot;
     this.files = files;
@@ -125,6 +132,14 @@ public final class IcebergTarget {
 
   Locations files() {
     return files;
+  }
+
+  /** Reads some columns of a file of the table, with its deleted rows. */
+  PageSource open(DataFile file, List<Integer> columns) {
+    return scanner.open(
+        new Scan(source, columns, null),
+        Split.whole(
+            new ScanSource.File(file.location(), file.fileSizeInBytes(), 0), file.recordCount()));
   }
 
   /** Whichever table has its name now. */

@@ -29,9 +29,16 @@ public final class IcebergTargets {
   private static final Pattern PATH_LIKE = Pattern.compile("[/\\\\]|^\\.+$");
 
   private final Clients clients;
+  private final CatalogScanner scanner;
   private final Function<IcebergSnapshot, Locations> files;
 
-  IcebergTargets(Clients clients, Locations own, Confinement confinement, VendedBuckets vended) {
+  IcebergTargets(
+      Clients clients,
+      Locations own,
+      Confinement confinement,
+      VendedBuckets vended,
+      CatalogScanner scanner) {
+    this.scanner = scanner;
     this.clients = clients;
     files =
         table ->
@@ -75,7 +82,7 @@ public final class IcebergTargets {
   /** Takes a table as it was read from its catalog, or staged. */
   public IcebergTarget of(ScanSource.Table table) {
     IcebergSnapshot snapshot = IcebergSnapshot.of(table);
-    return new IcebergTarget(table, snapshot, files.apply(snapshot), clients);
+    return new IcebergTarget(table, snapshot, files.apply(snapshot), clients, scanner);
   }
 
   public Outcome outcomeOf(CommitAttempt.Snapshot attempt) {

@@ -54,7 +54,7 @@ public final class OutsideCatalogs implements AutoCloseable {
     vended = new VendedBuckets(s3, this::vend);
     var confinement = new Confinement(store, node);
     scanner = new CatalogScanner(locations, confinement, vended);
-    targets = new IcebergTargets(this::ask, locations, confinement, vended);
+    targets = new IcebergTargets(this::ask, locations, confinement, vended, scanner);
   }
 
   private OutsideCatalog connect(CatalogConfig config) {

@@ -103,7 +103,7 @@ final class CopyPages implements PageSource {
         byte[] message = session.read(copy);
         if (message == null) {
           ended = true;
-          if (snapshot != null && snapshot.timeZone() != null) {
+          if (snapshot != null && snapshot.checked()) {
             new SnapshotCheck(session).requireTablesUnchanged();
           }
         } else if (message.length - header > TRAILER_BYTES) {
@@ -146,6 +146,8 @@ final class CopyPages implements PageSource {
     session.begin(snapshot == null ? null : snapshot.id());
     if (snapshot != null && snapshot.timeZone() instanceof String zone) {
       session.setTimeZone(zone);
+    }
+    if (snapshot != null && snapshot.checked()) {
       var check = new SnapshotCheck(session);
       if (check.isInDoubt()) {
         // One row locks those tables, so that a change is found before any row is handed on.

@@ -69,13 +69,15 @@ public final class ExportedSnapshot implements AutoCloseable {
       id = exported;
       List<ScanSource.Remote> sources = new ArrayList<>();
       for (Division each : divisions) {
-        String itsZone = each.extent.isOpenEnded() ? zoneOr(zone) : null;
+        // No lock keeps a label from being renamed.
+        boolean checked = each.extent.isOpenEnded() || !each.read.source().enums().isEmpty();
+        String itsZone = each.extent.computed() ? zoneOr(zone) : null;
         sources.add(
             each.read
                 .source()
                 .at(
                     new ScanSource.Remote.Snapshot(
-                        exported, each.parts, each.rows, each.read.limit(), itsZone)));
+                        exported, each.parts, each.rows, each.read.limit(), checked, itsZone)));
       }
       return sources;
     } catch (SQLException e) {
@@ -92,9 +94,7 @@ public final class ExportedSnapshot implements AutoCloseable {
         read.limit() == Limit.ALL && plan.findValuesAsText("Node Type").contains("Seq Scan");
     Extent extent = Extent.of(session, read.source(), scansAll);
     if (earlier != null) {
-      var check = new SnapshotCheck(session);
-      check.requireMembers(table, extent);
-      check.requireTablesUnchanged();
+      new SnapshotCheck(session).requireTablesUnchanged();
     }
     return new Division(
         read, extent, extent.parts(read, server.connections()), plan.path("Plan Rows").asLong());

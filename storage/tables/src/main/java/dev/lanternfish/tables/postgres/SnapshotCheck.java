@@ -8,11 +8,24 @@ import java.sql.SQLException;
  * rows are read at the snapshot, while its functions tell the present, so the two are compared.
  */
 record SnapshotCheck(PostgresSession session) {
-  /** A row's xmax is set as soon as another transaction starts to change it. */
+  /** The transaction that has changed a catalog's row, or tried to, with its epoch. */
+  private static final String CHANGER =
+      """
+      (SELECT next + (xmax::text::int8 - next)::bit(32)::int4
+        FROM txid_snapshot_xmax(txid_current_snapshot()) next)""";
+
+  /** One that is older than the snapshot was rolled back, or we would not see the row. */
+  private static final String IS_TOUCHED =
+      "CASE WHEN xmax = 0 THEN false ELSE NOT txid_visible_in_snapshot(%s, txid_current_snapshot()) END"
+          .formatted(CHANGER);
+
   private static final String ANY_CHANGE =
       """
-      SELECT FROM pg_class WHERE xmax <> 0 AND relkind IN ('r', 'p', 'm', 'v', 'f') AND relpersistence <> 't'
-      UNION ALL SELECT FROM pg_namespace WHERE xmax <> 0 LIMIT 1""";
+      SELECT FROM (
+          SELECT xmax FROM pg_class WHERE relkind IN ('r', 'p', 'm', 'v', 'f') AND relpersistence <> 't'
+          UNION ALL SELECT xmax FROM pg_namespace UNION ALL SELECT xmax FROM pg_enum) definitions
+      WHERE %s LIMIT 1"""
+          .formatted(IS_TOUCHED);
 
   private static final String LOCKED =
       "SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation'";
@@ -30,6 +43,19 @@ record SnapshotCheck(PostgresSession session) {
             OR relispartition <> coalesce(pg_partition_root(relation) <> relation, false) END"""
           .formatted(LOCKED);
 
+  /** Columns, views' queries, partitions and enums' labels. */
+  private static final String REDEFINED =
+      """
+      WITH locked AS (%s), columns AS (
+        SELECT xmax, atttypid FROM pg_attribute WHERE attrelid IN (TABLE locked))
+      SELECT FROM (
+          SELECT xmax FROM columns
+          UNION ALL SELECT xmax FROM pg_rewrite WHERE ev_class IN (TABLE locked)
+          UNION ALL SELECT xmax FROM pg_inherits WHERE inhparent IN (TABLE locked)
+          UNION ALL SELECT xmax FROM pg_enum WHERE EXISTS (SELECT FROM columns WHERE atttypid >= 16384)) definitions
+      WHERE CASE WHEN %s THEN txid_status(%s) = 'committed' END"""
+          .formatted(LOCKED, IS_TOUCHED, CHANGER);
+
   /** Whether any table may have changed. It takes no table's lock. */
   boolean isInDoubt() throws SQLException {
     return session.hasRows(ANY_CHANGE);
@@ -37,20 +63,9 @@ record SnapshotCheck(PostgresSession session) {
 
   /** Fails unless every table that the session has read, also in functions, is as it was. */
   void requireTablesUnchanged() throws SQLException {
-    refuseIfAny(CHANGED);
-  }
-
-  /** Fails if a member has left the table since the snapshot. */
-  void requireMembers(PostgresTable table, Extent then) throws SQLException {
-    // An unfiltered plan locks all of today's members.
-    var _ = session.explain("SELECT FROM " + table.sql());
-    refuseIfAny("SELECT unnest('{%s}'::oid[]) EXCEPT %s".formatted(then.members(), LOCKED));
-  }
-
-  private void refuseIfAny(String query) throws SQLException {
-    if (session.hasRows(query)) {
+    if (session.hasRows(CHANGED + " UNION ALL (" + REDEFINED + ")")) {
       throw new SQLException(
-          "a table was truncated, rewritten, renamed or repartitioned after the snapshot was taken: try again");
+          "a table or an enum was truncated, rewritten or altered after the snapshot was taken: try again");
     }
   }
 }

@@ -531,14 +531,15 @@ class IcebergCatalogTest {
   }
 
   @Test
-  void aFileOutsideItsTablesFolderNeedsAnAllowedLocation() throws Exception {
+  void aFileOutsideTheWarehouseNeedsAnAllowedLocation() throws Exception {
     Path exports = Files.createDirectory(files.resolve("exports"));
     lake.python(
         """
         pq.write_table(pa.table({'id': [2]}), '%1$s/private.parquet')
         make('support.importing', {'id': [1]}).add_files(['file://%1$s/private.parquet'])"""
             .formatted(exports));
-    createCatalog("wider", "token_env = 'LAKE_TOKEN', locations = 'table, %s'".formatted(exports));
+    createCatalog(
+        "wider", "token_env = 'LAKE_TOKEN', locations = 'warehouse, %s'".formatted(exports));
 
     assertThat(rows(admin, "SELECT sum(id) FROM wider.support.importing")).isEqualTo("3");
     assertFails(admin, "SELECT sum(id) FROM lake.support.importing", "42501")

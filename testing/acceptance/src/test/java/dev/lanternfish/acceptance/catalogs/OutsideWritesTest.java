@@ -24,7 +24,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Literal;
@@ -232,6 +235,38 @@ class OutsideWritesTest {
       assertFails(admin, "WAIT FOR JOB second", "40001");
     }
     assertThat(rows("SELECT id FROM lake.support.keys ORDER BY 1")).isEqualTo("1 2 3 4 5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ours", "theirs"})
+  void anInsertOfWhatIsMissingGoesByTheKeysThemselvesAfterAnExpiry(String rivalsKey)
+      throws Exception {
+    String name = "lake.support." + rivalsKey + "_expired";
+    String upsert =
+        "INSERT INTO %1$s SELECT k FROM (VALUES (md5('%2$s')::uuid)) v (k) WHERE NOT EXISTS (SELECT FROM %1$s WHERE id = k)";
+    admin.run("CREATE TABLE %s AS SELECT md5('old')::uuid AS id".formatted(name));
+    try (Sql writer = cluster.connect()) {
+      writer.run("BEGIN; " + upsert.formatted(name, "ours"));
+      admin.run(upsert.formatted(name, rivalsKey));
+      admin.run(upsert.formatted(name, "later"));
+      TableOperations table =
+          ((BaseTable)
+                  lake.catalog.loadTable(TableIdentifier.of("support", rivalsKey + "_expired")))
+              .operations();
+      table.commit(
+          table.current(),
+          TableMetadata.buildFrom(table.current())
+              .removeSnapshots(List.of(table.current().currentSnapshot().parentId()))
+              .build());
+
+      if (rivalsKey.equals("ours")) {
+        assertFails(writer, "COMMIT", "40001");
+      } else {
+        writer.run("COMMIT");
+      }
+    }
+    assertThat(admin.rows("SELECT FROM %s WHERE id = md5('ours')::uuid".formatted(name)))
+        .hasSize(1);
   }
 
   @Test

@@ -499,6 +499,8 @@ class PostgresCatalogTest {
         "SELECT percentile_disc(0.2) WITHIN GROUP (ORDER BY m), string_agg(id::text, ',' ORDER BY n, id), array_agg(DISTINCT m ORDER BY m) FROM @",
         "SELECT id, rank() OVER (ORDER BY m), min(n) OVER (ORDER BY id), lag(n) OVER (ORDER BY id) < n FROM @ ORDER BY id",
         "SELECT id, greatest(m, n) > least(n, 'fine'), greatest(m, n), nullif(m, n) > 'sad' FROM @ ORDER BY coalesce(m, 'glad'), CASE WHEN id > 3 THEN n END, id",
+        "SELECT DISTINCT upper(word)::text FROM @ ORDER BY upper(word)",
+        "SELECT word, max(m) FROM @ GROUP BY word::text",
         "SELECT DISTINCT ON (m) m, n FROM @ ORDER BY m, n",
         "SELECT m::text FROM @ GROUP BY m::text ORDER BY m::text",
         "WITH both_ends AS (SELECT m FROM @ UNION SELECT n FROM @) SELECT * FROM both_ends WHERE m > (SELECT min(m) FROM both_ends) ORDER BY 1 LIMIT 1",
@@ -506,7 +508,7 @@ class PostgresCatalogTest {
       })
   void anEnumIsOrderedAsOnItsServer(String query) throws Exception {
     server.run(
-        "CREATE TABLE IF NOT EXISTS moods AS SELECT id, labels[id / 4] AS m, labels[id % 4] AS n FROM generate_series(0, 15) id, enum_range(NULL::mood) labels");
+        "CREATE TABLE IF NOT EXISTS moods AS SELECT id, labels[id / 4] AS m, labels[id % 4] AS n, 'a' AS word FROM generate_series(0, 15) id, enum_range(NULL::mood) labels");
 
     assertThat(admin.rows(query.replace("@", "ops.public.moods")))
         .isEqualTo(server.rows(query.replace("@", "moods")));
@@ -589,6 +591,35 @@ class PostgresCatalogTest {
       session.run("COMMIT");
       assertThat(session.rows("TABLE ops.public.seen")).isEmpty();
       await().until(() -> server.number(SESSIONS) == 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE altered.t ADD n2 int8; UPDATE altered.t SET n2 = n; ALTER TABLE altered.t DROP n; ALTER TABLE altered.t RENAME n2 TO n",
+        "CREATE OR REPLACE VIEW altered.v AS SELECT 2 AS k",
+        "ALTER TYPE altered.size RENAME VALUE 'large' TO 'big'"
+      })
+  void repeatableReadFailsOnlyOnceADefinitionHasChanged(String change) throws Exception {
+    server.run(
+        """
+        DROP SCHEMA IF EXISTS altered CASCADE; CREATE SCHEMA altered;
+        CREATE TYPE altered.size AS ENUM ('small', 'large'); CREATE VIEW altered.v AS SELECT 1 AS k;
+        CREATE TABLE altered.t (tenant int, n int, size altered.size) PARTITION BY LIST (tenant);
+        CREATE TABLE altered.mine PARTITION OF altered.t FOR VALUES IN (1);
+        CREATE TABLE altered.pruned PARTITION OF altered.t FOR VALUES IN (2);
+        ALTER TABLE altered.t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON altered.t USING (tenant = 1);
+        INSERT INTO altered.t VALUES (1, 10, 'large')""");
+    String query = "SELECT n, k FROM ops.altered.t, ops.altered.v WHERE size >= 'small'";
+    try (Sql session = cluster.connect()) {
+      session.run("BEGIN ISOLATION LEVEL REPEATABLE READ; " + query);
+      server.run("BEGIN; " + change + "; ROLLBACK");
+      assertThat(CatalogChecks.rows(session, query)).isEqualTo("10|1");
+
+      server.run(change);
+
+      assertFails(session, query, "58030").hasMessageContaining("after the snapshot");
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.lanternfish.acceptance.catalogs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.cli.demo.Sql;
@@ -137,6 +138,38 @@ class PostgresSnapshotTest {
       }
     }
     assertThat(succeeded).isPositive();
+  }
+
+  @Test
+  void aLabelThatIsRenamedAfterTheSnapshotFailsTheRead() throws Exception {
+    owner.run("CREATE TYPE grade AS ENUM ('a'); CREATE TABLE graded AS SELECT 'a'::grade");
+    var read = new PostgresRead(table("public", "graded"), List.of(0), "true", Limit.ALL);
+    try (ExportedSnapshot snapshot = scanner.snapshotOf(server(), null)) {
+      var scan =
+          new Scan(
+              snapshot.take(List.of(read), ZoneOffset.UTC).join().getFirst(), List.of(0), null);
+      owner.run("ALTER TYPE grade RENAME VALUE 'a' TO 'b'");
+
+      try (PageSource pages = scanner.open(scan, scanner.splits(scan).getFirst())) {
+        assertThatThrownBy(pages::next).hasMessageContaining("after the snapshot");
+      }
+    }
+  }
+
+  @Test
+  void aChangeThatWasRolledBackCostsNoQuery() throws Exception {
+    owner.run("CREATE VIEW constant AS SELECT 1");
+    owner.run("VACUUM FREEZE pg_class, pg_namespace, pg_enum");
+    ScanSource.Remote view = table("public", "constant");
+    var queries = new AtomicInteger();
+    relay.beforeQuery = queries::incrementAndGet;
+    assertThat(ids(view)).containsExactly(1);
+    int before = queries.getAndSet(0);
+
+    owner.run("BEGIN; ALTER TABLE recent ADD more int; ROLLBACK");
+
+    assertThat(ids(view)).containsExactly(1);
+    assertThat(queries).hasValue(before);
   }
 
   @Test

@@ -5,19 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Heap;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import io.airlift.slice.Slice;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The keys of some equality delete files, as hashes of 128 bits. It is filled once, and then
- * shared.
- */
-final class DeletedKeys {
-  private static final int MOST_KEYS = 500_000;
+/** A set of rows, as hashes of 128 bits. Threads may share it once it is filled. */
+public final class KeyHashes {
+  public static final int MOST_KEYS = 500_000;
 
   /** Two longs for each slot, of which the first is 0 only in an empty one. */
   private final long[] slots;
@@ -25,9 +20,9 @@ final class DeletedKeys {
   private int size;
 
   /**
-   * @param rows how many the files have
+   * @param rows how many will be added
    */
-  DeletedKeys(long rows) {
+  public KeyHashes(long rows) {
     int length = 2 * (int) (Math.min(rows, MOST_KEYS) * 4 / 3 + 2);
     try (var memory = new Heap.Claim()) {
       memory.add((long) length * Long.BYTES);
@@ -35,20 +30,18 @@ final class DeletedKeys {
     }
   }
 
-  void add(List<@Nullable Object> key) {
+  /** False, and unchanged, if it has too many. */
+  public boolean tryAdd(List<@Nullable Object> key) {
     long[] hash = hash(key);
     int at = find(hash);
     if (slots[at] == 0 && ++size > MOST_KEYS) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "more than "
-              + MOST_KEYS
-              + " equality deletes apply to one data file; compact the table with the engine that owns it");
+      return false;
     }
     System.arraycopy(hash, 0, slots, at, 2);
+    return true;
   }
 
-  boolean contains(List<@Nullable Object> key) {
+  public boolean contains(List<@Nullable Object> key) {
     return slots[find(hash(key))] != 0;
   }
 
