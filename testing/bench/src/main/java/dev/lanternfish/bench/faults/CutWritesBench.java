@@ -90,7 +90,13 @@ public final class CutWritesBench implements Callable<Integer> {
         cluster.up(
             ClusterShape.onFreePorts(scratch.dir(), 1, COORDINATORS)
                 .withStore(new NodeConfig.Store(store.location(), relay.url())));
-        loadAndCut(cluster, relay, nodes);
+        try {
+          loadAndCut(cluster, relay, nodes);
+        } catch (Exception e) {
+          System.out.println("The clients' errors: " + errors);
+          logs(cluster).stream().filter(line -> !line.contains("INFO")).forEach(System.out::println);
+          throw e;
+        }
         return report(cluster) ? 0 : 1;
       }
     }
@@ -175,6 +181,14 @@ public final class CutWritesBench implements Callable<Integer> {
     return true;
   }
 
+  private static List<String> logs(LocalCluster cluster) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (LocalNode node : cluster.nodes()) {
+      lines.addAll(Files.readAllLines(node.log()));
+    }
+    return lines;
+  }
+
   private boolean report(LocalCluster cluster) throws IOException, SQLException {
     Multiset<String> stored = HashMultiset.create();
     try (var sql = new Sql(cluster.connect(0))) {
@@ -182,13 +196,7 @@ public final class CutWritesBench implements Callable<Integer> {
     }
     long lost = acknowledged.stream().filter(id -> !stored.contains(id)).count();
     long doubled = stored.size() - stored.elementSet().size();
-    long mended = 0;
-    for (LocalNode node : cluster.nodes()) {
-      mended +=
-          Files.readAllLines(node.log()).stream()
-              .filter(line -> line.contains("Wrote the missing"))
-              .count();
-    }
+    long mended = logs(cluster).stream().filter(line -> line.contains("Wrote the missing")).count();
     System.out.printf(
         "%d kills and %d other cuts; %d lost heads written again%n",
         kills, cutsMade - kills, mended);
