@@ -102,7 +102,19 @@ final class CatalogLog {
   /** An entry that is known to exist. */
   Entry require(long number) {
     String key = entryKey(number);
-    return Sealed.read(store.require(key, () -> store.get(key)), Entry.class, store.uri(key));
+    byte[] entry = store.require(key, () -> store.get(key).or(() -> refill(number)));
+    return Sealed.read(entry, Entry.class, store.uri(key));
+  }
+
+  /** A store can deny a torn entry for long. The head overrules a spare that had lost its race. */
+  private Optional<byte[]> refill(long number) {
+    return spares
+        .any(number)
+        .flatMap(
+            spare -> {
+              store.putIfAbsent(entryKey(number), spare);
+              return store.get(entryKey(number));
+            });
   }
 
   /** The entry that its successor names, unless both have format 1. */

@@ -27,6 +27,12 @@ record SpareEntries(ObjectStore store) {
         .map(bytes -> Sealed.read(bytes, Entry.class, store.uri(key)));
   }
 
+  Optional<byte[]> any(long number) {
+    return store.canTear()
+        ? store.list(stem(number)).stream().findFirst().flatMap(file -> store.get(file.key()))
+        : Optional.empty();
+  }
+
   void deleteUpTo(long floor) {
     store.deleteAll(
         store.list(FOLDER).stream()

@@ -37,6 +37,11 @@ class LogSafetyTest {
         }
 
         @Override
+        public boolean canTear() {
+          return true;
+        }
+
+        @Override
         public Optional<Cell> cell(String key) {
           return denied.remove(key) ? Optional.empty() : super.cell(key);
         }
@@ -213,6 +218,24 @@ class LogSafetyTest {
     store.replace(Heads.MAIN, stale);
     denied.addAll(Set.of(Heads.TWIN, CatalogLog.entryKey(2)));
 
+    assertThat(count(catalog.snapshot())).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTornEntryThatWasReadOutlastsItsDenialAndARival(boolean rival) {
+    increment(catalog, 1);
+    var log = new CatalogLog(store);
+    // Its writer died in the put.
+    log.putIfAbsent(2, Entry.of(catalog.cached(), Change.NONE.put("n", 2)));
+    assertThat(countOnANewNode()).isEqualTo(2);
+
+    store.delete(CatalogLog.entryKey(2));
+    if (rival) {
+      log.putIfAbsent(2, Entry.of(catalog.cached(), Change.NONE.put("n", -1)));
+    }
+
+    assertThat(countOnANewNode()).isEqualTo(2);
     assertThat(count(catalog.snapshot())).isEqualTo(2);
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.bench.faults;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
@@ -91,8 +92,14 @@ final class CuttingRelay implements AutoCloseable {
                 : null;
         cutting = cut != null;
         timedSince.set(head.startsWith(watched) ? System.nanoTime() : 0);
-        server.getOutputStream().write(head.getBytes(ISO_8859_1));
-        server.getOutputStream().write(body);
+        try {
+          server.getOutputStream().write(head.getBytes(ISO_8859_1));
+          server.getOutputStream().write(body);
+        } catch (IOException e) {
+          // The store had closed the connection, so another request must be cut instead.
+          Optional.ofNullable(cut).ifPresent(cuts::add);
+          throw e;
+        }
         if (cut != null) {
           double share = ThreadLocalRandom.current().nextDouble(0.5, 1);
           Thread.sleep(Duration.ofNanos((long) (share * medianNanos.get())));
