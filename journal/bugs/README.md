@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug, named by its id: whether it is fixed, who found it, its test, the cause, and what was tried. An open bug's test is marked
-`@KnownBug`, and the bug is among the [known issues](../../docs/reference/known-issues.md). A test whose failure depends on a race, the heap or the machine's
+`@KnownBug`, and the bug is among the [known issues](../../README.md#known-issues). A test whose failure depends on a race, the heap or the machine's
 speed is marked `intermittent`, and stays a skip when it passes: remove the mark with the fix. A shared design is told in one entry, which the others link to.
 
 ## Who tried to break the fixes

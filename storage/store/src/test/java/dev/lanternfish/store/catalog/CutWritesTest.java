@@ -130,7 +130,11 @@ class CutWritesTest {
       Set<String> due = seen;
       long version = seenVersion;
       try {
-        catalog = catalog == null ? new Catalog(this, this) : catalog;
+        if (catalog == null) {
+          catalog = new Catalog(this, this);
+          // A node that is denied the first entry and both heads finds no store, and exits.
+          dead = catalog.snapshot().version() == CatalogSnapshot.ABSENT;
+        }
         if (chance(0.6)) {
           String name = String.valueOf(sent++);
           check(catalog.commit(_ -> Change.NONE.put("commit/" + name, true)), due);
