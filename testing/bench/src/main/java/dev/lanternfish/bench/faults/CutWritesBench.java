@@ -94,7 +94,9 @@ public final class CutWritesBench implements Callable<Integer> {
           loadAndCut(cluster, relay, nodes);
         } catch (Exception e) {
           System.out.println("The clients' errors: " + errors);
-          logs(cluster).stream().filter(line -> !line.contains("INFO")).forEach(System.out::println);
+          logs(cluster).stream()
+              .filter(line -> !line.contains("INFO"))
+              .forEach(System.out::println);
           throw e;
         }
         return report(cluster) ? 0 : 1;
