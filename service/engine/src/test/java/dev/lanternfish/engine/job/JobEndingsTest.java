@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -284,5 +285,23 @@ class JobEndingsTest {
           catalog.add(Change.NONE.put(Upgrade.UNFINISHED, true));
         };
     node.catalog.commit(asItWasStored::changeOf);
+  }
+
+  @Test
+  void aLateRunDoesNotReplaceWhatItsSuccessorKept() {
+    node.run(SUBMIT);
+    Supplier<JobFiles> run = () -> new JobFiles(services, node.job("nightly"));
+
+    byte[] late =
+        run.get()
+            .once(
+                "copy",
+                () -> {
+                  assertThat(run.get().once("copy", () -> new byte[] {2})).containsExactly(2);
+                  return new byte[] {1};
+                });
+
+    assertThat(late).containsExactly(2);
+    assertThat(run.get().once("copy", () -> new byte[] {3})).containsExactly(2);
   }
 }
