@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,6 +92,37 @@ class ReplacementsTest {
       worker.putAndReplicate(replacements(1));
       gate.complete(null);
       assertThat(found.join()).hasSameSizeAs(first);
+    }
+  }
+
+  @Test
+  @KnownBug("Z3140")
+  void aFileThatIsLostWithItsWriterJustAfterItsUploadBringsNoAnswerBack() {
+    uploadUnmarked(first, 1);
+    var uploaded = new CompletableFuture<String>();
+    ObjectStore untilUploaded =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              if (uploaded.isDone()) {
+                throw StoreException.unclear("its machine is lost", null);
+              }
+              Object result = method.invoke(store, arguments);
+              if (method.getName().equals("put")
+                  && arguments[0] instanceof String key
+                  && key.startsWith(CacheNamespace.ROOT)) {
+                uploaded.complete(key);
+              }
+              return result;
+            });
+    try (var lost = new Worker(folder.resolve("lost"), untilUploaded, 1 << 30)) {
+      lost.putAndReplicate(replacements(1));
+      assertThat(uploaded).succeedsWithin(Duration.ofMinutes(1));
+    }
+    store.delete(uploaded.join());
+
+    try (Worker worker = worker()) {
+      assertThatThrownBy(() -> worker.find(first)).hasMessageContaining(uploaded.join());
     }
   }
 
