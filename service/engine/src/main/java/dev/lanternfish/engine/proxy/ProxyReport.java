@@ -7,9 +7,11 @@ import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.planner.ProxySite;
 import dev.lanternfish.proxy.SampleSize;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -18,7 +20,13 @@ final class ProxyReport {
   private final Consumer<String> remarks;
   private final Map<Integer, ProxyUse.Holder> uses = new HashMap<>();
 
-  ProxyReport(Consumer<String> remarks) {
+  /** False if a view hides how many rows there are, which any figure here would tell. */
+  private final boolean showsRows;
+
+  private final Set<String> named = new HashSet<>();
+
+  ProxyReport(Consumer<String> remarks, boolean showsRows) {
+    this.showsRows = showsRows;
     this.remarks = remarks;
   }
 
@@ -54,7 +62,11 @@ final class ProxyReport {
 
   @FormatMethod
   void remark(ProxySite site, String format, Object... values) {
-    remarks.accept(name(site) + ": " + String.format(Locale.ROOT, format, values));
+    if (showsRows) {
+      remarks.accept(name(site) + ": " + String.format(Locale.ROOT, format, values));
+    } else if (named.add(name(site))) {
+      remarks.accept(name(site) + ": a proxy may answer for the model, within its agreement");
+    }
   }
 
   static String name(ProxySite proxied) {

@@ -38,9 +38,10 @@ public final class StatementProxies implements Strategy {
       Supplier<String> user,
       Instant now,
       ZoneId zone,
-      Consumer<String> remarks) {
+      Consumer<String> remarks,
+      boolean showsRows) {
     this.subplans = subplans;
-    report = new ProxyReport(remarks);
+    report = new ProxyReport(remarks, showsRows);
     learning =
         new ProxyLearning(
             store, subplans, () -> new ProxyStore.Asker(user.get(), zone), now, report);

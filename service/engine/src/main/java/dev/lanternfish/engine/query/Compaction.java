@@ -34,7 +34,7 @@ public final class Compaction {
             .orElse(ViewFiles.Pieces.NONE);
     if (relation.materialized().isEmpty()) {
       merge(scope, table, untidy);
-    } else if (last.repeatable() || last.pieces().isEmpty()) {
+    } else if (!last.holdRandomAnswers()) {
       // A refresh in pieces keeps rows by their files, and computes those of a merged file again.
       mergeTraced(scope, table, untidy);
     } else if (!untidy.isEmpty()) {

@@ -108,7 +108,22 @@ public final class Refresh implements Submitter, CarryOver {
               .formatted(entry.name()));
     }
     scope.requireCopyInto(entry);
-    byRows = Suppliers.memoize(() -> RowRefresh.of(scope, table, bound.query()));
+    byRows =
+        Suppliers.memoize(
+            () ->
+                mustKeepItsFiles() ? Optional.empty() : RowRefresh.of(scope, table, bound.query()));
+  }
+
+  /**
+   * A change from pieces to rows rewrites every file. A view of this one whose random answers last
+   * only as long as its pieces, as those from before format 3 do, would buy them all again.
+   */
+  private boolean mustKeepItsFiles() {
+    return !last.get().pieces().isEmpty()
+        && scope.catalog().dependents(entry).stream()
+            .flatMap(reader -> reader.materialized().stream())
+            .map(reader -> files.read(reader.pieces()))
+            .anyMatch(ViewFiles.Pieces::holdRandomAnswers);
   }
 
   /** Returns how many rows the view then has. */

@@ -19,7 +19,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -164,20 +163,11 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
             () -> scope.user() + "/" + scope.caller().principal().id(),
             scope.caller().now(),
             scope.caller().settings().timeZone(),
-            plan.showsRows() ? remarks : withoutFigures(remarks));
+            remarks,
+            plan.showsRows());
     return new Strategies(
         Stream.concat(neverRefuted(remarks).stream(), Stream.of(proxies)).toList(),
         proxies::purpose);
-  }
-
-  /** A proxy's figures follow from the number of rows, which a view may hide. */
-  private static Consumer<String> withoutFigures(Consumer<String> remarks) {
-    var said = new AtomicBoolean();
-    return _ -> {
-      if (!said.getAndSet(true)) {
-        remarks.accept("a proxy may answer for the model, within its agreement");
-      }
-    };
   }
 
   /** A second run keeps these, since it would be costly to go without them. */

@@ -71,6 +71,11 @@ public final class ViewFiles {
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, JsonNode> decisions,
       RowRefresh.@Nullable State byRows) {
     static final Pieces NONE = new Pieces("", List.of(), true, Map.of(), null);
+
+    /** Whether they have answers that computing them again would replace. */
+    boolean holdRandomAnswers() {
+      return !repeatable && !pieces.isEmpty();
+    }
   }
 
   /**
