@@ -49,7 +49,7 @@ public final class CatalogCopies {
 
   /** Reads every entry and checkpoint that is kept, and reports each that cannot be read. */
   public static void verify(ObjectStore store, Consumer<SqlException> problems) {
-    CatalogLog log = new CatalogLog(store);
+    CatalogLog log = new CatalogLog(new CopyView(store));
     Consumer<Runnable> check =
         read -> {
           try {

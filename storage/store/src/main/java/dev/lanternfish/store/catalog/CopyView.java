@@ -13,14 +13,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store or a copy of one, as the tools read it: nothing is written, and the head is raised or
- * mended only in memory. A copy has the head in the form of the store that it came from, which is
+ * A store or a copy of one, as the tools read it: nothing is written, and the head and the log are mended only in memory. A copy has the head in the form of the store that it came from, which is
  * an object's content on S3 and a file's name in a directory. A copy made in several passes has
  * several names.
  */
 final class CopyView implements ObjectStore {
   private final ObjectStore store;
   private final Map<String, Head> raised = new ConcurrentHashMap<>();
+  private final Map<String, byte[]> written = new ConcurrentHashMap<>();
 
   CopyView(ObjectStore store) {
     this.store = store;
@@ -69,7 +69,7 @@ final class CopyView implements ObjectStore {
 
   @Override
   public Optional<byte[]> get(String key) {
-    return store.get(key);
+    return Optional.ofNullable(written.get(key)).or(() -> store.get(key));
   }
 
   @Override
@@ -99,7 +99,17 @@ final class CopyView implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) {
-    throw new UnsupportedOperationException();
+    return get(key).isEmpty() && written.putIfAbsent(key, content) == null;
+  }
+
+  @Override
+  public void replace(String key, byte[] content) {
+    written.put(key, content);
+  }
+
+  @Override
+  public boolean canTear() {
+    return store.canTear();
   }
 
   @Override

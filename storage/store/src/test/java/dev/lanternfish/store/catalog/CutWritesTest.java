@@ -32,7 +32,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CutWritesTest {
   private static final int COMMITS = 450;
 
-  private final InMemoryStore disk = new InMemoryStore();
+  private final InMemoryStore disk = new InMemoryStore() {
+    @Override
+    public boolean canTear() {
+      return true;
+    }
+  };
   private final List<Node> nodes = new ArrayList<>();
   private final List<Runnable> lateWrites = new ArrayList<>();
 
@@ -64,8 +69,13 @@ class CutWritesTest {
       step();
     }
 
+    check(new Catalog(new CopyView(disk)).snapshot(), acknowledged);
     var fresh = new Catalog(disk);
     check(fresh.snapshot(), acknowledged);
+    // Pruning needs two checkpoints, and their writers may have been killed.
+    for (int i = 0; i < 2 * Catalog.CHECKPOINT_INTERVAL; i++) {
+      fresh.settle();
+    }
     fresh.pruneBefore(Long.MAX_VALUE);
     assertThat(disk.get(CatalogLog.entryKey(2))).isEmpty();
     assertThat(lostKeys).isPositive();
