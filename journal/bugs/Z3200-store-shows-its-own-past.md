@@ -1,10 +1,11 @@
 # Z3200. A read can miss the last commit if the store undoes both heads and denies the entry
 Status: open
-Found by: the generated test of the head's copies, at its seed 14
+Found by: the developers (a model), reasoning about the generated test of the head's copies
 Test: `LogSafetyTest.aCommitIsSeenThoughBothHeadsLoseItAndItsEntryIsDenied`
 
 It takes three faults at once, and has not been seen on real processes. Both PUTs of one raise are cut off, and their values are read and then undone. The store then wrongly denies the entry to another coordinator,
-which MinIO has done only while a node restarts. That read misses the commit. Nothing is lost: the entry is there, its number cannot be won again, and the next read finds it.
+which MinIO has done only while a node restarts. That read misses the commit. The entry is there, and the next read finds it. A node that had seen it fails that one read with XX001.
+Only if the entry is [torn](Z3201-torn-log-entries.md) as well, by a third cut in the same commit, could a rival take its number.
 With one head, one cut and the denial were enough.
 
 No reader can tell such a store from its past, so the generated test denies no entry in that state.

@@ -32,12 +32,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CutWritesTest {
   private static final int COMMITS = 450;
 
-  private final InMemoryStore disk = new InMemoryStore() {
-    @Override
-    public boolean canTear() {
-      return true;
-    }
-  };
+  private final InMemoryStore disk =
+      new InMemoryStore() {
+        @Override
+        public boolean canTear() {
+          return true;
+        }
+      };
   private final List<Node> nodes = new ArrayList<>();
   private final List<Runnable> lateWrites = new ArrayList<>();
 

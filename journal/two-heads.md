@@ -1,0 +1,55 @@
+# Two heads, and torn objects
+
+## The problem
+
+`ObjectStore` assumed that a write which is cut off leaves the old value or the new. A distributed MinIO can also leave nothing ([Z1800](bugs/Z1800-minio-loses-the-head.md)),
+or the new value for a while ([Z2353](bugs/Z2353-the-head-goes-back.md)). The head is overwritten at every commit, so one killed coordinator could stop the cluster.
+
+## Options for the head
+
+Only the last was built. The others were ruled out by reasoning.
+
+| Option | Why not |
+|---|---|
+| A live node writes back what it knew | Another may have committed or pruned since, and the only coordinator may be the dead one |
+| Rebuild it from a listing, or number the heads | MinIO denies entries that it has, and late writers refill pruned numbers |
+| Two keys, written in turn | The lost one may be the newer, and a store that also lacks its last entry then looks sound |
+| Two copies, both raised before anything is served, one at a time | Chosen. Either alone covers every acknowledged commit |
+
+[The store's page](../docs/internals/store.md#the-head) has the rules. MinIO accepts `If-Match` on a missing key, so a late request can fill a lost copy with an old value. That is why one copy alone is never believed.
+
+## What went wrong on the way
+
+**One copy was believed after all.** A read took the log's end from the first heads that it saw, and only then mended the missing one. If that had only been denied, and the survivor was a late write, the read was old.
+`CutWritesTest` failed on it at seed 14. The first diagnosis was a guess: that both heads had been undone, which no reader can see ([Z3200](bugs/Z3200-store-shows-its-own-past.md)).
+Excusing that state left the seed failing, and three more of 60 with it.
+
+**A 412 was taken for proof.** Once every PUT had `If-None-Match` ([Z2000](bugs/Z2000-overwrites-lose-other-keys.md)), cutting the PUTs of all keys failed 19 inserts with "it already exists", for files that a `HEAD` did not find.
+So creations were cut on a bare MinIO of four processes, sent again within 100 ms, and their drives counted:
+
+| Drives | Sent again | Cuts | Left on half the drives, where only some reads find it |
+|---|---|---|---|
+| 4, parity 2 | with `If-None-Match` | 2,326 | 255, each after a 412. A `HEAD` found 82 of them, and a later `GET` missed 62 of those |
+| 4, parity 2 | with no condition | 2,370 | 0 |
+| 16, parity 4 | with `If-None-Match` | 1,509 | 0 |
+| 16, parity 4 | with no condition | 1,463 | 0 |
+
+"After a 412, equal content is success" would so have acknowledged files that are torn, on a commoner fault than the one that it guards against. A write that finds its own earlier attempt now writes over it.
+Log entries had always been written that way, which is [Z3201](bugs/Z3201-torn-log-entries.md).
+
+**The first drill lost no head.** Killing at any cut lost none in 20 cuts, and on four drives about one cut in 100 loses it. The drill now looks at the drives, kills only after a loss, and has 16 of them.
+
+## Runs
+
+`./lanternfish bench cut-writes`, one run each, on 32 cores that other work shared.
+
+| Keys, drives | Code | Kills, other cuts | Heads written again | Acknowledged rows | Lost or doubled | Clients' errors |
+|---|---|---|---|---|---|---|
+| The head, 16 | the first with two heads | 50, 454 | 51 | 1,504 | 0 | none |
+| The log, 4 | the same | 2, 2,404 | 0 | 4,762 | 0 | 58P01 for three entries |
+
+`CutWritesTest` ran 200 seeds once, before the last two changes. Four failed on the test's own set-up. In the fifth, both heads had gone back while the node's own entry was denied, and one read failed with XX001, which is part of Z3200.
+
+## Cost
+
+Each commit has one more PUT, and so six round trips where it had five. Each read of the catalog has one more GET, in parallel. A reader that finishes another's commit also reads the entry again, and stores a spare.
