@@ -28,3 +28,7 @@ whole view each night for a few rows that always fail. So a view of a materializ
 `StackedViewsTest.aRowThatWasMarkedAndLivesOnStaysInTheUpperView` has the case.
 
 Doing all this only when another view reads this one was rejected: a job may be creating that view, and plain queries draw samples by identity too.
+
+## The cost
+A full refresh of a million unchanged rows of about 200 bytes, with no call, took 5.2 to 5.7 s where 0.4.0 took 0.5 to 0.6 s. Those are three warm runs each, on two workers
+of a busy shared machine. It reads both versions, numbers and joins them, and sorts and writes the new rows again. Which step costs most was not measured.

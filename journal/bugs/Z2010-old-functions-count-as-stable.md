@@ -9,3 +9,5 @@ Later releases also leave the field out for a function that is declared `STABLE`
 The upgrade therefore knows a function of 0.2.0 by another field that only its entries lack, and makes those volatile.
 
 One whose entry 0.3.0 or 0.4.0 has written again, as for a grant or a rename, is stored exactly like a stable one. No upgrade can tell it, so it stays among the data checks.
+
+The tests above were not run without the fix, and no tester has tried to break it yet.

@@ -7,3 +7,5 @@ A coordinator holds at most five samples ([C5](C5-waiting-job-blocks-proxies.md)
 Memory still bounds the turns, so learners that are stalled on three different gateways can keep a fourth waiting.
 
 The same report noted that refuting a proxy deleted all others for its question, which a running job may be using. Now only the refuted one is deleted, and the rest are retired. That part was only read, and has no test of its own.
+
+The tests above were not run without the fix, and no tester has tried to break it yet.

@@ -11,3 +11,5 @@ least by all that the removed rows could have had. It fails if even the most is 
 query, on stored answers, which gives the exact verdict and count. An earlier release's state has no count, so its first refresh with failures under a limit does that once.
 
 A count for each first file, as the report proposed, does not say how many answers a deleted row had. An exact count would need one for each source row, rejected ones included.
+
+No tester has tried to break the fix yet.

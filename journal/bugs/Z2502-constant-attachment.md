@@ -7,3 +7,5 @@ After the file was edited, three of four rows kept answers about the old one. `a
 so the plan no longer showed that it read a file, and its pieces were kept. `EXPLAIN` showed the start of the location's URL in that constant too.
 
 `ConstantFolder` now leaves the call alone. Declaring it volatile would have done that too, but would have stopped its calls from being shared or paced.
+
+No tester has tried to break the fix yet.

@@ -22,3 +22,5 @@ The rule holds for any name, so no list of each release's names is kept.
 `ALTER FUNCTION ... RENAME` accepted a built-in's name. Anyone could then have made `lower` ambiguous for all, so it fails with 42723, as `CREATE` does.
 
 The first fix looked for a namesake in the newest catalog, so `SELECT now()` waited for a silent store. `RemoteStoreTest` caught that. The cached catalog is enough, since no new namesake can be made.
+
+No tester has tried to break the fix yet.

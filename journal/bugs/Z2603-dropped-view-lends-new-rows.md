@@ -8,3 +8,5 @@ Under `REPEATABLE READ`, a view's text came from the snapshot, while the catalog
 
 Jobs are left out. They pin their lakes' snapshots and lists of files, and copy PostgreSQL's rows as they start. Failing them would lose a night's work to a view that was only made again.
 So a job that was stopped before its copy, or that reads a location's files, can still read later content when it is resumed. `REVOKE` stops that.
+
+No tester has tried to break the fix yet.

@@ -5,3 +5,5 @@ Test: `PostgresCatalogTest.provenanceKeepsNoValueThatWasSentToTheServer`, `OldEn
 
 A subquery's result became a constant in the filter that was sent to PostgreSQL. That filter was a remark of the statement, and provenance stores all remarks, beyond any erasure.
 It now goes only in the analyzed plan. The upgrade removes such notes from stored provenance.
+
+The tests above were not run without the fix, and no tester has tried to break it yet.

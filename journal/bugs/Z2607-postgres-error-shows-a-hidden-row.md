@@ -10,3 +10,5 @@ The server's errors about values (classes 22 and P0) now give only their code, t
 that may hide fetched rows, so the outcome no longer depends on them. The cost: such a reader's query fetches all that the view's own conditions leave.
 
 An unreadable hidden row still fails the view for everyone. Raising its error only if it passes the view would need errors that travel in rows.
+
+The tests above were not run without the fix, and no tester has tried to break it yet.

@@ -6,3 +6,5 @@ Test: `ReaderSettingsTest.aPlanIsTheSameWhateverItsReaderComparesWith`
 Two scans swapped places once `salary > x` ruled out the last file, so 24 plans gave the greatest hidden salary.
 A statement that reads such a view is now planned with `BlindStatistics`: whole tables' sizes, without ranges or frequent values. Scans still skip files.
 Its joins may be ordered worse than the owner's. That was not measured.
+
+No tester has tried to break the fix yet.

@@ -8,3 +8,5 @@ A draw hashed only the last part of a path, so that it survives a restore. Row n
 
 Samples now hash the whole path for other engines' tables, and for Parquet files among which a name repeats. Those sources get another sample once.
 All others keep theirs. The keys of random answers (`OriginDraws.answerKey`) stay as they were, since changing them would replace views' stored answers.
+
+No tester has tried to break the fix yet.

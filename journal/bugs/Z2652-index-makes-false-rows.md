@@ -10,3 +10,5 @@ Joins with `recall`, indexed joins and indexed searches each had their own idea 
 row replaces a missed one. So `IndexPlacement` also refuses a test that such a row is far off, and lets each row look up its own best partners.
 
 The cost is time: those statements now run exactly. So does `(SELECT min(distance)) < x`, though a miss there would only drop rows.
+
+No tester has tried to break the fix yet.

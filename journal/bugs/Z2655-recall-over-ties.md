@@ -10,3 +10,5 @@ Such a join reads each side several times, and each reading picked other rows. `
 `ModelJoin` asks it, and so `Sharing.isDetermined`, what is left that may differ. That costs those nodes more sort keys, in statements with `recall` only.
 
 Declaring such sides unrepeatable would have asked about all pairs, even where there is no tie. Storing a side once would give another pick, and so other calls, in each run of the statement.
+
+No tester has tried to break the fix yet.

@@ -10,3 +10,5 @@ A view now records which texts of the sample are right only for that reason. Onc
 So does a view of an earlier release, or of over 2 million rows, at its first change. That costs one calibration sample, and one more scan when the view is made.
 
 Changing at the first refresh in any case would charge a sample for one added row. Showing the proxy's labels for the sample would change existing views' labels for the worse.
+
+No tester has tried to break the fix yet.

@@ -8,3 +8,5 @@ A long `REFRESH` lost its staged rows, and a waiting job its proxy, and both fai
 
 `Leftovers` now asks the coordinators what they run, and counts ages only up to the start of the oldest such work. So a dropped view's answers can stay that much longer.
 A transaction that is left idle for a day still loses its new view's answers, but its commit now fails with 40001. The sparing of proxies has no test of its own.
+
+The tests above were not run without the fix, and no tester has tried to break it yet.

@@ -5,3 +5,5 @@ Test: `ViewFilesTest.aPreviewLeavesAStoppedJobItsAnswers`
 
 A day after a job that creates a view had stopped, an `EXPLAIN` of the same statement made it buy its 800 random answers again. The `EXPLAIN` claimed a new generation
 for the view's name, in a commit of its own that no rollback undid. It now only previews the claim. A real `CREATE` under that name still takes it.
+
+The tests above were not run without the fix, and no tester has tried to break it yet.
