@@ -26,4 +26,4 @@ Now a grant says what is left of the daily limit, and the slow start goes on, wi
 
 **The slow start, as a tester measured it,** with replies of 2 s and one run each: 300 rows under `max_model_cost = 1` took 20.3 s against 4.7 s, 2,000 rows under 5 took 21.4 s against 8.1 s, and 1,000 under a daily limit of 2 took 12.7 s against 4.3 s.
 
-**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

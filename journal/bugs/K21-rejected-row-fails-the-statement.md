@@ -13,4 +13,4 @@ A key of `ORDER BY ... LIMIT` that divides or parses text no longer fails either
 **Open.** A join's key, a subquery, a set-returning function, and sort keys that fail in other ways, as `to_date` does. Testing the predicate early on the rows whose key fails would
 put a second call node into every plan with a computed key, and so rule out a learned proxy there.
 
-**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

@@ -21,4 +21,4 @@ To all other nodes, that machine and one that has lost power look the same, for 
 
 A kernel timer that kills a frozen process would cover a long `SIGSTOP`, though not a suspension, at the price of that worker. It was not built.
 
-**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

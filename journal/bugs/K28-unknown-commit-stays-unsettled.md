@@ -20,4 +20,4 @@ landed. Before it says 08007, a coordinator now tells the others the entry's num
 No cheaper way was found. A reader cannot tell a log that has ended from one whose next entry is in the network, so it must either write or be told. Announcing each commit first, in the
 store or to the other coordinators, would make every read that overlaps a commit wait for it or abort it, and every commit wait for a frozen coordinator.
 
-**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

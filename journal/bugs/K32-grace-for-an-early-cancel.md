@@ -12,4 +12,4 @@ and of a late one are the same. b6bea6cd keeps the second, and `EarlyCancelTest.
 **Considered.** The cancel's connection could be held open for the second, since libpq and pgjdbc wait for its close before they go on. But a watchdog on another thread does not hold up the
 session, whose next statement would then fail for no reason. That is commoner than a cancel, which needs a new connection, overtaking a statement on an open one.
 
-**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

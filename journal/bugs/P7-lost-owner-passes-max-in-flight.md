@@ -19,4 +19,4 @@ It would not be a proof either: a frozen owner cannot hang up at the timeout, so
 
 **Why no system can do better.** Take two runs that are equal until the owner freezes. In one its requests end a moment later, and in the other they go on. Only the frozen owner and the gateway can see which, and the API has no way to ask the gateway. So a system that ever uses those slots again passes the limit in some run.
 
-**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

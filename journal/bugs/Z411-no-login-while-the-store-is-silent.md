@@ -8,4 +8,4 @@ A job that does not advance must say why. With MinIO frozen, an open session rea
 `Logins.verifier` reads the newest catalog. The catalog as last read would do for the password, but could admit a user who has been dropped since, which another promise forbids.
 Such a session would have to be checked against the other coordinators' catalogs, as [S2](S2-revoke-ignored-without-the-store.md) does for running statements. No fix was tried.
 
-**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

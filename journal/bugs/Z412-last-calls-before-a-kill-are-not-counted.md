@@ -11,4 +11,4 @@ Workers report what they have sent every so often, and a coordinator saves that 
 
 An exact count would need each request to be recorded in the store before it is sent, and a kill between the two would then count one too many. The gap could be narrowed, or shown beside the figure. No fix was tried.
 
-**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

@@ -16,4 +16,4 @@ stays open for larger paths. They still fail with 40001, and give no wrong answe
 Two ways to close it were weighed, and not built. A digest of any size would make `LIMIT 1` read a whole lake. Accepting a moved tag whenever the mode, owner or
 count of links has moved too would miss an overwrite that comes with such a change, as `cp -p` can, and so trade a clear error for a wrong answer.
 
-**A stated limit.** [The promises](../../docs/reference/promises.md) now give what is open here as a limit, with its reason. Its test stays, as an expected failure.
+0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.
