@@ -213,13 +213,13 @@ class SchedulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "3, 7200"})
-  void aTickThatWasMovedBackToHasItsRun(int daysAhead, int secondsLate) throws Exception {
+  @CsvSource({"0, 1, 1", "1, 1, 2", "3, 7200, 2"})
+  void aTickThatWasMovedBackToHasItsRun(int daysAhead, int secondsLate, int runs) throws Exception {
     first.tick(night(daysAhead).plusSeconds(600));
     finish(first.nextPlan());
     first.tick(night(0).minusSeconds(600));
     first.tick(night(0).plusSeconds(secondsLate));
-    assertThat(runs()).hasSize(2);
+    assertThat(runs()).hasSize(runs);
   }
 
   @ParameterizedTest

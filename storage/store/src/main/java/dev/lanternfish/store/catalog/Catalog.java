@@ -465,6 +465,11 @@ public final class Catalog {
       }
       Entry rival = untilAnswered(patience, () -> log.require(result.version(), e.other));
       return takeUp(base, rival, reader::confirmRead, rivalsLeft - 1);
+    } catch (StoreException e) {
+      if (e.state() == SqlState.UNDEFINED_FILE && reader.floorOfBoth() >= result.version()) {
+        return null;
+      }
+      throw e;
     }
   }
 

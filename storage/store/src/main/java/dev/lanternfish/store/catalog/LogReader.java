@@ -29,7 +29,7 @@ final class LogReader {
   private static final int ONE_AT_A_TIME = 4;
 
   /** Each write that is cut off can take a copy back one version. A head further back is stale. */
-  static final int MOST_UNDONE_RAISES = 8;
+  private static final int MOST_UNDONE_RAISES = 8;
 
   /** A read or commit that is overruled more often has met damage, and no race. */
   static final int MOST_RIVALS = 8;
@@ -108,6 +108,11 @@ final class LogReader {
     CatalogSnapshot end = readOn(start);
     Optional<Heads> seen = end.lastEntry() == null ? Heads.read(store) : Optional.of(heads());
     if (seen.isEmpty()) {
+      if (end.version() == CatalogSnapshot.ABSENT && log.lastListed() != CatalogSnapshot.ABSENT) {
+        // The store is not empty, so it has denied its first entry, or lost it.
+        log.require(1);
+        return follow(start);
+      }
       // Format 1 has no head, and was never pruned.
       advance(end);
       return true;
@@ -322,7 +327,7 @@ final class LogReader {
   }
 
   /** Waits for a copy that the store may wrongly deny. */
-  private long floorOfBoth() {
+  long floorOfBoth() {
     return store
         .find(Heads.MAIN, () -> Heads.read(store).filter(heads -> heads.missing().isEmpty()))
         .map(heads -> heads.head().floor())

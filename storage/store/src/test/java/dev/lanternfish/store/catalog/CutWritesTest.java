@@ -56,7 +56,7 @@ class CutWritesTest {
   private int lostKeys;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 16));
+    return IntStream.range(0, Integer.getInteger("seeds", 30));
   }
 
   @ParameterizedTest
@@ -74,7 +74,7 @@ class CutWritesTest {
     var fresh = new Catalog(disk);
     check(fresh.snapshot(), acknowledged);
     // Pruning needs two checkpoints, and their writers may have been killed.
-    for (int i = 0; i < 2 * Catalog.CHECKPOINT_INTERVAL; i++) {
+    while (new CatalogLog(disk).checkpoints().size() < 2) {
       fresh.settle();
     }
     fresh.pruneBefore(Long.MAX_VALUE);
@@ -103,11 +103,6 @@ class CutWritesTest {
     assertThat(due.stream().filter(commit -> !found.contains(commit))).isEmpty();
     seenVersion = Math.max(seenVersion, read.version());
     seen = found.size() > seen.size() ? found : seen;
-  }
-
-  /** Otherwise a store that denies an entry shows exactly its own past, which is Z3200. */
-  private boolean aHeadCoversWhatWasSeen() {
-    return Heads.read(disk).filter(heads -> heads.head().version() >= seenVersion).isPresent();
   }
 
   private boolean isPruned(long version) {
@@ -143,8 +138,6 @@ class CutWritesTest {
       try {
         if (catalog == null) {
           catalog = new Catalog(this, this);
-          // A node that is denied the first entry and both heads finds no store, and exits.
-          dead = catalog.snapshot().version() == CatalogSnapshot.ABSENT;
         }
         if (chance(0.6)) {
           String name = String.valueOf(sent++);
@@ -157,7 +150,7 @@ class CutWritesTest {
         }
       } catch (SqlException e) {
         if (!dead
-            && !(e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN && isPruned(version + 1))) {
+            && !(e.getMessage().contains("paused for longer than the log is kept") && isPruned(version + 1))) {
           throw new AssertionError("a live process failed", e);
         }
       }
@@ -181,7 +174,7 @@ class CutWritesTest {
     @Override
     public Optional<byte[]> get(String key) {
       beforeRequest();
-      boolean denied = key.contains("/log/") && chance(0.03) && aHeadCoversWhatWasSeen();
+      boolean denied = key.contains("/log/") && chance(0.03);
       return denied || (torn.contains(key) && chance(0.3)) ? Optional.empty() : disk.get(key);
     }
 
@@ -194,7 +187,7 @@ class CutWritesTest {
     @Override
     public <T> T require(String key, Supplier<Optional<T>> read) {
       return super.require(
-          key, () -> Stream.generate(read).limit(30).flatMap(Optional::stream).findFirst());
+          key, () -> Stream.generate(read).limit(torn.contains(key) ? 30 : 10).flatMap(Optional::stream).findFirst());
     }
 
     @Override

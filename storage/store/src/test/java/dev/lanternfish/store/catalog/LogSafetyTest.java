@@ -140,7 +140,7 @@ class LogSafetyTest {
   void aHeadThatIsMissingDamagedOrOlderIsAnError() {
     increment(catalog, 1);
     byte[] older = store.get(Heads.MAIN).orElseThrow();
-    increment(catalog, LogReader.MOST_UNDONE_RAISES + 1);
+    increment(catalog, 9);
     byte[] newest = store.get(Heads.MAIN).orElseThrow();
 
     writeHeads(older);
@@ -155,13 +155,14 @@ class LogSafetyTest {
     assertThat(Heads.exist(store)).isFalse();
   }
 
-  @Test
-  void aStoreThatWasPutBackByOneCommitIsRefusedAndNotMended() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aStoreThatWasPutBackIsRefusedAndNotMended(int commits) {
     increment(catalog, 1);
     byte[] older = store.get(Heads.MAIN).orElseThrow();
-    increment(catalog, 1);
+    increment(catalog, commits);
     writeHeads(older);
-    store.delete(CatalogLog.entryKey(2));
+    IntStream.rangeClosed(2, commits + 1).forEach(n -> store.delete(CatalogLog.entryKey(n)));
 
     assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, "gone back");
     store.delete(Heads.MAIN);
@@ -169,12 +170,13 @@ class LogSafetyTest {
     assertThat(store.get(Heads.MAIN)).isEmpty();
   }
 
-  @Test
-  void headsThatLostTheirLastRaiseAreRaisedAgainWithTheFloor() {
-    increment(catalog, 549);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void headsThatLostTheirLastRaiseAreRaisedAgainWithTheFloor(int raises) {
+    increment(catalog, 550 - raises);
     byte[] older = store.get(Heads.MAIN).orElseThrow();
     catalog.pruneBefore(Long.MAX_VALUE);
-    increment(catalog, 1);
+    increment(catalog, raises);
     byte[] newest = store.get(Heads.MAIN).orElseThrow();
     writeHeads(older);
 

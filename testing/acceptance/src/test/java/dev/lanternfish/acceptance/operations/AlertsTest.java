@@ -87,14 +87,20 @@ class AlertsTest {
                     .noneMatch(name -> name.matches(".*(JobStuck|QuotaIdle)")));
 
         Files.writeString(cluster.certificate, "no certificate");
-        Path hidden = Files.move(cluster.store.resolve("catalog"), dir.resolve("catalog"));
+        // Both copies of the head must go at once, or a node writes the first again.
+        Path catalog = cluster.store.resolve("catalog");
+        Path aside = Files.move(catalog, dir.resolve("catalog"));
+        for (String copy : List.of("head", "head-next")) {
+          Files.move(aside.resolve(copy), dir.resolve(copy));
+        }
+        Files.move(aside, catalog);
         for (String node : cluster.nodes()) {
           eventually(
               node + " to miss the store",
               () -> cluster.get(node, "/ready").body().contains("store"));
         }
         awaitFiring(prometheus, "ReloadFailing", "NodeNotReady");
-        Files.move(hidden, cluster.store.resolve("catalog"));
+        Files.move(dir.resolve("head"), catalog.resolve("head"));
         for (String node : cluster.nodes()) {
           eventually(node + " to recover", () -> cluster.get(node, "/ready").statusCode() == 200);
         }
