@@ -8,7 +8,7 @@ which MinIO has done only while a node restarts. That read misses the commit. Th
 Only if the entry is [torn](Z3201-torn-log-entries.md) as well, by a third cut in the same commit, could a rival take its number.
 With one head, one cut and the denial were enough.
 
-No reader can tell such a store from its past, so the generated test denies no entry in that state.
+No reader can tell such a store from its past. `CutWritesTest` can reach that state, though none of its first 30 seeds does.
 
 **A fix to try.** A writer could acknowledge only once the store has acknowledged its own PUT of each copy, and otherwise commit an empty entry, as pruning does. That protects acknowledged commits, though not one that was only read.
 On a slow store, where readers often finish a writer's raise, it would add commits when there is least room for them.

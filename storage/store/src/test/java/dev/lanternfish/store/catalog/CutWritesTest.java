@@ -150,7 +150,8 @@ class CutWritesTest {
         }
       } catch (SqlException e) {
         if (!dead
-            && !(e.getMessage().contains("paused for longer than the log is kept") && isPruned(version + 1))) {
+            && !(e.getMessage().contains("paused for longer than the log is kept")
+                && isPruned(version + 1))) {
           throw new AssertionError("a live process failed", e);
         }
       }
@@ -187,7 +188,12 @@ class CutWritesTest {
     @Override
     public <T> T require(String key, Supplier<Optional<T>> read) {
       return super.require(
-          key, () -> Stream.generate(read).limit(torn.contains(key) ? 30 : 10).flatMap(Optional::stream).findFirst());
+          key,
+          () ->
+              Stream.generate(read)
+                  .limit(torn.contains(key) ? 30 : 10)
+                  .flatMap(Optional::stream)
+                  .findFirst());
     }
 
     @Override
