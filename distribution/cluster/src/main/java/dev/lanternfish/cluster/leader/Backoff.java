@@ -146,8 +146,10 @@ final class Backoff {
       } else {
         noise.relearn(Traffic.NONE);
       }
-    } else if (shut || !(heavy || isActive())) {
+    } else if (shut) {
       heavyNoise.forget();
+    } else if (!(heavy || isActive())) {
+      heavyNoise.startFrom(traffic);
     } else if (heavyNoise.review(traffic, heavy, Math.min(rate, quotaRate)).orElse(null)
         instanceof Traffic sample) {
       hasHeavyNoise = true;
@@ -164,6 +166,7 @@ final class Backoff {
     double allowed = Math.min(Math.min(rate, quotaRate), 100 + 16 * recentPeak);
     double least = Math.max(LEAST_RATE, (heavy ? traffic.sentPerSecond() : allowed) / 2);
     boolean shut = traffic.refusedShare() >= SHUT_SHARE;
+    least = Math.max(least, heavyNoise.leastRate());
     boolean wasTry = rate > ceiling && lastGoodRate > 0 && !shut;
     // A few refusals may come from a burst in a second that was slow for other reasons.
     boolean few = traffic.refused() < HEAVY_COUNT || traffic.refusedShare() < FEW_SHARE;

@@ -14,7 +14,11 @@ final class HeavyNoise {
   /** Beyond this, the noise would also explain a gateway that refuses everything. */
   private static final double MOST_SHARE = 0.8;
 
+  /** The owners brake at the first refusals, so the rate that met those is remembered a while. */
+  private static final double PEAK_MEMORY = 0.95;
+
   private static final long ENOUGH_REQUESTS = 40;
+  private static final long MOST_REQUESTS = 400;
   private static final int MOST_REVIEWS = 300;
 
   private Traffic before = Traffic.NONE;
@@ -30,6 +34,7 @@ final class HeavyNoise {
    */
   Optional<Traffic> review(Traffic traffic, boolean heavy, double rate) {
     if (reviews == 0 && !heavy) {
+      startFrom(traffic);
       return Optional.empty();
     }
     if (before.sent() < ENOUGH_REQUESTS) {
@@ -38,7 +43,7 @@ final class HeavyNoise {
     } else if (rate <= DEEP_CUT * highestRate) {
       after = after.plus(traffic);
     }
-    if (after.sent() < ENOUGH_REQUESTS && ++reviews < MOST_REVIEWS) {
+    if (isUndecided() && ++reviews < MOST_REVIEWS) {
       return Optional.empty();
     }
     Optional<Traffic> noise = Optional.of(after).filter(_ -> isUnchanged());
@@ -46,11 +51,29 @@ final class HeavyNoise {
     return noise;
   }
 
+  /** The rate below which a trial that is under way would starve. */
+  double leastRate() {
+    return DEEP_CUT / 2 * highestRate;
+  }
+
+  /** A small sample's share is often off by ten points, so one that is still high is enlarged. */
+  private boolean isUndecided() {
+    return after.sent() < ENOUGH_REQUESTS
+        || (after.sent() < MOST_REQUESTS && after.refusedShare() > LEAST_SHARE && !isUnchanged());
+  }
+
   private boolean isUnchanged() {
     double share = after.refusedShare();
     return after.sent() >= ENOUGH_REQUESTS
         && share > Math.max(LEAST_SHARE, before.refusedShare() - SAME_SHARE)
         && share < MOST_SHARE;
+  }
+
+  /** Takes a second with no limit in sight. */
+  void startFrom(Traffic traffic) {
+    double peak = Math.max(traffic.sentPerSecond(), PEAK_MEMORY * highestRate);
+    forget();
+    highestRate = peak;
   }
 
   void forget() {

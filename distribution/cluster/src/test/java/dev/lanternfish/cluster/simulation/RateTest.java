@@ -245,6 +245,17 @@ class RateTest {
   }
 
   @Test
+  @KnownBug("Z3103")
+  void aRealLimitOfOneRequestASecondIsFound() {
+    start(perSecond(20), 8, () -> 100);
+    world.gateway.limit(1, false);
+    run(60);
+    List<Arrival> limited = run(240);
+
+    assertThat(refused(limited) / (double) limited.size()).as("share refused").isLessThan(0.1);
+  }
+
+  @Test
   @KnownBug("Z192")
   void refusingNineInTenAtAnyRateDoesNotStopIt() {
     start(perSecond(500), 8, () -> 100);

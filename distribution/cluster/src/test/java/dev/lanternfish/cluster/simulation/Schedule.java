@@ -7,7 +7,6 @@ import static dev.lanternfish.core.model.Quota.NONE;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Quota;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +61,8 @@ final class Schedule {
   static Outcome run(long seed, Bug bug) {
     try {
       return new Schedule(seed, bug).run();
-    } catch (SqlException e) {
+    } catch (RuntimeException e) {
+      // A crash is a violation too, and a planted bug may cause one.
       return new Outcome(seed, List.of(e.toString()), List.of(), 0);
     }
   }
