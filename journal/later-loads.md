@@ -28,6 +28,11 @@ The query opens no file, unless the files repeat their folder's column. If it us
 
 A reading that only helps to choose, as in `day < (SELECT max(day) FROM n)`, does not count. `max(day) OVER ()` and a model's answer about the path are taken for conditions on rows.
 
+We first assumed that such a reading never counts. Under `day = (SELECT max(day) FROM n)`, each repeat then took an older day ([Z3340](bugs/Z3340-newest-snapshot-walks-backwards.md)).
+So the query is asked again, over the files that would stay new. If it lets in none, they wait for something. If it lets in any, they only lost a comparison: all that were compared,
+and that pass the other conditions, are recorded. A comparison with just the `min` of a path's column is exempt, since it works forwards through a backlog.
+Judging by the operator would miss `NOT EXISTS` and `ALL`, and asking until no file is let in would take a query for each snapshot. Neither was built.
+
 **Cost.** Files that are excluded for good stay new. Each load samples them again, and they count toward the limit of 100,000. `WHERE false` no longer marks a backlog as loaded.
 
 ## Text that the statement casts

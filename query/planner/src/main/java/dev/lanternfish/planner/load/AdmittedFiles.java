@@ -1,6 +1,7 @@
 package dev.lanternfish.planner.load;
 
 import static com.google.common.base.Verify.verify;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -31,11 +34,18 @@ import java.util.stream.Stream;
  * others give it no row, and so must not count as loaded. See journal/later-loads.md.
  */
 public final class AdmittedFiles {
+  /**
+   * @param giving the routes by which rows reach the result
+   * @param comparing those that only help to choose the files
+   */
+  private record Readings(List<Route> giving, List<Route> comparing) {}
+
   private static final int MAX_ROUTES = 1_000;
 
   private final ScanSource.Files source;
   private final ScanSource.Files listing;
   private final Set<Integer> pathColumns;
+  private final Function<Query, Stream<String>> run;
 
   /** The routes that end in a subquery. */
   private final Map<Term.Subquery, List<Route>> inSubqueries = new IdentityHashMap<>();
@@ -46,39 +56,106 @@ public final class AdmittedFiles {
   private final Set<SharedQuery> withoutRoutes = new HashSet<>();
   private int count;
 
+  /** Whether new routes keep the conditions that compare the files with each other. */
+  private boolean keepsComparisons;
+
   private AdmittedFiles(
-      ScanSource.Files source, ScanSource.Files listing, Set<Integer> pathColumns) {
+      ScanSource.Files source,
+      ScanSource.Files listing,
+      Set<Integer> pathColumns,
+      Function<Query, Stream<String>> run) {
     this.source = source;
     this.listing = listing;
     this.pathColumns = pathColumns;
+    this.run = run;
   }
 
   /**
-   * Queries that together give those files' URIs. None if the statement lets in all.
+   * The URIs of those files, and of the ones that they supersede.
    *
    * @param listing has the source's columns, and then each file's URI
    * @param pathColumns the positions of the columns that the paths give
+   * @param run gives the values of a query's only column
    */
-  public static List<Query> find(
+  public static Set<String> find(
       Query statement,
       ScanSource.Files source,
       ScanSource.Files listing,
-      Set<Integer> pathColumns) {
-    var search = new AdmittedFiles(source, listing, pathColumns);
+      Set<Integer> pathColumns,
+      Function<Query, Stream<String>> run) {
     List<Assignment> outputs =
         statement.outputs().stream().map(output -> Assignment.of("output", output)).toList();
-    List<Route> routes = new ArrayList<>(search.routes(new Rel.Compute(statement.rel(), outputs)));
-    search.inSubqueries.forEach(
-        (subquery, its) -> routes.addAll(search.choosing.contains(subquery) ? List.of() : its));
-    if (!routes.stream().allMatch(Route::givesOnlyExtremes)) {
-      routes.removeIf(Route::givesOnlyExtremes);
-    }
-    List<Query> queries = routes.stream().flatMap(route -> route.passing().stream()).toList();
-    return queries.size() < routes.size() ? List.of() : queries;
+    return new AdmittedFiles(source, listing, pathColumns, run)
+        .usedUpBy(new Rel.Compute(statement.rel(), outputs));
   }
 
-  /** Whether such a query is sure to decide as the statement itself does. */
-  public static boolean isRepeatable(Query query) {
+  private Set<String> usedUpBy(Rel statement) {
+    Readings readings = readings(statement, true);
+    Set<String> admitted = passing(readings.giving(), rel -> rel);
+    // Taking the oldest first works through a backlog.
+    if (readings.comparing().stream().allMatch(Route::givesOnlyOldest)
+        || admitted.isEmpty()
+        || admitted.size() == source.files().size()
+        || passing(readings.giving(), rel -> without(admitted, rel)).isEmpty()) {
+      return admitted;
+    }
+    // A repeat with no new file would take the runners-up, so they do not wait for anything.
+    Set<String> superseded =
+        Sets.intersection(
+            passing(readings.comparing(), rel -> rel),
+            passing(readings(statement, false).giving(), rel -> rel));
+    return Sets.union(admitted, superseded);
+  }
+
+  private Readings readings(Rel statement, boolean keepsComparisons) {
+    this.keepsComparisons = keepsComparisons;
+    count = 0;
+    List<Route> giving = new ArrayList<>(routes(statement));
+    List<Route> comparing = new ArrayList<>();
+    inSubqueries.forEach(
+        (subquery, its) -> (choosing.contains(subquery) ? comparing : giving).addAll(its));
+    if (!giving.stream().allMatch(Route::givesOnlyExtremes)) {
+      giving.stream().filter(Route::givesOnlyExtremes).forEach(comparing::add);
+      giving.removeIf(Route::givesOnlyExtremes);
+    }
+    return new Readings(giving, comparing);
+  }
+
+  /** The URIs that pass on any of the routes, once their queries are adapted. */
+  private Set<String> passing(List<Route> routes, UnaryOperator<Rel> adapt) {
+    List<Query> queries = routes.stream().flatMap(route -> route.passing().stream()).toList();
+    if (queries.isEmpty() || queries.size() < routes.size()) {
+      return source.files().stream().map(file -> file.uri()).collect(toSet());
+    }
+    Set<String> uris =
+        queries.stream()
+            .map(query -> new Query(adapt.apply(query.rel()), query.outputs()))
+            .flatMap(run)
+            .collect(toSet());
+    if (uris.size() < source.files().size()
+        && !queries.stream().allMatch(AdmittedFiles::isRepeatable)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "only_new cannot leave out files by a condition that uses a volatile function, a system table or a table of PostgreSQL; store its values in a table first");
+    }
+    return uris;
+  }
+
+  /** The relation as it will be when these files are no longer new. */
+  private Rel without(Set<String> uris, Rel rel) {
+    var rest = source.files().stream().filter(file -> !uris.contains(file.uri())).toList();
+    UnaryOperator<Rel> narrow =
+        node ->
+            node instanceof Rel.Scan scan
+                    && scan.source() instanceof ScanSource.Files files
+                    && (files.equals(source) || files.equals(listing))
+                ? new Rel.Scan(files.withFiles(rest), scan.variables(), scan.positions())
+                : node;
+    return SharedQueries.everywhere(rel, each -> Rels.rewrite(each, narrow));
+  }
+
+  /** Whether a route's query is sure to decide as the statement itself does. */
+  private static boolean isRepeatable(Query query) {
     return SharedQueries.relations(query.rel()).stream()
         .noneMatch(
             rel ->
@@ -137,7 +214,10 @@ public final class AdmittedFiles {
     }
     variables.add(new Variable("uri", SqlType.TEXT));
     positions.add(source.columns().size());
-    return new Route(new Rel.Scan(listing, variables, positions));
+    return new Route(
+        new Rel.Scan(listing, variables, positions),
+        node ->
+            !keepsComparisons && node instanceof Rel.Scan other && other.source().equals(source));
   }
 
   private void require(Route route, Term condition) {
@@ -156,7 +236,7 @@ public final class AdmittedFiles {
                 call ->
                     call.function().matches("min|max")
                         && route.isOfPaths(call.arguments().getFirst()))) {
-      route.reduceToExtremes();
+      route.reduceToExtremes(aggregate);
     }
   }
 

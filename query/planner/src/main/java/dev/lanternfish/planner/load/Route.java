@@ -19,10 +19,12 @@ import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -39,6 +41,7 @@ final class Route {
   private static final int FILES = 0;
 
   private final Rel.Scan listing;
+  private final Predicate<Rel> isUnknown;
   private final List<Step> steps = new ArrayList<>();
 
   /** The variables that the steps have, each with the relations on which it depends. */
@@ -47,13 +50,20 @@ final class Route {
   /** The other variables that choose among values, as the action of a MERGE does. */
   private final Map<Variable, Term> choices = new HashMap<>();
 
+  /** The variables that hold what the paths give, unchanged. */
+  private final Set<Term> unchanged = new HashSet<>();
+
   private boolean givesOnlyExtremes;
+  private boolean givesOnlyOldest;
 
   /**
    * @param listing has the variables that the paths give, and then each file's URI
+   * @param isUnknown the nodes that no step may read
    */
-  Route(Rel.Scan listing) {
+  Route(Rel.Scan listing, Predicate<Rel> isUnknown) {
     this.listing = listing;
+    this.isUnknown = isUnknown;
+    unchanged.addAll(listing.variables());
     listing.variables().forEach(variable -> known.put(variable, Set.of(FILES)));
   }
 
@@ -61,6 +71,9 @@ final class Route {
     for (Assignment one : assignments) {
       if (known.containsKey(one.variable())) {
         continue;
+      }
+      if (unchanged.contains(one.value())) {
+        unchanged.add(one.variable());
       }
       if (knows(one.value())) {
         List<Assignment> safe = List.of(new Assignment(one.variable(), orNull(one.value())));
@@ -99,8 +112,19 @@ final class Route {
     }
   }
 
-  void reduceToExtremes() {
+  void reduceToExtremes(Rel.Aggregate aggregate) {
     givesOnlyExtremes = true;
+    givesOnlyOldest =
+        aggregate.calls().stream()
+                .allMatch(
+                    call ->
+                        call.function().equals("min") && unchanged.containsAll(call.arguments()))
+            && SharedQueries.nodes(aggregate).stream().noneMatch(Rel.Window.class::isInstance);
+  }
+
+  /** Whether all that is left of its rows is their first folder or name. */
+  boolean givesOnlyOldest() {
+    return givesOnlyOldest;
   }
 
   /** Whether all that is left of its rows is the least or greatest of what their paths give. */
@@ -201,7 +225,7 @@ final class Route {
   private boolean knows(Term term) {
     return known.keySet().containsAll(Terms.variables(term))
         && SharedQueries.relations(new Rel.Filter(Rel.ONE_ROW, term)).stream()
-            .noneMatch(Rels::hasCalls)
+            .noneMatch(rel -> Rels.hasCalls(rel) || Rels.allNodes(rel).stream().anyMatch(isUnknown))
         && !(Terms.isVolatile(term) && !needs(term).contains(FILES));
   }
 

@@ -2,7 +2,6 @@ package dev.lanternfish.engine.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.hash.Hashing;
@@ -26,7 +25,6 @@ import dev.lanternfish.tables.text.TextOptions;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -152,23 +150,16 @@ public final class FileSources {
 
   private Load admitted(Load load, Query write) {
     ScanSource.Files source = load.source();
-    List<Query> queries =
-        AdmittedFiles.find(write, source, FileListing.of(source), FileListing.pathColumns(source));
-    if (queries.isEmpty()) {
-      return load;
-    }
-    Set<String> uris =
-        queries.stream()
-            .flatMap(query -> new Queries(scope).collectAside(query).stream())
-            .map(row -> (String) requireNonNull(row.getFirst()))
-            .collect(toSet());
-    if (uris.size() < source.files().size()
-        && !queries.stream().allMatch(AdmittedFiles::isRepeatable)) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "only_new cannot leave out files by a condition that uses a volatile function, a system table or a table of PostgreSQL; store its values in a table first");
-    }
-    return load.only(uris);
+    return load.only(
+        AdmittedFiles.find(
+            write,
+            source,
+            FileListing.of(source),
+            FileListing.pathColumns(source),
+            query ->
+                new Queries(scope)
+                    .collectAside(query).stream()
+                        .map(row -> (String) requireNonNull(row.getFirst()))));
   }
 
   /** That may take long, so a job does it only once. */
