@@ -13,3 +13,5 @@ A PUT to `audit/` was held until its retry had succeeded, and released after eig
 But it doubles the requests, and a reader could then miss a record that moves between its listing and its read.
 
 **Cost.** [The audit's design](../audit-trail.md) had rejected this. The folder holds up to 10 s of writes, about 500 files at 50 reads a second, and a versioned bucket gets a delete marker for each. They are deleted in batches, and read 32 at a time.
+
+The tester's script waited for the deletion of one reused key, which no longer happens. Its replacement holds a PUT of any key, and waits for a batch of deletes. A second reader (a model) accepted that, once the batch had to name `audit/`.

@@ -88,6 +88,9 @@ public final class Succession {
     long mayBeExpired = System.currentTimeMillis() + RunListing.CLOCK_SKEW.toMillis();
     return File.among(List.of(key))
         .filter(gone -> gone.name.expiry(lifetimes.of(gone.namespace)) > mayBeExpired)
+        // The others expired before their cache_ttl was raised.
+        .filter(
+            gone -> gone.name.createdAtMillis() >= lifetimes.of(gone.namespace).usableSinceMillis())
         .allMatch(
             gone ->
                 namespaces.computeIfAbsent(gone.namespace, Namespace::new).hasSuccessorsOf(gone));
