@@ -47,11 +47,15 @@ Log entries had always been written that way, which is [Z3201](bugs/Z3201-torn-l
 |---|---|---|---|---|---|---|
 | The head, 16 | the first with two heads | 50, 454 | 51 | 1,504 | 0 | none |
 | The log, 4 | the same | 2, 2,404 | 0 | 4,762 | 0 | 58P01 for three entries |
-| All, 4 | the same | 4, 2,014 | 0 | 725 | 0 | 19 times "it already exists" |
+| The log, 4 | with spares | 2, 2,404 | 0 | 5,842 | 0 | none |
+| All, 4 | the first with two heads | 4, 2,014 | 0 | 725 | 0 | 19 times "it already exists" |
 | All, 4 | with spares and rewrites | 4, 2,015 | 0 | 739 | 0 | 58030 for one file whose every attempt was cut |
 
 `CutWritesTest` ran 200 seeds once, before the last changes, and five failed. Two left too few checkpoints to prune. Two showed gaps that were then closed: the tools could not read past an overwritten entry, and a node
 that was denied the first entry and both heads found no store. An independent reviewer (a model) had the test's excuses for such states taken out. In the fifth, both heads had gone back while the node's own entry was denied, and one read failed with XX001, which is part of Z3200.
+
+An independent tester (a model) then tried cut PUTs, deleted heads, killed upgrades, and stale, emptied and foreign stores, on a MinIO of one node. It found [Z3361](bugs/Z3361-verify-passes-a-missing-head.md).
+No tester has tried the spares, or heads that go back.
 
 ## Cost
 

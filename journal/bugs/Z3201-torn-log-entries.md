@@ -12,4 +12,6 @@ In the generated test, a rival also won such an entry's key, which forked the lo
 
 **Not chosen.** Writing the entry again, as files are. Its writer may already have had its 200, and a reader that is killed in that overwrite would destroy an acknowledged commit.
 
+An independent tester (a model) saw, by reading, that a backup's inventory had the same flaw. It is now written again (`BackupTest.anInventoryWhoseWriteWasCutOffIsWrittenAgain`).
+
 **Not looked into.** The other users of put-if-absent, such as the leader's ledgers and answers' manifests, may meet torn objects too. A node that is started on a copy of a store with a torn entry puts that back before it refuses the copy.

@@ -363,6 +363,31 @@ class BackupTest {
   }
 
   @Test
+  void anInventoryWhoseWriteWasCutOffIsWrittenAgain() {
+    Set<String> torn = ConcurrentHashMap.newKeySet();
+    ObjectStore tearing =
+        new InMemoryStore() {
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) {
+            boolean created = super.putIfAbsent(key, content);
+            return created && !(key.contains("inventor") && torn.add(key));
+          }
+
+          @Override
+          public void replace(String key, byte[] content) {
+            torn.remove(key);
+            super.replace(key, content);
+          }
+        };
+    Backup.run(store, tearing, LAYOUT);
+
+    torn.forEach(tearing::delete);
+
+    Warehouse restored = restore(tearing, "restored");
+    assertThat(restored.read(restored.table().source())).hasSize(3);
+  }
+
+  @Test
   void ofTwoBackupsAtOnceOneWinsWhole() {
     beforeWrite =
         key -> {

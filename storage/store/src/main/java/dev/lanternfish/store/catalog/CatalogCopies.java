@@ -43,7 +43,11 @@ public final class CatalogCopies {
   /** Nodes, unlike the tools, read the head only in their own store's form. */
   public static void verifyHead(ObjectStore store, CatalogSnapshot catalog) {
     if (StoreIdentity.of(catalog).filter(identity -> store.isAt(identity.location())).isPresent()) {
-      Heads.read(store);
+      Heads.read(store)
+          .flatMap(Heads::missing)
+          // Older formats have no twin.
+          .filter(_ -> !StoreFormat.isOld(catalog))
+          .ifPresent(copy -> store.require(copy.key(), () -> store.cell(copy.key())));
     }
   }
 

@@ -33,7 +33,7 @@ final class HeadWriter {
     boolean written =
         store.require(
             key, () -> write(missing, to) ? Optional.of(true) : store.cell(key).map(_ -> false));
-    if (written) {
+    if (written && !(store instanceof CopyView)) {
       LOG.warn("Wrote the missing {} from its copy, at version {}", store.uri(key), to.version());
     }
     return written;

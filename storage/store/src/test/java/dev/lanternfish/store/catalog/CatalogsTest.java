@@ -121,6 +121,19 @@ class CatalogsTest {
   }
 
   @Test
+  void verifyNamesEitherCopyOfTheHeadThatIsMissing() {
+    for (String key : Heads.KEYS) {
+      ObjectStore store = at("store" + key.length());
+      Catalogs.init(store);
+      store.delete(key);
+      CatalogSnapshot read = CatalogCopies.read(store, Migration.NONE).snapshot();
+
+      assertThatThrownBy(() -> CatalogCopies.verifyHead(store, read))
+          .hasMessageContaining(key + '"');
+    }
+  }
+
+  @Test
   void format1IsUpgradedOnceAndItsEarlierVersionsAreReadUpgraded() {
     ObjectStore store = at("store");
     IntStream.rangeClosed(1, 3).forEach(number -> writeFormat1(store, number, "" + number));

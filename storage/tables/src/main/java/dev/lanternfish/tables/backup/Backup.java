@@ -338,12 +338,16 @@ public final class Backup {
 
   private void take(long number, byte[] content) {
     String key = Inventory.key(number);
-    target.putIfAbsent(key, content);
+    boolean acknowledged = target.putIfAbsent(key, content);
     if (Inventory.lastNumber(target) != number
         || !Arrays.equals(content, target.require(key, () -> target.get(key)))) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "another backup to \"" + target.uri("") + "\" overtook this one");
+    }
+    if (!acknowledged) {
+      // An attempt that was cut off may have left it torn. The last inventory still stands.
+      target.replace(key, content);
     }
   }
 }
