@@ -21,3 +21,5 @@ An independent tester (a model) measured its reach: 7,000 rows, two workers, rep
 In the last two the whole job has the evidence, but a comparison spans only the rows that are held at once.
 
 **Fixed** by asking a second gateway, at the price of one more call for a row that is truly refused. See [second opinions](../second-opinions.md).
+
+An independent tester (a model) then tried the fix, and found [Z3323](Z3323-second-opinions-at-the-smallest-quota.md). A second gateway that gave 400, 403, 413 or 500 caused no loop.

@@ -14,3 +14,5 @@ Up to 300 of 300 rows got old answers with no error. Only a mark in a file's nam
 **Left.** A file that is deleted within that second while its writer is lost. An upgrade also leaves out a series of several parts that is under an hour old, since an old worker that is still stopping would merge it. The test needs the new code, so it was not seen to fail.
 
 What is left is [Z3140](Z3140-replacements-lost-with-their-writer.md).
+
+An independent tester (a model) then tried an upgrade and 12 rounds of replacements with kills and wipes, but no clock steps or deleted files. None of 3,000 answers was missing or stale.

@@ -10,3 +10,5 @@ Usage alone cannot convict, since some gateways count only text. So a reply that
 **Cost.** Two probes for each worker every ten minutes, at a gateway that counts only text.
 
 **Left.** Recordings, replies with no usage, and a model that words its two answers differently. No real model was tried.
+
+An independent tester (a model) then tried the fix. It caught a plainly blind gateway, but caused [Z3324](Z3324-check-of-sight-costs-answers.md). What it misses is open as [Z3147](Z3147-long-template-hides-a-blind-gateway.md).

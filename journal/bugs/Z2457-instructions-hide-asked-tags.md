@@ -4,3 +4,5 @@ Found by: an independent tester (a model), on stored answers, pools and deadline
 Test: `RealRepliesTest.aPromptMayAskForAMarkerBesideInstructions`
 
 The row's text counted as the prompt only if there was no instruction. For `ai_complete`, both now do.
+
+An independent tester (a model) then tried the fix, and found [Z3321](Z3321-tag-in-the-data-keeps-thoughts.md), whose fix narrows this one.

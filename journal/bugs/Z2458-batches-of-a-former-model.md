@@ -4,3 +4,5 @@ Found by: an independent tester (a model), on stored answers, pools and deadline
 Test: `DeadlinesTest.aNewRunSendsNoBatchesOfTheModelsFormerName`
 
 About 2,480 lines were uploaded for a name that the run no longer used. A run now first withdraws its job's batches whose model no longer shares answers with its own. A changed price or `pack_rows`, or another default model, withdraws nothing.
+
+An independent tester (a model) then tried a cancel, a rename and a resume, and the fix held.

@@ -54,6 +54,7 @@ enum ThoughtMarker {
           | \\*\\*[^*\\n]*+\\*\\*
           """);
 
+  private static final Pattern PLACEHOLDER = Pattern.compile("(?U)\\W*+(?:and\\W*+)?");
   private static final Pattern SENTENCE_IS_OPEN = Pattern.compile("(?<=[\\p{L},:] |\\()");
   private static final Pattern SENTENCE_GOES_ON = Pattern.compile(" \\p{Ll}|[.,;:)]");
 
@@ -90,6 +91,19 @@ enum ThoughtMarker {
 
   boolean occursIn(String text) {
     return text.contains(opening) || text.contains(closing);
+  }
+
+  /**
+   * Whether a text that may be a prompt or data asks for this tag. Data has words between its tags,
+   * and nobody asks for a model's own tokens.
+   */
+  boolean isAskedForIn(String text) {
+    int start = text.indexOf(opening);
+    if (start < 0 || (this != THINKING && this != THOUGHT && this != REASONING)) {
+      return false;
+    }
+    int end = text.indexOf(closing, start);
+    return end < 0 || PLACEHOLDER.matcher(text).region(start + opening.length(), end).matches();
   }
 
   /** The end of a thought that opens at {@code start}, if any. An unclosed one takes the rest. */

@@ -23,7 +23,7 @@ public final class Thoughts {
 
   /** Spares the markers that prompts commonly ask for. */
   private static final Thoughts UNASKED =
-      new Thoughts(uses("<thinking> <thought> <reasoning> [THINK]", ""), false);
+      new Thoughts(uses("<thinking> <thought> <reasoning> [THINK]", "", false), false);
 
   private static final Pattern END_OF_TURN = Pattern.compile("<\\|(?:return|end)\\|>\\s*+\\z");
   private static final int MOST_STARTS_TRIED = 16;
@@ -48,14 +48,14 @@ public final class Thoughts {
   public static Thoughts inAnswerTo(Question question, byte[] text) {
     String row = new String(text, UTF_8);
     return new Thoughts(
-        question.instruction().isEmpty() || question.function() == ModelFunction.COMPLETE
-            ? uses((question.instruction() + "\n" + row).strip(), "")
-            : uses(question.instruction(), row),
+        question.instruction().isEmpty()
+            ? uses(row.strip(), "", false)
+            : uses(question.instruction(), row, question.function() == ModelFunction.COMPLETE),
         question.function() == ModelFunction.REDACT
             || question.function() == ModelFunction.TRANSLATE);
   }
 
-  private static Map<ThoughtMarker, Use> uses(String prompt, String row) {
+  private static Map<ThoughtMarker, Use> uses(String prompt, String row, boolean rowMayAsk) {
     if (!mayHoldMarker(prompt) && !mayHoldMarker(row)) {
       return Map.of();
     }
@@ -66,7 +66,7 @@ public final class Thoughts {
         uses.put(
             marker,
             new Use(
-                prompt.contains(marker.opening),
+                prompt.contains(marker.opening) || (rowMayAsk && marker.isAskedForIn(row)),
                 marker.skipLeading(row, 0) > 0 ? marker.openings(row, 0) : 0,
                 at(Place.OWN_LINE, closings).size(),
                 at(Place.AFTER_SENTENCE, closings).size(),

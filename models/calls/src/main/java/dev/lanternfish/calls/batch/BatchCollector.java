@@ -188,14 +188,14 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
       pendingBytes += ITEM_BYTES;
       switch (answered.results().get(i)) {
         case Result.Value(byte[] value) -> {
-          pending.items().add(new Delivery.Item(key, value, null));
+          pending.items().add(new Delivery.Item(key, value, null, false));
           pendingBytes += value.length;
         }
         case Result.Failure failure -> {
           if (plainWording
               || failure.reason() == Answer.Reason.REFUSED
               || failure.reason() == Answer.Reason.FILTERED) {
-            pending.items().add(new Delivery.Item(key, null, failure));
+            pending.items().add(new Delivery.Item(key, null, failure, false));
           }
         }
       }
@@ -216,6 +216,11 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
 
   private void flush() {
     if (pending != null && !pending.items().isEmpty()) {
+      if (pending.items().stream().allMatch(item -> item.value() == null)) {
+        pending
+            .items()
+            .replaceAll(item -> new Delivery.Item(item.key(), null, item.failure(), true));
+      }
       sink.add(pending);
       answers += pending.items().size();
     }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.batch;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Result;
@@ -22,8 +23,16 @@ public record Delivery(
   public static final Method<Boolean, Void> AWAIT_UPLOAD =
       new Method<>("batches.await-upload", Boolean.class, Void.class, Duration.ofMinutes(5));
 
-  /** It has a value, or a failure that was billed. */
-  public record Item(CallKey key, byte @Nullable [] value, Result.@Nullable Failure failure) {}
+  /**
+   * It has a value, or a failure that was billed.
+   *
+   * @param allFailed whether no item that was collected with it has a value
+   */
+  public record Item(
+      CallKey key,
+      byte @Nullable [] value,
+      Result.@Nullable Failure failure,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allFailed) {}
 
   /** Takes one batch's deliveries. Its methods block. */
   public interface Sink {

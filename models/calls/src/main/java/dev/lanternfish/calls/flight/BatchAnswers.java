@@ -39,7 +39,8 @@ final class BatchAnswers {
       answers.note(
           item.key(),
           delivery.question(),
-          new RunNote.Unjudged(answers.model.gateway().name(), requireNonNull(item.failure())));
+          new RunNote.Unjudged(
+              answers.model.gateway().name(), requireNonNull(item.failure()), item.allFailed()));
       return completedFuture(null);
     }
     var value = new Result.Value(item.value());

@@ -8,6 +8,7 @@ import dev.lanternfish.calls.answers.Pursuit;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.request.Call;
+import dev.lanternfish.calls.request.Retraction;
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Chain;
@@ -429,7 +430,7 @@ final class Flight implements Pursuit {
     }
 
     @Override
-    protected Runnable retraction() {
+    protected Retraction retraction() {
       return site.answers().retraction(key, replaced);
     }
 
@@ -440,7 +441,7 @@ final class Flight implements Pursuit {
 
     @Override
     protected void failedOnce(String gateway, Result.Failure failure) {
-      site.answers().note(key, prompt().question(), new RunNote.Unjudged(gateway, failure));
+      site.answers().note(key, prompt().question(), new RunNote.Unjudged(gateway, failure, false));
     }
 
     @Override

@@ -91,7 +91,9 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
       lookAgainAfter(buyer);
     } else if (failed != null) {
       flight.submit(inCommon());
-      site.queue().submitFailed(call, failed.gateway(), failed.failure(), flight.loop.nanos());
+      site.queue()
+          .submitFailed(
+              call, failed.gateway(), failed.failure(), failed.allFailed(), flight.loop.nanos());
       call.tellDeparted();
     } else if (!defers(text)) {
       twin = null;

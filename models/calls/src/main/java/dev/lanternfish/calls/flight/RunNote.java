@@ -13,8 +13,12 @@ sealed interface RunNote {
   /** A failure that counts, or a batch's value that lost to a newer stored answer. */
   record Settled(Result result) implements RunNote {}
 
-  /** A batch's billed failure, which may yet turn out to be its gateway's fault. */
-  record Unjudged(String gateway, Result.Failure failure) implements RunNote {}
+  /**
+   * A batch's billed failure, which may yet turn out to be its gateway's fault.
+   *
+   * @param allFailed whether no line that was collected with it had a value
+   */
+  record Unjudged(String gateway, Result.Failure failure, boolean allFailed) implements RunNote {}
 
   /** The stored form. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -22,16 +26,17 @@ sealed interface RunNote {
       Answer.@Nullable Reason reason,
       @Nullable String message,
       @Nullable String gateway,
-      byte @Nullable [] value) {}
+      byte @Nullable [] value,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allFailed) {}
 
   default byte[] encode() {
     return Json.write(
         switch (this) {
-          case Settled(Result.Value value) -> new Fields(null, null, null, value.bytes());
+          case Settled(Result.Value value) -> new Fields(null, null, null, value.bytes(), false);
           case Settled(Result.Failure failure) ->
-              new Fields(failure.reason(), failure.message(), null, null);
-          case Unjudged(String gateway, Result.Failure failure) ->
-              new Fields(failure.reason(), failure.message(), gateway, null);
+              new Fields(failure.reason(), failure.message(), null, null, false);
+          case Unjudged(String gateway, Result.Failure failure, boolean allFailed) ->
+              new Fields(failure.reason(), failure.message(), gateway, null, allFailed);
         });
   }
 
@@ -43,7 +48,7 @@ sealed interface RunNote {
     var failure =
         new Result.Failure(requireNonNull(fields.reason()), requireNonNull(fields.message()));
     return fields.gateway() instanceof String gateway
-        ? new Unjudged(gateway, failure)
+        ? new Unjudged(gateway, failure, fields.allFailed())
         : new Settled(failure);
   }
 }

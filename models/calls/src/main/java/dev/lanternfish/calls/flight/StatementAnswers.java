@@ -7,6 +7,7 @@ import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.request.Call;
+import dev.lanternfish.calls.request.Retraction;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.ShardAssignment;
@@ -110,12 +111,18 @@ final class StatementAnswers {
     }
   }
 
-  /** Replaces the answer that was just stored by none. A later answer still wins. */
-  Runnable retraction(CallKey key, Replaced stored) {
+  /**
+   * Replaces the answer that was just stored by none. A later answer still wins. A view keeps those
+   * of its other refreshes, since its rows are made of them.
+   */
+  Retraction retraction(CallKey key, Replaced stored) {
     Replaced dates = stored.withoutValues();
-    return () -> {
+    return finder -> {
+      boolean viewKeepsIt = model.common() != null && !finder.id().equals(statement.id());
       for (NamespaceAccess each : common == null ? List.of(own) : List.of(own, common)) {
-        each.putAnswer(keyOn(each, key), new Result.Value(new byte[0]), 0, dates);
+        if (each != own || !viewKeepsIt) {
+          each.putAnswer(keyOn(each, key), new Result.Value(new byte[0]), 0, dates);
+        }
       }
     };
   }

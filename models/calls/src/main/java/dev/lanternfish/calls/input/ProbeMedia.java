@@ -28,6 +28,28 @@ public final class ProbeMedia {
   private static final int WAV_BYTES_PER_SECOND = 2 * SAMPLES_PER_SECOND;
   private static final int WAV_HEADER_BYTES = 44;
 
+  private static final int DOT_PIXELS = 4;
+  private static final List<String> HOT =
+      """
+      ..#.#.###.###
+      ..#.#.#.#..#.
+      ..###.#.#..#.
+      ..#.#.#.#..#.
+      ..#.#.###..#.
+      """
+          .lines()
+          .toList();
+  private static final List<String> ICE =
+      """
+      ..###.###.###
+      ...#..#...#..
+      ...#..#...###
+      ...#..#...#..
+      ..###.###.###
+      """
+          .lines()
+          .toList();
+
   /** Of the shortest of each. Padding adds tokens only to a recording. */
   private static final Map<MediaType, MediaTokens> TOKENS =
       Maps.toMap(
@@ -42,7 +64,8 @@ public final class ProbeMedia {
   /** Of the same family as that type, and at least so long. */
   public static Attachment like(MediaType type, int bytes) {
     return switch (type) {
-      case PNG, JPEG, GIF, WEBP -> new Attachment(MediaType.PNG, png(bytes, false));
+      case PNG, JPEG, GIF, WEBP ->
+          new Attachment(MediaType.PNG, png(bytes, new byte[PIXELS * (1 + PIXELS)]));
       case PDF -> new Attachment(MediaType.PDF, pdf(bytes, ""));
       case WAV, MP3 -> new Attachment(MediaType.WAV, wav(seconds(bytes)));
     };
@@ -52,7 +75,7 @@ public final class ProbeMedia {
   public static Attachment oneOfTwo(MediaType type, boolean second) {
     return type == MediaType.PDF
         ? new Attachment(MediaType.PDF, pdf(0, second ? "RIVER" : "APPLE"))
-        : new Attachment(MediaType.PNG, png(0, second));
+        : new Attachment(MediaType.PNG, png(0, printed(second ? HOT : ICE)));
   }
 
   public static MediaTokens tokens(MediaType type, int bytes) {
@@ -63,14 +86,23 @@ public final class ProbeMedia {
     return Math.max(1, Math.ceilDiv(bytes, WAV_BYTES_PER_SECOND));
   }
 
-  /** Black or white, in 8-bit grey. Readers skip a chunk whose name starts in lower case. */
-  private static byte[] png(int padding, boolean white) {
+  /** Black on white. Each row starts with the number of its filter. */
+  private static byte[] printed(List<String> dots) {
     byte[] rows = new byte[PIXELS * (1 + PIXELS)];
-    // Each row starts with the number of its filter.
-    for (int at = 0; white && at < rows.length; at += 1 + PIXELS) {
-      Arrays.fill(rows, at + 1, at + 1 + PIXELS, (byte) 0xFF);
+    for (int y = 0; y < PIXELS; y++) {
+      int line = y / DOT_PIXELS - (PIXELS / DOT_PIXELS - dots.size()) / 2;
+      for (int x = 0; x < PIXELS; x++) {
+        boolean ink =
+            line >= 0 && line < dots.size() && dots.get(line).startsWith("#", x / DOT_PIXELS);
+        rows[y * (1 + PIXELS) + 1 + x] = (byte) (ink ? 0 : 0xFF);
+      }
     }
-    byte[] pixels = new byte[256];
+    return rows;
+  }
+
+  /** In 8-bit grey. Readers skip a chunk whose name starts in lower case. */
+  private static byte[] png(int padding, byte[] rows) {
+    byte[] pixels = new byte[rows.length];
     try (Deflater deflater = new Deflater()) {
       deflater.setInput(rows);
       deflater.finish();

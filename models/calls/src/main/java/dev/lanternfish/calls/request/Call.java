@@ -161,7 +161,7 @@ public abstract class Call extends Chain.Element<Call> {
   protected abstract void answered(Result.Value value, String servedBy);
 
   /** Follows {@link #answered}. Running it keeps later statements from using that answer. */
-  protected abstract Runnable retraction();
+  protected abstract Retraction retraction();
 
   protected abstract void findFailureMark(Consumer<FailureMark> found);
 

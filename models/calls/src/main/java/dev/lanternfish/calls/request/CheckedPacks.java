@@ -92,7 +92,7 @@ final class CheckedPacks {
         && results.getFirst() instanceof Result.Value(byte[] single)) {
       withheld.set(0, !spotCheck.endsWith(single));
       if (spotCheck.failedItsPacks()) {
-        remote.retractRejected();
+        remote.retractRejected(account.statement());
       }
       check(group.prompt());
     }

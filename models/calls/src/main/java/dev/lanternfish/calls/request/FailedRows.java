@@ -65,20 +65,21 @@ final class FailedRows {
       add(call, failure);
       return;
     }
-    call.findFailureMark(
-        mark -> {
-          if (mark.exists()) {
-            run.excused(requireNonNull(call.askedIn));
-          } else {
-            run.rowFailed(requireNonNull(call.askedIn));
-          }
-          if (mark.exists() || hasBoughtValues) {
-            mark.leave().run();
-          } else {
-            unmarked.add(mark);
-          }
-          add(call, failure);
-        });
+    call.findFailureMark(mark -> count(call, failure, mark));
+  }
+
+  void count(Call call, Result.Failure failure, Call.FailureMark mark) {
+    if (mark.exists()) {
+      run.excused(requireNonNull(call.askedIn));
+    } else {
+      run.rowFailed(requireNonNull(call.askedIn));
+    }
+    if (mark.exists() || hasBoughtValues) {
+      mark.leave().run();
+    } else {
+      unmarked.add(mark);
+    }
+    add(call, failure);
   }
 
   void valueFound() {

@@ -6,6 +6,7 @@ import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
@@ -27,7 +28,7 @@ public final class RemoteModel {
   final RefusalRun refusals = new RefusalRun();
   final Silence silence = new Silence();
 
-  private record PackedAnswer(PackCheck check, Runnable retraction) {}
+  private record PackedAnswer(PackCheck check, Retraction retraction) {}
 
   private final Queue<PackedAnswer> latestPacked = EvictingQueue.create(RETRACTABLE_ANSWERS);
 
@@ -116,15 +117,15 @@ public final class RemoteModel {
         Math.clamp(stated > 0 && stated < count ? stated : count / 2, 1, embeddingInputs);
   }
 
-  void usedPacked(PackCheck check, Runnable retraction) {
+  void usedPacked(PackCheck check, Retraction retraction) {
     latestPacked.add(new PackedAnswer(check, retraction));
   }
 
   /** Takes back the stored answers that came from packs which have since failed their check. */
-  void retractRejected() {
+  void retractRejected(StatementContext finder) {
     List<PackedAnswer> bad =
         latestPacked.stream().filter(each -> each.check().isRejected()).toList();
     latestPacked.removeIf(each -> each.check().isRejected());
-    bad.forEach(each -> each.retraction().run());
+    bad.forEach(each -> each.retraction().run(finder));
   }
 }

@@ -152,6 +152,11 @@ final class RouteQueue
     return backlog() == 0 ? null : monitor.heavyRow();
   }
 
+  private boolean isDown(long now) {
+    return trouble(now) instanceof Health.Trouble trouble
+        && trouble.kind() != Health.Kind.THROTTLED;
+  }
+
   boolean works(long now) {
     return trouble(now) == null
         && !isShutOut(now)
@@ -268,6 +273,25 @@ final class RouteQueue
       call.failedOnce(gateway, failure);
       hold(call);
     }
+  }
+
+  /** A batch with no value at all is no evidence against a row, but an earlier run's failure is. */
+  void askLiveUnlessItFailedBefore(Call call, Result.Failure failure) {
+    setAside(call);
+    call.findFailureMark(
+        mark -> {
+          if (call.state != Call.State.FAILED) {
+            return;
+          }
+          if (!call.isWanted()) {
+            call.abandoned();
+          } else if (mark.exists()) {
+            site.failedRows().count(call, failure, mark);
+          } else {
+            requeue(call);
+            wake();
+          }
+        });
   }
 
   private void hold(Call call) {
@@ -468,7 +492,7 @@ final class RouteQueue
     if (!billedFailures.isEmpty()) {
       billedFailures.held().forEach(this::seekSecondOpinion);
     }
-    if (!sight.isEmpty() && (!inUse || trouble(now) != null)) {
+    if (!sight.isEmpty() && (!inUse || isDown(now))) {
       sight.giveUp(this::requeue);
     }
     attribution.heldForLength().forEach(call -> siblings.passOn(call, this));

@@ -32,8 +32,8 @@ final class SightCheck {
   private static final long PAUSE_AFTER_A_FAULT = SECONDS.toNanos(1);
   private static final int TEMPLATE_TOKENS = 48;
   private static final byte[] TEXT =
-      ("One file should be attached to this message. If it is a picture, reply with its colour. If"
-              + " it is a document, reply with the word that is printed on its page. If no file is"
+      ("One file should be attached to this message. It is a picture, or a document of one page."
+              + " Read it, and reply with the word that is printed on it. If no file is"
               + " attached, or if you cannot see it, reply with the word NONE. Do not guess, and do"
               + " not explain. Reply with that one word, in capital letters, and with nothing else.")
           .getBytes(UTF_8);

@@ -187,9 +187,15 @@ public final class SiteQueue {
   }
 
   /** Takes a call that a batch has failed, and billed. It is judged as a live failure is. */
-  public void submitFailed(Call call, String gateway, Result.Failure failure, long now) {
+  public void submitFailed(
+      Call call, String gateway, Result.Failure failure, boolean allFailed, long now) {
     site.noteAsked(call, now);
-    routes.all().getFirst().judge(call, gateway, failure);
+    RouteQueue route = routes.all().getFirst();
+    if (allFailed && routes.secondOpinions(gateway).isEmpty()) {
+      route.askLiveUnlessItFailedBefore(call, failure);
+    } else {
+      route.judge(call, gateway, failure);
+    }
   }
 
   private void failUnsent(Call call, Result.Failure failure, long now) {

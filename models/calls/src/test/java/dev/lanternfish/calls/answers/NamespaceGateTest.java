@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Transport;
 import java.time.Duration;
@@ -120,6 +121,10 @@ class NamespaceGateTest {
 
   @Test
   void aLargeStatementOutwaitsAStandstillAndPaysForNoAnswerThatExists() {
+    assertOutwaitsAStandstill(true);
+  }
+
+  private void assertOutwaitsAStandstill(boolean large) {
     CompletableFuture<Stored> answer = new CompletableFuture<>();
     CompletableFuture<Void> load = new CompletableFuture<>();
     NamespaceGate gate =
@@ -133,9 +138,15 @@ class NamespaceGateTest {
             },
             new NoLenders());
 
-    loop.execute(() -> gate.pass(new Awaited(true, answer)));
+    loop.execute(() -> gate.pass(new Awaited(large, answer)));
 
     assertThat(answer).succeedsWithin(Duration.ofSeconds(30)).isSameAs(NEWER);
+  }
+
+  @Test
+  @KnownBug("Z3148")
+  void aSmallStatementOutwaitsAStandstillToo() {
+    assertOutwaitsAStandstill(false);
   }
 
   @Test

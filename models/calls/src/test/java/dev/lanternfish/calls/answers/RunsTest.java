@@ -13,6 +13,7 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerLifetime;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
@@ -196,11 +197,7 @@ class RunsTest {
     List<Entry> sooner = upload(samples.entries(10, 9, NOW + DAY));
     List<Entry> later = upload(samples.entries(10, 9, NOW + 5 * DAY));
     compactAll(NOW);
-    try (Worker worker = new Worker(folder.resolve("worker"), store, 1 << 30);
-        LocalAnswers local = new LocalAnswers(folder.resolve("local"), 1 << 20, 1 << 30)) {
-      new Compactor(store, worker.answers.node, local, new Retirements(store))
-          .purge(Lifetimes.AS_WRITTEN, NOW + 3 * DAY);
-    }
+    purge(NOW + 3 * DAY);
     try (RunCache cache = cache(0)) {
       assertThat(found(cache.of(NAMESPACE), sooner)).isEmpty();
       assertThat(found(cache.of(NAMESPACE), later)).isEqualTo(later);
@@ -208,6 +205,26 @@ class RunsTest {
     Upkeep.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + 5 * DAY);
     assertThat(files()).isEmpty();
     Manifest.verify(store, store.list("").getFirst().key(), NOW + 5 * DAY);
+  }
+
+  @Test
+  @KnownBug("Z2712")
+  void anAnswerLeavesItsRunWithinADayOfItsExpiry() throws IOException {
+    List<Entry> sooner = upload(samples.entries(10, 9, NOW + DAY));
+    upload(samples.entries(10, 9, NOW + 5 * DAY));
+    compactAll(NOW);
+    purge(NOW + 2 * DAY);
+    try (RunCache cache = cache(0)) {
+      assertThat(found(cache.of(NAMESPACE), sooner)).isEmpty();
+    }
+  }
+
+  private void purge(long nowMillis) throws IOException {
+    try (Worker worker = new Worker(folder.resolve("worker"), store, 1 << 30);
+        LocalAnswers local = new LocalAnswers(folder.resolve("local"), 1 << 20, 1 << 30)) {
+      new Compactor(store, worker.answers.node, local, new Retirements(store))
+          .purge(Lifetimes.AS_WRITTEN, nowMillis);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
 import java.util.zip.DeflaterOutputStream;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MediaTokensTest {
 
@@ -31,6 +33,16 @@ class MediaTokensTest {
     assertThat(type.extension()).isEqualTo(format);
     assertThat(MediaTokens.of(type, file.toByteArray()))
         .isEqualTo(new MediaTokens(85 + 170L * tiles, 2833 + 5667L * tiles));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPictureThatTestsSightIsNotBlank(boolean second) throws IOException {
+    byte[] file = ProbeMedia.oneOfTwo(MediaType.PNG, second).content();
+    BufferedImage picture = ImageIO.read(new ByteArrayInputStream(file));
+    int side = picture.getWidth();
+    assertThat(Arrays.stream(picture.getRGB(0, 0, side, side, null, 0, side)).distinct())
+        .hasSize(2);
   }
 
   @Test

@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.AnswerShape;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +66,26 @@ class PackCheckTest {
     assertThat(rejections).isBetween(least, most);
     assertThat(wrong / SEEDS).as("wrong answers used").isLessThanOrEqualTo(mostWrong);
     assertThat(singles / SEEDS).isLessThanOrEqualTo(mostSingles);
+  }
+
+  @Test
+  @KnownBug("Z3145")
+  void everyAnswerOfAFailedCheckIsTakenBack() {
+    var remote = new RemoteModel();
+    var check = new PackCheck(PACK);
+    var retracted = new AtomicInteger();
+    for (int row = 0; row < ROWS; row++) {
+      remote.usedPacked(check, _ -> retracted.incrementAndGet());
+    }
+    while (!check.isRejected()) {
+      check.found(PackCheck.Finding.PACKED_ODD);
+    }
+
+    remote.retractRejected(
+        new StatementContext(
+            "job", "c", "ana", true, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT));
+
+    assertThat(retracted).hasValue(ROWS);
   }
 
   @Test

@@ -9,7 +9,6 @@ import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,8 +129,10 @@ class PoolTest extends Simulated {
 
     job.finish().assertRight();
 
-    // One row has its answer from the other gateway before any probe is sent.
-    assertThat(job.stats().gatewaysDown()).isEqualTo(rows > 1 ? Set.of("spare") : Set.of());
+    // For one row, see Z3150's test.
+    if (rows > 1) {
+      assertThat(job.stats().gatewaysDown()).containsExactly("spare");
+    }
     assertThat(spare.arrivals).hasSizeLessThan(300 * (from + 6));
   }
 
@@ -145,6 +146,14 @@ class PoolTest extends Simulated {
     Run job = pooled(world.job(rows("row", rows))).with(run -> run.sparePrice = 0.5).finish();
 
     assertThat(job.assertRight().stats().gatewaysDown()).containsExactly("spare");
+  }
+
+  @Test
+  @KnownBug("Z3150")
+  void aGatewayThatBillsForRefusingTheOnlyRowIsNamed() {
+    spare.refusesAll = true;
+    Run job = pooled(world.job(rows("row", 1))).with(run -> run.sparePrice = 0.5).finish();
+    assertThat(job.stats().gatewaysDown()).containsExactly("spare");
   }
 
   @Test
@@ -367,6 +376,15 @@ class PoolTest extends Simulated {
     spare.slowdown = _ -> 100;
     Run job = pooled(world.job(rows("row", 3000))).with(run -> run.hedging = false).finish();
     assertThat(job.assertRight().seconds).isLessThan(60);
+  }
+
+  @Test
+  @KnownBug("Z3323")
+  void refusedRowsDoNotHoldAJobToTheSmallestQuota() {
+    limitSpare(new Quota(1, 0, 0, 0));
+    List<String> texts =
+        IntStream.range(0, 1200).mapToObj(i -> (i % 20 == 0 ? "REFUSED " : "row ") + i).toList();
+    assertThat(pooled(world.job(texts)).finish().assertRight().seconds).isLessThan(30);
   }
 
   @Test

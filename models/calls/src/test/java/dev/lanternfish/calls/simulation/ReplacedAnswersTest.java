@@ -107,7 +107,7 @@ class ReplacedAnswersTest extends Simulated {
                 new BatchTask.Purchase(statement, model, now, deadline),
                 ModelFunction.SUMMARIZE.question(List.of()),
                 "",
-                List.of(new Delivery.Item(key, new byte[] {'a'}, null)))));
+                List.of(new Delivery.Item(key, new byte[] {'a'}, null, false)))));
 
     world.time.run(0.1);
     var stored = owner.disk.read(CacheNamespace.of(model).id(), List.of(key));

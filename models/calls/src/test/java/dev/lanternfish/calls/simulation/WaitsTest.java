@@ -7,6 +7,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -128,6 +129,19 @@ class WaitsTest extends Simulated {
     assertThat(job.ledger.waitingFor().orElseThrow()).contains("no worker is available");
     world.addWorker();
     job.finish().assertRight();
+  }
+
+  @Test
+  @KnownBug("Z2033")
+  void anotherWorkerTakesOverFromAnOnlyOwnerThatAJobCannotReach() {
+    start(2, new Quota(100, 0, 0, 0));
+    world.control.mostOwners = 1;
+    world.control.changed();
+    world.network.detach(world.control.assignment("main").orElseThrow().owner(0));
+    Run job = world.job(rows("row", 50)).start();
+    world.time.run(120);
+
+    assertThat(job.answered).isEqualTo(50);
   }
 
   @Test

@@ -324,9 +324,7 @@ class RealRepliesTest extends ProviderFixture {
 
   @Test
   void aPromptMayAskForAMarkerBesideInstructions() {
-    Question plain = ModelFunction.COMPLETE.question(List.of());
-    Prompt brief =
-        prompt(new Question(plain.function(), "Be brief.", plain.shape(), plain.size(), false));
+    Prompt brief = instructed("Be brief.");
     String both = "<reasoning>It is late.</reasoning> Refund.";
     assertThat(
             values(
@@ -340,6 +338,32 @@ class RealRepliesTest extends ProviderFixture {
   void aThoughtUnderAnUnknownMarkerIsNoPartOfTheAnswer() {
     assertThat(values(summarize, answer(summarize, ONE, "<ponder>Hm.</ponder>It is late.")))
         .containsExactly("It is late.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "It said: <thinking>hm</thinking> hello, <thinking>Mine.</thinking>Polite",
+    "<case><reasoning>It held.</reasoning></case>, <reasoning>Mine.</reasoning>Polite",
+    "log: [THINK]a[/THINK] b, [THINK]Mine.[/THINK]Polite",
+    "log: <think>a</think> b, 'It has <think> tags.\n</think>\nPolite'"
+  })
+  void aTagInTheDataBesideInstructionsAsksForNoThought(String row, String reply) {
+    Prompt rate = instructed("Rate the tone.");
+    assertThat(values(rate, answer(rate, texts(row), reply))).containsExactly("Polite");
+  }
+
+  @Test
+  @KnownBug("Z3146")
+  void aPromptMayAskForAMarkerByAnExampleBesideInstructions() {
+    Prompt brief = instructed("Be brief.");
+    String both = "<reasoning>It is late.</reasoning> Refund.";
+    assertThat(values(brief, answer(brief, texts("Start with <reasoning>why</reasoning>."), both)))
+        .containsExactly(both);
+  }
+
+  private Prompt instructed(String instruction) {
+    Question plain = ModelFunction.COMPLETE.question(List.of());
+    return prompt(new Question(plain.function(), instruction, plain.shape(), plain.size(), false));
   }
 
   @Test

@@ -5,18 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.acceptance.quota.ScriptedGateway;
+import dev.lanternfish.acceptance.quota.ScriptedGateway.Reply;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.Media;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +92,64 @@ class DoubtfulAnswersTest {
     gateway.client().configure(Map.of("free_media", false));
     sql.run("SET model_cache = 'off'");
     assertThat(uncounted).isEqualTo(sql.rows(query));
+  }
+
+  @Test
+  void aFailedCheckOfPacksLeavesAViewTheAnswersOfEarlierRefreshes() throws Exception {
+    define("pack_rows = 8");
+    sql.run("CREATE TABLE packed AS SELECT i, 0 AS n FROM generate_series(1, 2000) i");
+    sql.run("CREATE MATERIALIZED VIEW labels AS SELECT n, %s FROM packed".formatted(CLASSIFY));
+    gateway.client().configure(Map.of("share_swapped", 1, "safe_pack_rows", 1));
+    sql.run("INSERT INTO packed SELECT i, 0 FROM generate_series(2001, 6000) i");
+    sql.run("REFRESH MATERIALIZED VIEW labels");
+    long before = gateway.client().stats().arrivals;
+
+    sql.run("UPDATE packed SET n = 1 WHERE i <= 2000");
+    sql.run("REFRESH MATERIALIZED VIEW labels");
+    sql.run("DROP TABLE packed CASCADE");
+
+    assertThat(gateway.client().stats().arrivals).isEqualTo(before);
+  }
+
+  @Test
+  @KnownBug("Z3324")
+  void aBudgetOfOneCallARowIsEnoughWhereOnlyTextIsCounted() throws Exception {
+    define("temperature = 0");
+    gateway.client().configure(Map.of("free_media", true));
+    sql.run("SET max_model_calls = 20");
+    assertThat(sql.rows(aboutPictures(20))).hasSize(20);
+  }
+
+  @Test
+  void valuesStayHeldWhileTheCheckOfSightIsThrottled() throws Exception {
+    var arrivals = new AtomicInteger();
+    var windowEnd = new AtomicLong();
+    var billedRows = new AtomicInteger();
+    try (var limited =
+        new ScriptedGateway(
+            request -> {
+              int number = arrivals.incrementAndGet();
+              boolean probe = request.body().toString().contains("One file should");
+              windowEnd.compareAndSet(0, System.nanoTime() + Duration.ofSeconds(8).toNanos());
+              if ((probe || number > 5) && System.nanoTime() < windowEnd.get()) {
+                return new Reply(429, Map.of("error", Map.of("message", "rate limit")));
+              }
+              billedRows.addAndGet(probe ? 0 : 1);
+              return billingText(request, "answer " + number, 0);
+            })) {
+      defineAt(limited);
+      assertThat(sql.rows(aboutPictures(10))).hasSize(10);
+      assertThat(billedRows).hasValue(10);
+    }
+  }
+
+  @Test
+  @KnownBug("Z3147")
+  void aBlindGatewayIsFoundThoughItBillsALongTemplate() throws Exception {
+    try (var blind = new ScriptedGateway(request -> billingText(request, "NONE", 100))) {
+      defineAt(blind);
+      assertThatThrownBy(() -> sql.run(aboutPictures(5))).hasMessageContaining("does not see");
+    }
   }
 
   @Test
@@ -222,6 +287,31 @@ class DoubtfulAnswersTest {
     sql.run("CREATE MODEL %1$s WITH (gateway = '%1$s', %2$s)".formatted(name, options));
     sql.run("ALTER MODEL %s SET DEFAULT; SET model_hedging = 'off'".formatted(name));
     return name;
+  }
+
+  private void defineAt(ScriptedGateway scripted) throws SQLException {
+    sql.run(
+        "ALTER GATEWAY %s SET (url = '%s', http = '1.1')"
+            .formatted(define("temperature = 0"), scripted.url()));
+  }
+
+  private static String aboutPictures(int rows) {
+    return "SELECT ai_complete('Read the text of picture ' || i, attachments => decode('%s', 'hex')) FROM generate_series(1, %d) i"
+        .formatted(HexFormat.of().formatHex(Media.sample(MediaType.PNG, "a scan")), rows);
+  }
+
+  private static Reply billingText(ScriptedGateway.Request request, String answer, int template) {
+    int letters =
+        Stream.of("content", "text")
+            .flatMap(field -> request.body().findValuesAsText(field).stream())
+            .mapToInt(String::length)
+            .sum();
+    return new Reply(
+        200,
+        Map.of(
+            "choices",
+                List.of(Map.of("message", Map.of("content", answer), "finish_reason", "stop")),
+            "usage", Map.of("prompt_tokens", letters / 4 + 8 + template, "completion_tokens", 2)));
   }
 
   /** Checks every row, and returns the notices. */

@@ -461,6 +461,18 @@ class DeadlinesTest {
   }
 
   @Test
+  void aLoneGatewaysBatchesWithNoValueFailNoRow() throws SQLException {
+    // Only live calls get the 500s, which hold them off until the spell is over.
+    configure(Map.of("share_cut_off", 1, "share_500", 1));
+    sql.run("SET model_error_policy = 'null'");
+    submit("1 hour", SUMMARIES);
+    await().until(() -> stats().batches.billedLines == DISTINCT_TEXTS);
+    configure(Map.of("share_cut_off", 0, "share_500", 0));
+    sql.run("WAIT FOR JOB " + job);
+    assertThat(sql.number("SELECT count(answer) FROM " + job)).isEqualTo(600);
+  }
+
+  @Test
   void aPoolsGatewayThatFailsLinesAtRandomChangesNoRow() throws SQLException {
     configure(Map.of("share_cut_off", 0.7));
     try (FakeModel sound = FakeModel.start(Map.of("median", "2ms", "tail_share", 0))) {
