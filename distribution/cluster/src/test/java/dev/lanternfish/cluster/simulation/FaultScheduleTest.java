@@ -66,6 +66,12 @@ class FaultScheduleTest {
     System.out.printf("%s is caught by seed %d%n", bug, caught.get().seed());
   }
 
+  @Test
+  @KnownBug("Z3104")
+  void theQuotaHoldsWhenALongCutOfTheGatewayHeals() {
+    assertThat(Schedule.run(13164, Bug.NONE).violations()).isEmpty();
+  }
+
   private static Optional<Outcome> firstWith(String symptom, Bug bug) {
     return LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES)
         .boxed()
