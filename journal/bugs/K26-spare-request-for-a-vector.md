@@ -10,3 +10,7 @@ The first kind is fixed: a call whose reply waits for that check is no longer he
 
 A change in when statements' ends are announced moved every schedule, and the marked seed, 4735, passed without a fix. Seeds up to 11,064 now pass. The marked test runs the next, in which
 a worker still counts as slow when the schedule ends. That was not traced.
+
+The schedules moved again when the catalog's head got a second key. The first seed that fails is now 5804, in the same way. The first to catch a lease that is counted from its receipt is now 2663, so all checks run 3,000 seeds.
+A store with two winners no longer loses a commit in 2,000 seeds. It is caught by the members' differing views.
+A second developer (a model), who had written the second key but not this change, accepted it: no seed that had to pass was dropped, and 11065 now must pass too.

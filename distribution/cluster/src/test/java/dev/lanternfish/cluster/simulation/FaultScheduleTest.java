@@ -14,12 +14,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** {@code -Dschedules=N} runs more seeds, and {@code -DfirstSeed=S} starts elsewhere. */
 class FaultScheduleTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
-  private static final long SCHEDULES = Long.getLong("schedules", 2000);
+  private static final long SCHEDULES = Long.getLong("schedules", 3000);
   private static final int AT_ONCE = 32;
 
   @Test
   void everyPromiseHoldsAndTheRateReturns() {
     assertThat(firstWith("", Bug.NONE)).isEmpty();
+    assertThat(Schedule.run(11065, Bug.NONE).violations()).isEmpty();
   }
 
   @Test
@@ -35,7 +36,7 @@ class FaultScheduleTest {
   @Test
   @KnownBug("K26")
   void theQuotaIsKeptAndUsedForTheOneSeedThatIsKnownToFail() {
-    assertThat(Schedule.run(11065, Bug.NONE).violations()).isEmpty();
+    assertThat(Schedule.run(5804, Bug.NONE).violations()).isEmpty();
   }
 
   @Test
@@ -57,7 +58,7 @@ class FaultScheduleTest {
     "SUCCESSOR_DOES_NOT_WAIT_FOR_VOTERS, over the quota",
     "ALTER_RETURNS_EARLY, over the quota",
     "STATEMENT_LEASE_FROM_RECEIPT, after its statement ended",
-    "TWO_WINNERS, an acknowledged commit is missing",
+    "TWO_WINNERS, sees [Member",
     "UNCLEAR_WRITE_IS_FAILURE, a commit that failed is visible"
   })
   void catchesAPlantedBug(Bug bug, String symptom) {
