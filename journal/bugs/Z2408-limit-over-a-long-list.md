@@ -9,4 +9,6 @@ With 101 `VALUES` under a model predicate, `LIMIT 3` left out a first row whose 
 
 **Cost.** Such a LIMIT waits for its slowest early row, and is not searched in a learned order.
 
-**Not covered.** A recursion, or a series of over ten million rows, may be endless. So it is not sorted behind a subquery or a join: see [Z3222](Z3222-limit-over-a-joined-recursion.md). No tester has tried the fix yet.
+**Not covered.** A recursion, or a series of over ten million rows, may be endless. So it is not sorted behind a subquery or a join: see [Z3222](Z3222-limit-over-a-joined-recursion.md). An independent tester (a model) then found [Z3380](Z3380-limit-sorts-a-long-series.md).
+
+Still open: [Z3199](Z3199-series-with-a-computed-end.md). Behind a subquery, a LIMIT does not stop a long series whose end is computed.

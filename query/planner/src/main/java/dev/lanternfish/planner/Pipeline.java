@@ -131,7 +131,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("StopRecursions", StopRecursions::apply),
         whole(
             "SpellOutOrder",
-            rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion(), estimator)),
+            rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion())),
         each("LowerValues", LowerValues::apply),
         each("LowerSetOperations", LowerSetOperations::apply),
         each("LowerAggregates", LowerAggregates::apply),

@@ -1,15 +1,21 @@
 package dev.lanternfish.planner.rewrite;
 
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.cost.Estimator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Tells rows whose order stems from a sort or a list from those of a table, which have none. */
 final class ListedRows {
   /** A longer series may be meant as an endless one. */
   private static final double MOST_SORTED_ROWS = 10_000_000;
+
+  private static final double SHORT_LIST_ROWS = 10;
 
   private ListedRows() {}
 
@@ -22,7 +28,7 @@ final class ListedRows {
   }
 
   /** Whether a LIMIT reads a list that ends, and whose rows would not reach it in their order. */
-  static boolean needSorting(Rel.Limit limit, Estimator estimator) {
+  static boolean needSorting(Rel.Limit limit) {
     Rel rows = limit.input();
     while (rows instanceof Rel.Compute compute) {
       rows = compute.input();
@@ -35,27 +41,51 @@ final class ListedRows {
     return !inOrder
         && !limit.keepsAll()
         && Rels.order(rows).isEmpty()
-        && length(rows, estimator) <= MOST_SORTED_ROWS;
+        && length(rows) <= MOST_SORTED_ROWS;
   }
 
   /** About how many rows a sort would wait for. It is infinite unless they are a list's. */
-  private static double length(Rel rel, Estimator estimator) {
+  private static double length(Rel rel) {
     return switch (rel) {
       case Rel.Rows rows -> rows.rows().size();
       // Shared rows are all computed in any case.
       case Rel.Shared reader when startsWithList(reader) -> 1;
       case Rel.Generate generate ->
-          length(generate.input(), estimator)
-              * estimator.of(Rels.withInput(generate, Rel.ONE_ROW)).rows();
+          length(generate.input())
+              * generate.functions().stream().mapToDouble(ListedRows::length).max().orElse(1);
       case Rel.Limit limit when startsWithList(limit) ->
-          Math.min((double) limit.count(), length(limit.input(), estimator));
+          Math.min((double) limit.count(), length(limit.input()));
       case Rel _ when Rels.hasAtMostOneRow(rel) -> 1;
-      case Rel.Join join -> length(join.left(), estimator) * length(join.right(), estimator);
-      case Rel.SetOperation _ ->
-          Rels.inputs(rel).stream().mapToDouble(input -> length(input, estimator)).sum();
+      case Rel.Join join -> length(join.left()) * length(join.right());
+      case Rel.SetOperation _ -> Rels.inputs(rel).stream().mapToDouble(ListedRows::length).sum();
       case Rel.Unary unary when Rels.keepsOrder(unary) || unary instanceof Rel.Window ->
-          length(unary.input(), estimator);
+          length(unary.input());
       default -> Double.POSITIVE_INFINITY;
+    };
+  }
+
+  /**
+   * A series that is meant to be endless has a far constant for its end. One that ends at a
+   * computed value counts as short, as an array does.
+   */
+  private static double length(Rel.Generator generator) {
+    List<Term> arguments = generator.arguments();
+    if (!generator.function().equals("generate_series")
+        || !(arguments.get(1) instanceof Term.Literal last)) {
+      return SHORT_LIST_ROWS;
+    }
+    double span = numberOr(last, 0) - numberOr(arguments.getFirst(), 0);
+    double step = arguments.size() > 2 ? numberOr(arguments.get(2), 1) : 1;
+    return Math.abs(span / step) + 1;
+  }
+
+  /** Timestamps and intervals count in microseconds. */
+  private static double numberOr(Term term, double unknown) {
+    return switch (term) {
+      case Term.Literal(_, Number number) -> number.doubleValue();
+      case Term.Literal(_, Interval(int months, int days, long micros)) ->
+          ((double) months * Intervals.DAYS_PER_MONTH + days) * TimeUnit.DAYS.toMicros(1) + micros;
+      default -> unknown;
     };
   }
 

@@ -19,7 +19,6 @@ import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.cost.Estimator;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -89,10 +88,10 @@ public final class SpellOutOrder {
    * @param repeatable whether rows that have no order are kept apart by their origins, and not as
    *     they come
    */
-  public static Rel apply(Rel rel, boolean repeatable, Estimator estimator) {
+  public static Rel apply(Rel rel, boolean repeatable) {
     RowOrigins origins = RowOrigins.acrossReaders();
     var order = new SpellOutOrder(repeatable ? origins::of : _ -> Optional.empty());
-    UnaryOperator<Rel> rule = each -> order.rewrite(each, estimator);
+    UnaryOperator<Rel> rule = order::rewrite;
     return order.withSharedOrders(repeatable ? origins.throughSharedQueries(rel) : rel, rule, rule);
   }
 
@@ -154,9 +153,8 @@ public final class SpellOutOrder {
             });
   }
 
-  private Rel rewrite(Rel rel, Estimator estimator) {
-    return ofResult(
-        Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, this::inArrays), estimator)));
+  private Rel rewrite(Rel rel) {
+    return ofResult(Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, this::inArrays))));
   }
 
   /** Such that what is made of one row can be kept together. */
@@ -197,7 +195,7 @@ public final class SpellOutOrder {
     return Terms.hasSubquery(term) ? term.mapArguments(this::inArrays) : term;
   }
 
-  private Rel ofNode(Rel node, Estimator estimator) {
+  private Rel ofNode(Rel node) {
     return switch (node) {
       case Rel.Aggregate aggregate
           when aggregate.calls().stream().anyMatch(SpellOutOrder::takesInputOrder) -> {
@@ -211,8 +209,7 @@ public final class SpellOutOrder {
       }
       case Rel.Window window when window.orderBy().isEmpty() -> ofWindow(window);
       // Any other LIMIT takes its rows as they stream, which an endless series needs.
-      case Rel.Limit limit
-          when !Rels.free(limit).isEmpty() || ListedRows.needSorting(limit, estimator) ->
+      case Rel.Limit limit when !Rels.free(limit).isEmpty() || ListedRows.needSorting(limit) ->
           Rels.withInput(limit, ordered(limit.input()).sorted());
       default -> node;
     };

@@ -150,4 +150,45 @@ class ListOrderTest {
 
     assertThat(Files.mismatch(direct, staged)).isEqualTo(-1);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT max(id) + 1 FROM ids), 9000000000000000",
+        "1, 9000000000000000, 2",
+        "-1, -9000000000000000, -1",
+        "0.5, 1e15",
+        "timestamp '2027-01-01', '9999-12-31', interval '1 second'",
+        "now(), now() + interval '5000 years', interval '1 second'"
+      })
+  void aLimitStopsALongSeriesBehindASubquery(String bounds) throws Exception {
+    assertThat(sql.rows(unusedOf(bounds))).hasSize(3);
+  }
+
+  @Test
+  @KnownBug("Z3199")
+  void aLimitStopsALongSeriesWhoseEndIsComputed() throws Exception {
+    try (Sql session = CLUSTER.connect()) {
+      session.run("SET statement_timeout = '5s'");
+      assertThat(session.rows(unusedOf("1, (SELECT max(id) * 9000000000 FROM ids)"))).hasSize(3);
+    }
+  }
+
+  private static String unusedOf(String bounds) {
+    return "SELECT n FROM generate_series(%s) n WHERE NOT EXISTS (SELECT FROM ids WHERE id < 3 AND hash = n::text) LIMIT 3"
+        .formatted(bounds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1, 200000, 1",
+        "(SELECT min(id) FROM ids), 200000",
+        "1, (SELECT max(id) FROM ids)"
+      })
+  void aShortSeriesKeepsItsOrderHoweverItIsBounded(String bounds) throws Exception {
+    assertGives(
+        "SELECT array_agg(n ORDER BY n) FROM (SELECT n FROM generate_series(%s) n WHERE n IN (SELECT id + 2 FROM ids) LIMIT 3) s",
+        bounds, 3, 5);
+  }
 }
