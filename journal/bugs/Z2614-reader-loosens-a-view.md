@@ -11,4 +11,6 @@ since the session's settings made the view's calls NULL. The `null` policy did t
 Requiring every call of every such view would have taken the `null` policy from views that only show a summary. So `MissingAnswers` follows a NULL through
 the view, and marks it unless that surely only drops rows, or gives NULLs and constants. It errs towards failing: `id IN (SELECT ... WHERE ai_filter(...))` is marked, and so are a marked view's other calls.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then found Z3381 and [Z3382](Z3382-null-policy-fails-safe-views.md).
+
+Still open: [Z3381](Z3381-view-chooses-rows-by-an-answer.md). A view that chooses among rows by an answer shows withheld texts.

@@ -70,7 +70,7 @@ final class MissingAnswers {
         yield loses;
       }
       case Rel.Shared reader -> ofReader(reader);
-      case Rel.Filter _ -> decides(ofTerms(node)) || loses;
+      case Rel.Filter _ -> decides(ofConditions(Rels.terms(node))) || loses;
       case Rel.Generate _ -> {
         define(Rels.defined(node), ofTerms(node));
         yield decides(ofTerms(node)) || loses;
@@ -116,7 +116,7 @@ final class MissingAnswers {
   }
 
   private boolean ofJoin(Rel.Join join, boolean leftLoses, boolean rightLoses) {
-    boolean losesPairs = decides(of(join.condition()));
+    boolean losesPairs = decides(ofCondition(join.condition()));
     if ((losesPairs || rightLoses)
         && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL)) {
       define(Rels.variables(join.right()), Effect.NULL);
@@ -126,6 +126,28 @@ final class MissingAnswers {
       define(Rels.variables(join.left()), Effect.NULL);
     }
     return losesPairs || leftLoses || rightLoses;
+  }
+
+  private Effect ofConditions(List<Term> conditions) {
+    return conditions.stream().map(this::ofCondition).reduce(Effect.NONE, Effect::or);
+  }
+
+  /** Where rows are picked, a test that makes a NULL false does what the NULL would. */
+  private Effect ofCondition(Term condition) {
+    List<Term> parts = condition.arguments();
+    if (Logic.is(condition, Expr.Form.AND) || Logic.is(condition, Expr.Form.OR)) {
+      return ofConditions(parts);
+    }
+    return Logic.is(condition, Expr.Form.NOT) && isTrueOfNull(parts.getFirst())
+        ? of(parts.getFirst().arguments())
+        : of(condition);
+  }
+
+  private static boolean isTrueOfNull(Term test) {
+    return Logic.is(test, Expr.Form.IS_NULL)
+        || (Logic.is(test, Expr.Form.IS_DISTINCT_FROM)
+            && test.arguments().getLast() instanceof Term.Literal other
+            && other.value() != null);
   }
 
   /** Returns whether a value that picks rows may drop some. */
@@ -186,11 +208,18 @@ final class MissingAnswers {
         return worst;
       }
       showsMoreIf(IntStream.range(0, parts.size()).anyMatch(isResult.and(isData)));
-    } else if (!(term instanceof Term.Call call && JOIN_TEXTS.contains(call.function()))) {
+    } else if (!joinsTexts(term)) {
       showsMoreIf(
           IntStream.range(0, parts.size()).anyMatch(isData.and(i -> each.get(i) == Effect.NONE)));
     }
     return Effect.DIFFERS;
+  }
+
+  private static boolean joinsTexts(Term term) {
+    return term instanceof Term.Call call
+        && (JOIN_TEXTS.contains(call.function())
+            || (call.function().equals("format")
+                && call.arguments().getFirst() instanceof Term.Literal));
   }
 
   private static boolean isConstant(Term term) {

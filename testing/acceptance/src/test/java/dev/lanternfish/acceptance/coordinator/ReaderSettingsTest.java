@@ -1,10 +1,12 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -62,6 +64,9 @@ class ReaderSettingsTest {
         List.of(
             "SELECT CASE WHEN flag THEN '' ELSE body END FROM judged",
             "SELECT body FROM judged WHERE flag IS NOT TRUE",
+            "SELECT body FROM judged WHERE NOT (flag IS NOT NULL)",
+            "SELECT body FROM judged WHERE coalesce(flag, true) IS TRUE",
+            "SELECT format(CASE WHEN flag THEN '' ELSE '%s' END, body) FROM judged",
             "SELECT left(body, CASE WHEN flag THEN 0 ELSE 99 END) FROM judged",
             "SELECT coalesce(flag::text, body) FROM judged",
             "SELECT body FROM notes WHERE id NOT IN (SELECT id FROM judged WHERE flag)",
@@ -73,6 +78,9 @@ class ReaderSettingsTest {
         List.of(
             "SELECT body FROM judged WHERE NOT flag",
             "SELECT id, flag FROM judged",
+            "SELECT body FROM judged WHERE id > 0 AND flag IS NOT NULL",
+            "SELECT body FROM judged WHERE flag IS TRUE OR flag IS FALSE",
+            "SELECT format('%s: %s', id, flag) FROM judged",
             "SELECT id || CASE WHEN flag THEN 'yes' ELSE 'no' END, coalesce(flag, false) FROM judged",
             "SELECT flag, count(*) FROM judged GROUP BY 1");
     ana.run("SET " + setting);
@@ -131,5 +139,20 @@ class ReaderSettingsTest {
               .replace(guess, "?"));
     }
     assertThat(plans).hasSize(1);
+  }
+
+  @KnownBug("Z3381")
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (array_agg(body ORDER BY @, id))[1] FROM notes",
+        "SELECT first_value(body) OVER (ORDER BY @, id) FROM notes",
+        "SELECT coalesce(max('x') FILTER (WHERE @), min(body)) FROM notes GROUP BY id",
+        "SELECT (SELECT v FROM (SELECT 1 AS p, 'x' AS v WHERE @ UNION ALL SELECT 2, body) u ORDER BY p LIMIT 1) FROM notes"
+      })
+  void aMissingAnswerFailsAViewThatChoosesAmongRowsByIt(String query) throws Exception {
+    lend(query.replace("@", "ai_filter(body, 'Private?')"));
+    ana.run("SET model_cache = 'only'");
+    assertFails(ana, "TABLE lent", "38000");
   }
 }
