@@ -32,3 +32,6 @@ Doing all this only when another view reads this one was rejected: a job may be 
 ## The cost
 A full refresh of a million unchanged rows of about 200 bytes, with no call, took 5.2 to 5.7 s where 0.4.0 took 0.5 to 0.6 s. Those are three warm runs each, on two workers
 of a busy shared machine. It reads both versions, numbers and joins them, and sorts and writes the new rows again. Which step costs most was not measured.
+
+An independent tester (a model) measured more for 30,000 embeddings of 1,536 numbers (Z3383): 16.5 and 19.9 s, where 0.4.0 took 0.7 and 0.8 s.
+The likely cause, which was only read, is that a row's digest formats each float as text.

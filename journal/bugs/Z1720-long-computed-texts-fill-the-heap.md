@@ -10,4 +10,4 @@ Starting with one row and doubling was the first idea. It would leave the first 
 
 The test now computes 960 MB in one sub-batch, which no such node can hold, so it no longer depends on how full the heap is.
 
-**Cost.** Arguments that use `repeat`, `format`, `replace` and their like are computed twice. That was not timed. A search in a learned order has no trial. No tester has tried the fix yet.
+**Cost.** Arguments that use `repeat`, `format`, `replace` and their like are computed twice. That was not timed. A search in a learned order has no trial. An independent tester (a model) then found no regression, but did not try the bug's own trigger.

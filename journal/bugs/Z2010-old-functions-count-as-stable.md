@@ -11,3 +11,5 @@ The upgrade therefore knows a function of 0.2.0 by another field that only its e
 One whose entry 0.3.0 or 0.4.0 has written again, as for a grant or a rename, is stored exactly like a stable one. No upgrade can tell it, so it stays among the data checks.
 
 The tests above were not run without the fix, and no tester has tried to break it yet.
+
+Still open: [Z3188](Z3188-rewritten-function-stays-stable.md). A function of 0.2.0 stays STABLE if its entry was written again.

@@ -9,3 +9,5 @@ Memory still bounds the turns, so learners that are stalled on three different g
 The same report noted that refuting a proxy deleted all others for its question, which a running job may be using. Now only the refuted one is deleted, and the rest are retired. That part was only read, and has no test of its own.
 
 The tests above were not run without the fix, and no tester has tried to break it yet.
+
+Still open: [Z3195](Z3195-three-gateways-take-all-turns.md). Agreement statements that wait for three gateways hang one on a fourth.

@@ -12,4 +12,4 @@ query, on stored answers, which gives the exact verdict and count. An earlier re
 
 A count for each first file, as the report proposed, does not say how many answers a deleted row had. An exact count would need one for each source row, rejected ones included.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then tried a few statements, and found no fault.

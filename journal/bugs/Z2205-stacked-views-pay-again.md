@@ -11,4 +11,4 @@ Now [an equal row keeps its identity](../kept-identities.md). `ViewReuse` no lon
 That left one of the tester's checks failing. A view from before format 3 keeps its random answers by its source's files, and not by identity. So a lower view that is still
 refreshed in pieces now stays so while such a view reads it. The project's old stores have no such pair of views, so only the tester's script shows this part.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then found no wrong row or lost answer in stacks of views, but measured a higher [cost](../kept-identities.md#the-cost).

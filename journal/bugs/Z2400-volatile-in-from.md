@@ -9,4 +9,4 @@ an outer row, so a function in `FROM` was taken to run once. Both now go through
 `RETURNING` looked only at calls that were written in it, and so missed one that it read from a `WITH` query. Each reading now notes that query's
 calls. One that the write itself needs first still passes, since PostgreSQL has made it by then. Refusing all of them would have taken away a right statement.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then tried a few statements, and found no fault.

@@ -8,4 +8,4 @@ Test: `ListOrderTest.aListKeepsItsOrderHoweverOftenItIsRead`
 **Cause.** Such a query is computed once and shared, and `SpellOutOrder` knew no order for shared rows.
 
 **Fix.** A shared query puts out the keys of its order, and each reader that shows an order reads them. The pass first runs dry, to learn which shared queries are read in order.
-Giving keys to all of them would be simpler, but could change the plans of other jobs, which would then redo their pieces. No tester has tried the fix yet.
+Giving keys to all of them would be simpler, but could change the plans of other jobs, which would then redo their pieces. An independent tester (a model) then tried a few statements, and found no fault.

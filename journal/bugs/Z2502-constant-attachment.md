@@ -8,4 +8,4 @@ so the plan no longer showed that it read a file, and its pieces were kept. `EXP
 
 `ConstantFolder` now leaves the call alone. Declaring it volatile would have done that too, but would have stopped its calls from being shared or paced.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then tried a few statements, and found no fault.

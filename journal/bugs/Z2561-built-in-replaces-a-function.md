@@ -23,4 +23,4 @@ The rule holds for any name, so no list of each release's names is kept.
 
 The first fix looked for a namesake in the newest catalog, so `SELECT now()` waited for a silent store. `RemoteStoreTest` caught that. The cached catalog is enough, since no new namesake can be made.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then failed to break the fix.

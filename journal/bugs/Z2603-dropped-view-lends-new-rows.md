@@ -10,3 +10,5 @@ Jobs are left out. They pin their lakes' snapshots and lists of files, and copy 
 So a job that was stopped before its copy, or that reads a location's files, can still read later content when it is resumed. `REVOKE` stops that.
 
 No tester has tried to break the fix yet.
+
+Still open: [Z3192](Z3192-job-reads-through-a-dropped-view.md). A resumed job reads later content through a dropped view.

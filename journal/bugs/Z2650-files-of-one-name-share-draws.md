@@ -10,3 +10,5 @@ Samples now hash the whole path for other engines' tables, and for Parquet files
 All others keep theirs. The keys of random answers (`OriginDraws.answerKey`) stay as they were, since changing them would replace views' stored answers.
 
 No tester has tried to break the fix yet.
+
+Still open: [Z3191](Z3191-repeatable-sample-of-one-name.md). A REPEATABLE sample takes the same rows from files of one name.

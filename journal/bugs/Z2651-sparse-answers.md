@@ -10,4 +10,4 @@ if it might have a value, and the interval then used only those that had one.
 a row counts only if it has a value or its call failed, and the sample grows by answers. That asks about the sample's margin too: 556 rows
 in place of 405 at an error of 0.05, where no value turns out NULL. Growing every sample so would have put that cost on all estimates.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then found no regression, but did not try the bug's own trigger.

@@ -11,4 +11,4 @@ row replaces a missed one. So `IndexPlacement` also refuses a test that such a r
 
 The cost is time: those statements now run exactly. So does `(SELECT min(distance)) < x`, though a miss there would only drop rows.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then found no fault, judging by notices alone, since its index missed nothing.

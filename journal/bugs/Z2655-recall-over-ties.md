@@ -11,4 +11,4 @@ Such a join reads each side several times, and each reading picked other rows. `
 
 Declaring such sides unrepeatable would have asked about all pairs, even where there is no tie. Storing a side once would give another pick, and so other calls, in each run of the statement.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then failed to break the fix.

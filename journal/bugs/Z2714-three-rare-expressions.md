@@ -8,4 +8,4 @@ Test: `DialectTest`, in `times.sql` and `unsupported.sql`
 - A back reference to a group in an earlier alternative can never match. If that alternative matches the empty text at the very end, PostgreSQL finds no match at all, and we found one.
   Ours follows from the pattern, so PostgreSQL's answer was not copied. Such a pattern is refused with 0A000.
 
-The new lines of the tests were not run before the fix. No tester has tried the fix yet.
+The new lines of the tests were not run before the fix. An independent tester (a model) then tried a few statements, and found no fault.

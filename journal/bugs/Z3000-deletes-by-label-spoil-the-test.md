@@ -11,4 +11,4 @@ So does a view of an earlier release, or of over 2 million rows, at its first ch
 
 Changing at the first refresh in any case would charge a sample for one added row. Showing the proxy's labels for the sample would change existing views' labels for the worse.
 
-No tester has tried to break the fix yet.
+An independent tester (a model) then found no regression, but did not try the bug's own trigger.

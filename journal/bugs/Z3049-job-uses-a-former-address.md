@@ -9,3 +9,5 @@ In a drill, a restored cluster's catalog was pointed at a scratch lake, and a re
 A job that only reads a lake's snapshot, or has its copy of PostgreSQL's rows, goes on. So does a run that is already writing. A new `token_env` or `password_env` still does not reach an unfinished job.
 
 The lake's test was seen to fail first. No tester had tried the fix when this was written.
+
+Still open: [Z3196](Z3196-job-keeps-a-former-password.md). A catalog's new credentials do not reach an unfinished job.

@@ -9,3 +9,5 @@ Once the table or its columns have changed, `ShownQuery` gives it an alias, whic
 Such names now lose their schema (`SchemaPrefixes`). They keep it, and the text still fails, if the query uses the table's name for something else too, since the shorter name could then mean that.
 
 No tester has tried to break the fix yet.
+
+Still open: [Z3197](Z3197-shown-definition-repeats-a-name.md). A shown definition fails if it uses its table's name for something else too.

@@ -9,6 +9,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
@@ -46,6 +47,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A table's record of the files that it has loaded. */
 class LoadRecordTest {
   private static final BackupLayout LAYOUT = new PlainLayout();
+  private static final Column ID = new Column("id", SqlType.BIGINT);
+  private static final Column BODY = new Column("body", SqlType.TEXT);
 
   @TempDir Path drop;
   @TempDir Path stores;
@@ -220,24 +223,56 @@ class LoadRecordTest {
     }
   }
 
-  @Test
-  void aRecordOfAnEarlierReleaseKeepsItsFilesAndColumns() throws IOException {
-    drop = Files.createDirectory(drop.resolve("shop_11"));
-    arrive(1);
+  private LoadRecord recordOfAnEarlierRelease(List<Column> columns) {
     byte[] files = Sealed.write(choose(node, "csv", "fail", LoadRecord.EMPTY).source().files());
     store.put("segment", files);
-    List<Column> columns =
-        List.of(new Column("body", SqlType.TEXT), new Column("id", SqlType.BIGINT));
     String name = "csv file://" + drop.toString().replaceAll("\\d{2,}", "#");
     Map<String, ?> stored =
         Map.of(
             "segments", List.of(new LoadRecord.Segment("segment", 1, files.length)),
             "feeds", List.of(Map.of("name", name, "columns", columns)));
+    return Json.read(Json.write(stored), LoadRecord.class);
+  }
+
+  @Test
+  void aRecordOfAnEarlierReleaseKeepsItsFilesAndColumns() throws IOException {
+    drop = Files.createDirectory(drop.resolve("shop_11"));
+    arrive(1);
+    List<Column> columns = List.of(BODY, ID);
+    LoadRecord record = recordOfAnEarlierRelease(columns);
     arrive(2);
 
-    Load next = choose(node, "csv", "fail", Json.read(Json.write(stored), LoadRecord.class));
+    Load next = choose(node, "csv", "fail", record);
 
     assertThat(next.source().files()).hasSize(1);
     assertThat(next.columns()).isEqualTo(columns);
+  }
+
+  @KnownBug("Z3186")
+  @Test
+  void aRewrittenFileIsNoticedThoughItsRecordHasNoDigest() throws IOException {
+    // So many files are chosen without digests.
+    for (int id = 2; id <= 1_001; id++) {
+      arrive(id);
+    }
+    Path file = arrive(1);
+    FileTime written = Files.getLastModifiedTime(file);
+    LoadRecord record = recordOfAnEarlierRelease(List.of(ID));
+
+    moveTag(Files.writeString(file, "id\n2"), written);
+
+    assertThat(choose(node, "csv", "reload", record).source().files()).hasSize(1);
+  }
+
+  @KnownBug("Z3187")
+  @Test
+  void aNewNumberedFolderTakesNoColumnsFromAnEarlierReleasesRecord() throws IOException {
+    drop = Files.createDirectory(drop.resolve("shop_11"));
+    arrive(1);
+    LoadRecord record = recordOfAnEarlierRelease(List.of(BODY, ID));
+    drop = Files.createDirectory(drop.resolveSibling("shop_33"));
+    arrive(2);
+
+    assertThat(choose(node, "csv", "fail", record).columns()).containsExactly(ID);
   }
 }

@@ -9,14 +9,18 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.Provenance;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Migration;
+import dev.lanternfish.tables.outside.CatalogConfig;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,5 +76,24 @@ class OldEntriesTest {
     assertThat(after(ProvenanceUpgrade::changeOf, key).toString())
         .contains("kept")
         .doesNotContain("WHERE");
+  }
+
+  @KnownBug("Z3188")
+  @Test
+  void aFunctionOfUnknownVolatilityBecomesVolatileThoughAGrantRewroteItsEntry() {
+    String key = Keyspace.RELATIONS.key("next_id");
+    put(
+        key,
+        "{'body': {'parameters': [], 'query': {'sql': 'SELECT max(id) + 1 FROM t', 'dependencies': [{'columns': ['id'], 'types': {}}]}}}");
+    assertThat(after(VolatilityUpgrade::changeOf, key).at("/body/unstable").asBoolean()).isTrue();
+  }
+
+  @KnownBug("Z3193")
+  @Test
+  void aCatalogThatWasStoredWithoutLocationsIsConfined() {
+    var stored =
+        new CatalogEntry(
+            UUID.randomUUID(), "lake", Map.of("type", "iceberg_rest", "uri", "http://127.0.0.1"));
+    assertThat(((CatalogConfig.IcebergRest) stored.config()).locations()).isNotNull();
   }
 }

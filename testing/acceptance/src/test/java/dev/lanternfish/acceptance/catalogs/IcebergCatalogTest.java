@@ -16,6 +16,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.Minio;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -645,5 +646,41 @@ class IcebergCatalogTest {
     for (String table : List.of("zeros.support.zeros", "exact", "near")) {
       assertThat(rows(admin, "TABLE " + table)).isEqualTo("a\uFFFD");
     }
+  }
+
+  @KnownBug("Z3198")
+  @Test
+  void aTableGivesNoFileOfAnotherInItsWarehouse() throws Exception {
+    lake.python(
+        """
+        make('support.payroll', {'id': [2]})
+        borrower = make('support.borrower', {'id': [1]})
+        with borrower.transaction() as change, change.update_snapshot().fast_append() as append:
+            for task in lake.load_table('support.payroll').scan().plan_files():
+                append.append_data_file(task.file)""");
+    admin.run("GRANT SELECT ON lake.support.borrower TO ana");
+    try {
+      assertFails(ana, "SELECT sum(id) FROM lake.support.borrower", "42501");
+    } finally {
+      admin.run("REVOKE SELECT ON lake.support.borrower FROM ana");
+    }
+  }
+
+  @KnownBug("Z3191")
+  @Test
+  void aRepeatableSampleDrawsFilesOfOneNameApart() throws Exception {
+    lake.python(
+        """
+        import os
+        shops = lake.create_table('support.shops', pa.schema([('shop', pa.int64()), ('n', pa.int64())]))
+        for shop in 1, 2:
+            folder = os.path.join('/', shops.location().removeprefix('file:').lstrip('/'), str(shop))
+            os.makedirs(folder)
+            pq.write_table(pa.table({'shop': [shop] * 200, 'n': list(range(200))}), folder + '/part-0.parquet')
+            shops.add_files([f'file://{folder}/part-0.parquet'])""");
+    String drawn =
+        "SELECT array_agg(n ORDER BY n) FROM lake.support.shops TABLESAMPLE BERNOULLI (10) REPEATABLE (1) GROUP BY shop";
+
+    assertThat(admin.rows(drawn)).hasSize(2).doesNotHaveDuplicates();
   }
 }

@@ -15,6 +15,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.LocalPorts;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -828,5 +829,65 @@ class PostgresCatalogTest {
     assertThat(rows("SELECT * FROM system.provenance WHERE table_name = 'summed'"))
         .contains("ai_summarize")
         .doesNotContain("text 2");
+  }
+
+  @KnownBug("Z3189")
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM @ WHERE m IS NOT NULL ORDER BY ARRAY[m], id",
+        "SELECT max(e) FROM @, unnest(ARRAY[m, n]) e WHERE e <> 'fine'"
+      })
+  void anEnumInAnArrayIsOrderedAsOnItsServer(String query) throws Exception {
+    anEnumIsOrderedAsOnItsServer(query);
+  }
+
+  @KnownBug("Z3190")
+  @Test
+  void aComputedTextBesideAnEnumMatchesItsCastToText() throws Exception {
+    anEnumIsOrderedAsOnItsServer(
+        "SELECT w, max(m) FROM (SELECT upper(word) AS w, m FROM @) s GROUP BY w::text");
+  }
+
+  @KnownBug("Z3194")
+  @Test
+  void aSessionsTimeZoneShowsNoRowThatAPolicyHides() throws Exception {
+    server.run(
+        """
+        CREATE TABLE embargoed AS SELECT timestamptz '2026-03-02 03:00Z' AS due;
+        ALTER TABLE embargoed ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY released ON embargoed USING (due::date < '2026-03-02')""");
+    try (Sql session = cluster.connect()) {
+      String count = "SELECT count(*) FROM ops.public.embargoed";
+      session.run("SET TIME ZONE 'UTC'");
+      List<List<String>> released = session.rows(count);
+      session.run("SET TIME ZONE 'America/New_York'");
+      assertThat(session.rows(count)).isEqualTo(released);
+    }
+  }
+
+  @KnownBug("Z3196")
+  @Test
+  void aResumedJobUsesItsCatalogsNewPassword() throws Exception {
+    server.run(
+        """
+        CREATE USER rotated PASSWORD '%s' IN ROLE pg_read_all_data;
+        CREATE TABLE parts AS SELECT 0 AS n;
+        CREATE VIEW portion AS SELECT 1 / n AS q FROM parts"""
+            .formatted(PASSWORD));
+    admin.run(catalogSql("rotated", uri("rotated"), "OPS_PASSWORD"));
+    try {
+      admin.run("SUBMIT JOB portions AS CREATE TABLE portions AS TABLE rotated.public.portion");
+      assertFails(admin, "WAIT FOR JOB portions", "58030");
+      server.run("UPDATE parts SET n = 1; ALTER USER rotated PASSWORD 'a-wrong-password'");
+
+      admin.run("ALTER CATALOG rotated SET (password_env = 'WRONG_PASSWORD')");
+      admin.run("RESUME JOB portions");
+
+      assertThat(rows("WAIT FOR JOB portions")).isEqualTo("portions|committed|1");
+    } finally {
+      admin.run("DROP JOB IF EXISTS portions");
+      admin.run("DROP CATALOG rotated");
+    }
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -422,5 +423,20 @@ class LaterLoadsTest {
     arrive("b.json", "{'created': [{'id': 2}], 'updated': []}");
     sql.run(load);
     assertThat(stored("id")).isEqualTo("1 ".repeat(20) + "2");
+  }
+
+  @KnownBug("Z3185")
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM (SELECT *, max(day) OVER () AS open FROM @) n WHERE day < open",
+        "SELECT id FROM @ GROUP BY id HAVING max(day) < 2"
+      })
+  void aFolderThatAWindowOrAnAggregateKeepsOutLoadsLater(String query) throws Exception {
+    arrive("day=1/a.csv", "id~1");
+    arrive("day=2/a.csv", "id~2");
+    sql.run("INSERT INTO t " + query.replace("@", call("csv", "", "")));
+    sql.run(load("id", "csv", ""));
+    assertThat(stored("id")).isEqualTo("1 2");
   }
 }

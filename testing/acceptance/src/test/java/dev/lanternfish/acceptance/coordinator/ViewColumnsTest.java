@@ -15,6 +15,7 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
@@ -350,5 +351,12 @@ class ViewColumnsTest {
 
     assertThat(sql.rows(exportTickets(20))).containsExactly(List.of("open", "20"));
     assertFails(sql, "TABLE counted", "54000");
+  }
+
+  @KnownBug("Z3197")
+  @Test
+  void theShownDefinitionRunsThoughAnAliasRepeatsItsTablesName() throws Exception {
+    assertThat(sql.rows(shownAfterChanges("SELECT s.t.body AS t FROM t")))
+        .isEqualTo(sql.rows("TABLE whole"));
   }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -125,6 +127,28 @@ class WithdrawnAccessTest {
       uses.forEach(use -> assertFails(ex, use, DENIED));
       admin.run("REASSIGN OWNED BY ex TO ana");
       uses.forEach(use -> assertFails(ana, use, DENIED));
+    }
+  }
+
+  @KnownBug("Z3192")
+  @Test
+  void aResumedJobReadsNoLaterContentThroughAViewThatIsGone() throws Exception {
+    admin.run(
+        "CREATE VIEW notice AS SELECT read_file('around', 'notice') AS content; GRANT SELECT ON notice TO bo");
+    try (Sql bo = login("bo")) {
+      bo.run("SUBMIT JOB noting AS CREATE TABLE noted AS TABLE notice");
+      assertThatThrownBy(() -> bo.run("WAIT FOR JOB noting"))
+          .hasMessageContaining("does not exist");
+      admin.run("DROP VIEW notice");
+      Files.writeString(cluster.dir().resolve("notice"), "written after the drop");
+
+      assertThatThrownBy(
+              () -> {
+                bo.run("RESUME JOB noting");
+                bo.run("WAIT FOR JOB noting");
+              },
+              "the resumed job")
+          .isInstanceOf(SQLException.class);
     }
   }
 }
