@@ -63,6 +63,30 @@ Of the earlier fixes, no tester names A1, A5, A6, C20, E1, E3, G1, G13, H17, J4,
 **Leads that are left, each seen once or only read:** a materialized view over Iceberg fails `REFRESH` with 42804 after an `int` becomes a `long`; `ai_translate` with a language for each row may not pack; a bare number for a text field is printed as `1E+3`; `char(n)` labels from several files are paid for again;
 a worker that keeps crashing may starve a job with a copied call; an unused `random()` in a union fails a raced job with 40001; `ProxyStore.refute` deletes proxies that a running job may need; a write whose quota changed every 2 s, with a bare 400 for a tenth of its texts, had not ended after 171 s.
 
+## Testers of 0.5.0
+
+Three independent testers (models) took the core, the connectors and the operator's tools of 0.4.0, and found Z3000 to Z3010, Z3020 to Z3035 and Z3040 to Z3052. Five more tried the fixes.
+No tester has tried the mends of their finds, or the fixes of memory, resource groups, jobs' waits and the console.
+
+| Fixes | Finds | Not tried |
+|---|---|---|
+| Outside tables | Z3300 to Z3305 | Z2110, Z2113, Z2504, Z2508, Z2511, Z2518, Z2519; the triggers of Z2500, Z2503, Z2505, Z2509, Z2108 and Z2109 |
+| Calls and batches | Z3320 to Z3324 | Z2462, Z2605, Z2606, Z2460, Z2464, Z2455, Z2100, Z2101, Z2008, Z2208, Z2107, Z2454, Z2012, Z2450, Z2106 |
+| Loads, exports and commits | Z3340 to Z3348 | Z2200, Z2001, Z2157, Z2206, Z2301, Z2302, Z2304, Z2752, Z2754, Z2755, Z3020 to Z3024, Z3030; the triggers of Z1466, Z3026, Z2351, Z2006, Z3032 and Z3052 |
+| The store, backups and the upgrade | Z3360, Z3361 | Z2353, Z3201, Z2550, Z2552, Z2554, Z2555, Z2559, Z3051, Z2600, Z2003, Z2004, Z1702; the triggers of Z2553, Z2560 and Z2601 |
+| Views and queries | Z3380 to Z3384 | Z2010, Z3002, Z2650, Z2603 to Z2613, Z2014; the triggers of Z2651, Z2657, Z3000, Z1720 and Z1781 |
+
+Their leads, which nobody has followed:
+
+- `DiskAnswers.completeFromRuns` may give a peer a replaced answer after a timeout, and `Shortfalls` forgets a survey after a quiet hour.
+- A running leader writes its ledgers into a store that was swapped in under it.
+- Once, on an overloaded machine, 52 calls arrived in a second under a quota of 50 while all nodes were replaced.
+- A provider that lists batches oldest first gets a lost batch bought twice. One that always refuses a batch with `token_limit_exceeded` keeps getting it, where 0.4.0 went live.
+- Random answers over PostgreSQL were bought again after a restore or refresh, once.
+- Vended keys with no stated expiry are not renewed on a 400.
+- A `recall` join asks about all pairs if a side has `last_value`, and an estimate that is always NULL seems to ask about every row.
+- A `LIMIT` over a series joined to `VALUES` keeps arbitrary rows under a model predicate.
+
 ## Leads of wrong or lost rows that were tried
 
 | Lead | Result |

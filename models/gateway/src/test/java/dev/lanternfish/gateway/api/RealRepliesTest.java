@@ -361,6 +361,14 @@ class RealRepliesTest extends ProviderFixture {
         .containsExactly(both);
   }
 
+  @Test
+  @KnownBug("Z3202")
+  void aThoughtThatEndsWithinALineIsCutThoughTheRowHasSuchTags() {
+    Prompt rate = instructed("Rate the tone.");
+    assertThat(values(rate, answer(rate, texts("log: <think>a</think> b"), "my own chain</think>Polite")))
+        .containsExactly("Polite");
+  }
+
   private Prompt instructed(String instruction) {
     Question plain = ModelFunction.COMPLETE.question(List.of());
     return prompt(new Question(plain.function(), instruction, plain.shape(), plain.size(), false));
