@@ -7,6 +7,7 @@ const isLive = (row) => row.ended === null;
 const moment = (seconds) => (seconds ? new Date(1000 * seconds).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }) : "");
 const state = (row) =>
   row.waiting_for ? element("div", { className: "waiting" }, `waiting: ${row.waiting_for}`) : element("span", { className: row.state }, row.state.replace("_", " "));
+const lateness = (row) => (row.late === "t" ? element("div", { className: "late" }, "missed its deadline") : "");
 const progress = (row) => element("div", { className: "quiet" }, element("progress", { value: row.progress ?? 0 }), ` ${Math.floor(100 * row.progress)}%`);
 
 /** The key lets a redrawn button keep the focus. */
@@ -78,16 +79,21 @@ export function scheduleTable(result, act) {
 }
 
 export function groupTable(result) {
-  const outOf = (title, used, limit, format) => [title, (row) => format(row[used]) + (row[limit] === null ? "" : ` of ${format(row[limit])}`), "number"];
+  // What the user may not see is NULL.
+  const figure = (title, used, format = count, limit = "") => [
+    title,
+    (row) => [row[used], row[limit] ?? null].filter((value) => value !== null).map(format).join(" of "),
+    "number",
+  ];
   return table(records(result), [
     label("Name", "name"),
     number("Weight", "weight"),
-    number("Running", "running"),
-    outOf("Large", "running_large", "max_running", count),
-    number("Queued", "queued"),
-    number("Their processor time", "processor_seconds", (seconds) => duration(Number(seconds))),
-    number("Their calls", "calls"),
-    outOf("Cost this month (UTC)", "cost_this_month", "monthly_model_cost", money),
+    figure("Running", "running"),
+    figure("Large", "running_large", count, "max_running"),
+    figure("Queued", "queued"),
+    figure("Their processor time", "processor_seconds", (seconds) => duration(Number(seconds))),
+    figure("Their calls", "calls"),
+    figure("Cost this month (UTC)", "cost_this_month", money, "monthly_model_cost"),
   ]);
 }
 
@@ -130,7 +136,7 @@ export function workTable(kind, result, act, showMore) {
   const columns = [
     ...ofJobs(label("Name", "name")),
     label("User", "user_name"),
-    ["State", (row) => element("span", {}, state(row), isLive(row) ? progress(row) : "")],
+    ["State", (row) => element("span", {}, state(row), lateness(row), isLive(row) ? progress(row) : "")],
     ["SQL", (row) => row.sql, "sql"],
     ["Started", (row) => moment(row.started)],
     ["Ended", (row) => moment(row.ended)],
@@ -144,6 +150,6 @@ export function workTable(kind, result, act, showMore) {
     ["", actions, "actions"],
   ];
   const hidden = (rows[0]?.total ?? 0) - rows.length;
-  const more = element("p", { className: "quiet" }, `${count(hidden)} older ${kind} are not shown. `, button("Show more", kind, () => act(showMore)));
+  const more = element("p", { className: "quiet" }, `${count(hidden)} older ${hidden === 1 ? `${kind.slice(0, -1)} is` : `${kind} are`} not shown. `, button("Show more", kind, () => act(showMore)));
   return [table(rows, columns, `No ${kind}.`), ...(hidden > 0 ? [more] : [])];
 }

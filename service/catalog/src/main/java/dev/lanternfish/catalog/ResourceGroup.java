@@ -37,6 +37,19 @@ public record ResourceGroup(
         .or(() -> Optional.of(DEFAULT).filter(group -> group.name.equals(name)));
   }
 
+  /** The work of a user, in the group that they are in now. */
+  public static Workload workloadOf(CatalogView catalog, String user, boolean job) {
+    ResourceGroup group = of(catalog, user);
+    return new Workload(group.name, group.weight, user, job);
+  }
+
+  /** The same work, in its user's present group if its own has been dropped. */
+  public static Workload inForce(CatalogView catalog, Workload begun) {
+    return find(catalog, begun.group()).isPresent()
+        ? begun
+        : workloadOf(catalog, begun.user(), begun.job());
+  }
+
   public static ResourceGroup require(CatalogView catalog, String name) {
     return find(catalog, name).orElseThrow(() -> KEYSPACE.missing(name));
   }

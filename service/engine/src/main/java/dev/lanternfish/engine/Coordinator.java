@@ -46,7 +46,6 @@ import dev.lanternfish.engine.system.BuiltInCatalog;
 import dev.lanternfish.engine.upgrade.LastSteps;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
-import dev.lanternfish.pgwire.Authenticator;
 import dev.lanternfish.pgwire.Backend;
 import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
@@ -230,7 +229,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   }
 
   @Override
-  public Authenticator logins() {
+  public Logins logins() {
     return logins;
   }
 
@@ -304,6 +303,11 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private static SqlException shuttingDown() {
     return new SqlException(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
+  }
+
+  /** Tells each client that is still there that the coordinator stops. */
+  public void endSessions() {
+    sessions.terminateAll(shuttingDown());
   }
 
   /** Ends its statements, saves their records, and leaves its jobs to be taken over. */

@@ -79,6 +79,13 @@ public final class PgServer implements AutoCloseable {
     Thread.ofVirtual().name("pgwire-silent-peers").start(this::dropSilentPeers);
   }
 
+  /** Gives the sessions that have been ended a moment to send their last message. */
+  public void awaitFarewells() {
+    closeQuietly(listener);
+    var _ =
+        Uninterruptibles.tryAcquireUninterruptibly(sessions, MAX_CONNECTIONS, WireClient.FAREWELL);
+  }
+
   @Override
   public void close() {
     closeQuietly(listener);

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 /** Writes a session's results as protocol messages. */
 final class WireClient implements Client {
   /** How long a client that is being dropped has to take the reason. */
-  private static final Duration FAREWELL = Duration.ofSeconds(1);
+  static final Duration FAREWELL = Duration.ofSeconds(1);
 
   private final Inbox in;
   private final Outbox out;

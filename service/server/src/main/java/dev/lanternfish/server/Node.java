@@ -173,6 +173,12 @@ public final class Node implements AutoCloseable {
       coordinator.start(config.secrets().adminPassword());
       rotation.keepAdminPasswordIn(catalog);
       own(sql).serve(coordinator);
+      // Runs before the sockets close, so that the clients hear why.
+      services.register(
+          () -> {
+            coordinator.endSessions();
+            sql.awaitFarewells();
+          });
       GatewayHistory history = own(new GatewayHistory(rpc, cluster.membership(), catalog));
       endpoints.serveConsole(new Console(coordinator, history, cluster.membership(), rpc));
     }

@@ -86,7 +86,7 @@ final class ScheduledStatement {
   private volatile int splitCount;
   private volatile boolean fewRows;
 
-  /** When its reader last took a page, or null while it waits for one. */
+  /** Since when its reader has asked for no page, or null while it waits for one. */
   volatile @Nullable Long readerLeftNanos;
 
   ScheduledStatement(
@@ -107,6 +107,7 @@ final class ScheduledStatement {
     this.scanOrder = ScanOrder.of(plan);
     this.replayable = !readsCoordinatorRows();
     this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);
+    scheduler.setbacks.passOn(context.id(), workers);
     long slack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();
     this.hedgeSlack = Math.min(Math.ceilDiv(slack, 2), HEDGE_SLACK + slack / 8);
     this.predicateSlack = slack - hedgeSlack;

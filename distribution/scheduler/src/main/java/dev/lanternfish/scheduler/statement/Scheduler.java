@@ -30,6 +30,8 @@ public final class Scheduler implements StatementRunner {
 
   final Map<Peer, Workers.Blame> cutOffFromStore = new ConcurrentHashMap<>();
 
+  final Setbacks setbacks = new Setbacks();
+
   private final Seniority seniority = new Seniority();
 
   private final Map<List<Object>, AdmissionLine> lines = new ConcurrentHashMap<>();

@@ -117,7 +117,7 @@ final class StagedStatement implements Execution {
   }
 
   private Iterator<byte[]> run() {
-    statement.checkCancelled();
+    statement.awaitRelease();
     // Pieces are cut from all the splits, so none is listed lazily.
     statement.plan.fragments().forEach(statement::splits);
     statement.open();

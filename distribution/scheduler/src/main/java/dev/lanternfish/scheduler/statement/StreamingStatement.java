@@ -68,6 +68,7 @@ final class StreamingStatement implements Execution {
     this.failures = new FailureLimit(submitter);
     this.cancelled = statement.cancelled;
     this.writes = statement.has(TableWrite.class);
+    statement.readerLeftNanos = System.nanoTime();
   }
 
   @Override
@@ -261,10 +262,17 @@ final class StreamingStatement implements Execution {
             ? 1
             : losses + 1;
     callsAtLastLoss = callsNow;
-    if (!failure.retryable() || losses > statement.workload().maxLosses()) {
+    boolean tooOften = losses > statement.workload().maxLosses();
+    boolean tooLate = !statement.replayable && lost.wasStarted();
+    if ((tooOften || tooLate)
+        && statement.workload().job()
+        && failure.cause() == AssignmentFailure.Cause.NODE_LOST) {
+      statement.scheduler.setbacks.add(statement.context.id(), failure.node());
+    }
+    if (!failure.retryable() || tooOften) {
       throw failure.toFinalException();
     }
-    if (!statement.replayable && lost.wasStarted()) {
+    if (tooLate) {
       throw failure.toRetryableException();
     }
     LOG.warn("query {}: replaying: {}", statement.context.id(), failure.message());

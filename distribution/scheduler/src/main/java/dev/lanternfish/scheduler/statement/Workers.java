@@ -20,6 +20,10 @@ final class Workers {
   private static final Duration AFTER_LOSS = Duration.ofSeconds(5);
 
   private static final Duration AFTER_STORE_FAILURE = Duration.ofSeconds(60);
+
+  /** Long enough for a job that starts over to get past the plan that lost the worker. */
+  static final Duration AFTER_SETBACK = Duration.ofMinutes(10);
+
   private static final Duration IF_NO_OTHER = Duration.ofSeconds(1);
 
   record Blame(long nanos, Duration lasts) {
@@ -108,6 +112,11 @@ final class Workers {
       blamedByAll.put(worker, new Blame(System.nanoTime(), AFTER_STORE_FAILURE));
       return true;
     }
+  }
+
+  /** Leaves out a worker whose loss made this job start over at that time. */
+  void blameForSetback(Peer worker, long nanos) {
+    blamed.put(worker, new Blame(nanos, AFTER_SETBACK));
   }
 
   void blame(AssignmentFailure failure) {

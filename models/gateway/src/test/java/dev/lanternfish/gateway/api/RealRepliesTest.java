@@ -365,7 +365,9 @@ class RealRepliesTest extends ProviderFixture {
   @KnownBug("Z3202")
   void aThoughtThatEndsWithinALineIsCutThoughTheRowHasSuchTags() {
     Prompt rate = instructed("Rate the tone.");
-    assertThat(values(rate, answer(rate, texts("log: <think>a</think> b"), "my own chain</think>Polite")))
+    assertThat(
+            values(
+                rate, answer(rate, texts("log: <think>a</think> b"), "my own chain</think>Polite")))
         .containsExactly("Polite");
   }
 

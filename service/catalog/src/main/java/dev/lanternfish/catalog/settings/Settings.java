@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** An immutable set of values, in which a setting that is absent has its default. */
 public record Settings(Map<Setting, String> values) {
@@ -37,7 +38,7 @@ public record Settings(Map<Setting, String> values) {
   }
 
   public Settings without(Setting setting) {
-    return new Settings(new TreeMap<>(Maps.filterKeys(values, other -> other != setting)));
+    return only(other -> other != setting);
   }
 
   /** These, overridden by whatever the others set. */
@@ -47,12 +48,13 @@ public record Settings(Map<Setting, String> values) {
     return new Settings(changed);
   }
 
+  public Settings only(Predicate<Setting> kept) {
+    return new Settings(new TreeMap<>(Maps.filterKeys(values, kept::test)));
+  }
+
+  /** Keeps each one that the others do not set. */
   public Settings withPolicyAndBudgetsOf(Settings other) {
-    Settings result = this;
-    for (Setting setting : POLICY_AND_BUDGETS) {
-      result = result.with(setting, other.get(setting));
-    }
-    return result;
+    return withAll(other.only(POLICY_AND_BUDGETS::contains));
   }
 
   public boolean isOn(Setting setting) {

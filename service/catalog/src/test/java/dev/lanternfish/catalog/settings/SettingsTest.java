@@ -54,6 +54,7 @@ class SettingsTest {
         Settings.DEFAULT.with(Setting.MAX_MODEL_CALLS, "5").with(Setting.MODEL_CACHE, "off");
     Settings resuming =
         Settings.DEFAULT
+            .with(Setting.MAX_MODEL_CALLS, "none")
             .with(Setting.MODEL_ERROR_POLICY, "null")
             .with(Setting.MODEL_HEDGING, "off");
     assertThat(submitted.withPolicyAndBudgetsOf(resuming).models())

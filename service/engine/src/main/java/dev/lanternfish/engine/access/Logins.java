@@ -47,7 +47,15 @@ public final class Logins implements Authenticator {
       // Or the client would wait for the store, only to be told to go elsewhere.
       coordinators.checkNotCutOff();
     }
-    var catalog = new CatalogView(store.snapshot());
+    return verifierIn(new CatalogView(store.snapshot()), user);
+  }
+
+  /** As {@link #verifier}, by the catalog as this coordinator last read it. */
+  public Optional<ScramVerifier> lastKnownVerifier(String user) {
+    return verifierIn(new CatalogView(store.cached()), user);
+  }
+
+  private static Optional<ScramVerifier> verifierIn(CatalogView catalog, String user) {
     Optional<RoleEntry> role = catalog.get(Keyspace.ROLES, user);
     if (role.map(RoleEntry::password).isEmpty() && Directory.of(catalog).isPresent()) {
       return Optional.empty();

@@ -2,8 +2,10 @@ package dev.lanternfish.engine.activity;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ResourceGroup;
+import dev.lanternfish.core.statement.HeadStart;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.engine.activity.Places.Claim;
 import dev.lanternfish.engine.coordination.Coordinators;
@@ -37,14 +39,17 @@ public final class Admission {
   /** How the reason begins for which a held statement waits. */
   public static final String WAIT = "its turn";
 
+  /** So many of a group's statements of many calls may start here before they have a place. */
+  private static final int MOST_PAUSING = 8;
+
   private static final Method<Boolean, Boolean> DECIDE =
       new Method<>("admission.decide", Boolean.class, Boolean.class, Coordinators.PATIENCE);
   private static final Method<Boolean, Claim[]> CLAIMS =
       new Method<>("admission.claims", Boolean.class, Claim[].class, Coordinators.TIMEOUT);
   private static final Method<String[], Boolean> GRANT =
       new Method<>("admission.grant", String[].class, Boolean.class, Coordinators.TIMEOUT);
-  private static final Method<Boolean, GroupUse[]> USE =
-      new Method<>("admission.use", Boolean.class, GroupUse[].class, Coordinators.TIMEOUT);
+  private static final Method<String, GroupUse[]> USE =
+      new Method<>("admission.use", String.class, GroupUse[].class, Coordinators.TIMEOUT);
 
   private final Catalog catalog;
   private final Coordinators coordinators;
@@ -66,8 +71,12 @@ public final class Admission {
     coordinators.answer(GRANT, ids -> place(Set.copyOf(List.of(ids))));
     coordinators.answer(
         USE,
-        _ ->
-            total(applicants.values().stream().map(Applicant::use))
+        asking ->
+            total(
+                    Maps.filterKeys(applicants, tracked -> !tracked.id().equals(asking))
+                        .values()
+                        .stream()
+                        .map(each -> each.use(inForce(each.workload).group())))
                 .values()
                 .toArray(GroupUse[]::new));
   }
@@ -91,7 +100,7 @@ public final class Admission {
     var applicant = new Applicant(tracked, workload);
     applicants.put(tracked, applicant);
     tracked.whenEnded(() -> applicants.remove(tracked));
-    if (workload.job() && maxRunning(workload.group()) == Integer.MAX_VALUE) {
+    if (workload.job() && !isLimited(workload)) {
       applicant.place();
     } else if (workload.job()) {
       applicant.hold(reasonToWait(workload));
@@ -100,9 +109,30 @@ public final class Admission {
     }
   }
 
-  /** What each group that has statements is using, on all coordinators. Blocks. */
-  public Map<String, GroupUse> use() {
-    return total(coordinators.askEvery(USE, true).stream().flatMap(Arrays::stream));
+  /**
+   * Call it after {@link #enter}. A statement that is held amid its calls keeps its memory, so a
+   * long queue holds those that are likely to be large before they take any.
+   */
+  public synchronized void expectCalls(TrackedStatement tracked, long estimate) {
+    if (estimate < HeadStart.CALLS
+        || !(applicants.get(tracked) instanceof Applicant applicant)
+        || !isLimited(applicant.workload)) {
+      return;
+    }
+    long pausing =
+        applicants.values().stream()
+            .filter(other -> other != applicant && other.mayPause())
+            .filter(other -> other.workload.group().equals(applicant.workload.group()))
+            .count();
+    applicant.expectManyCalls(pausing >= MOST_PAUSING);
+    if (pausing >= MOST_PAUSING) {
+      applicant.hold(reasonToWait(applicant.workload));
+    }
+  }
+
+  /** What each group is using, on all coordinators, but for the statement that asks. Blocks. */
+  public Map<String, GroupUse> use(TrackedStatement asking) {
+    return total(coordinators.askEvery(USE, asking.id()).stream().flatMap(Arrays::stream));
   }
 
   private static Map<String, GroupUse> total(Stream<GroupUse> parts) {
@@ -133,7 +163,7 @@ public final class Admission {
             .orElse(false);
     for (Applicant each : all) {
       // Without a leader, only a limit that an administrator has set holds anything back.
-      if (decided || maxRunning(each.workload.group()) < Integer.MAX_VALUE) {
+      if (decided || isLimited(each.workload)) {
         each.hold(reasonToWait(each.workload));
       }
     }
@@ -146,10 +176,15 @@ public final class Admission {
       if (!coordinators.isLeader()) {
         return false;
       }
+      var view = new CatalogView(catalog.cached());
       Map<String, Integer> limits = new HashMap<>();
       List<String> granted =
           Places.grant(
-              claims, jobsUnderWay.get(), group -> limits.computeIfAbsent(group, this::maxRunning));
+              claims.stream()
+                  .map(claim -> claim.of(ResourceGroup.inForce(view, claim.workload())))
+                  .toList(),
+              jobsUnderWay.get(),
+              group -> limits.computeIfAbsent(group, _ -> maxRunning(view, group)));
       if (!granted.isEmpty()) {
         coordinators.askEvery(GRANT, granted.toArray(String[]::new));
       }
@@ -167,10 +202,17 @@ public final class Admission {
     return true;
   }
 
-  private int maxRunning(String group) {
-    return ResourceGroup.find(new CatalogView(catalog.cached()), group)
-        .map(ResourceGroup::maxRunning)
-        .orElse(Integer.MAX_VALUE);
+  private Workload inForce(Workload workload) {
+    return ResourceGroup.inForce(new CatalogView(catalog.cached()), workload);
+  }
+
+  private boolean isLimited(Workload workload) {
+    var view = new CatalogView(catalog.cached());
+    return maxRunning(view, ResourceGroup.inForce(view, workload).group()) < Integer.MAX_VALUE;
+  }
+
+  private static int maxRunning(CatalogView view, String group) {
+    return ResourceGroup.find(view, group).map(ResourceGroup::maxRunning).orElse(Integer.MAX_VALUE);
   }
 
   private static String reasonToWait(Workload workload) {

@@ -10,11 +10,8 @@ import java.util.concurrent.CompletableFuture;
 /** One statement, as {@link Admission} follows it. Thread-safe. */
 final class Applicant {
 
-  /** One that makes no calls, and has used no core for so long, waits for its client's input. */
-  private static final long UNUSED_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /** The timers of a statement that does nothing come to less load than this. */
-  private static final double NO_LOAD = 1e-4;
+  /** One that has had nothing to run for so long gives up its place, and loses no work by that. */
+  private static final Duration IDLE_AFTER = Duration.ofSeconds(3);
 
   /**
    * Of its load, at each review. It fades slowly, since one that resumes takes a while to report.
@@ -40,7 +37,7 @@ final class Applicant {
   /** The highest load that it has had lately, or before it was held. */
   private double load;
 
-  private long busyNanos = System.nanoTime();
+  private boolean expectsManyCalls;
 
   Applicant(TrackedStatement tracked, Workload workload) {
     this.tracked = tracked;
@@ -52,9 +49,6 @@ final class Applicant {
     Demand latest = tracked.demand();
     synchronized (this) {
       demand = latest;
-      if (state == State.HELD || latest.load() > NO_LOAD || tracked.isCalling()) {
-        busyNanos = System.nanoTime();
-      }
       if (state != State.HELD) {
         load = Math.max(latest.load(), load * LOAD_KEPT);
       }
@@ -79,10 +73,24 @@ final class Applicant {
         demand.calls() >= HeadStart.CALLS
             || demand.processorSeconds() >= HeadStart.PROCESSOR_SECONDS
             || Math.min(usersSeconds, demand.expectedSeconds()) >= HeadStart.PROCESSOR_SECONDS;
-    boolean stalled = demand.stalled() || System.nanoTime() - busyNanos > UNUSED_NANOS;
+    boolean stalled = demand.stalled() || tracked.idleTime().exceeds(IDLE_AFTER);
     if (stalled && state != State.HELD) {
       state = State.FREE;
     } else if (large && state == State.FREE) {
+      state = State.CLAIMING;
+    }
+  }
+
+  /** Whether it is likely to pause in the queue with its memory, or has done so. */
+  synchronized boolean mayPause() {
+    return expectsManyCalls && state != State.PLACED && !demand.unread();
+  }
+
+  /** Notes that it is about to start a plan of many calls, which may have to wait for a place. */
+  synchronized void expectManyCalls(boolean needsPlaceFirst) {
+    expectsManyCalls = true;
+    if (needsPlaceFirst && state == State.FREE) {
+      large = true;
       state = State.CLAIMING;
     }
   }
@@ -115,14 +123,14 @@ final class Applicant {
     return firstPlaced;
   }
 
-  synchronized GroupUse use() {
+  synchronized GroupUse use(String group) {
     int queued = state == State.HELD || demand.lacksMemory() ? 1 : 0;
     return new GroupUse(
-        workload.group(),
+        group,
         1 - queued,
         state == State.PLACED ? 1 : 0,
         queued,
         demand.processorSeconds(),
-        demand.calls());
+        demand.calls() + tracked.batchedCalls());
   }
 }

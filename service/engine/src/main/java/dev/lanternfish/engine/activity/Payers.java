@@ -22,7 +22,8 @@ record Payers(List<RoleSpending.Key> all, List<RoleSpending.Key> limited) {
                 Principal.evenIfDropped(catalog, workload.user()).roles().stream()
                     .flatMap(role -> catalog.get(Keyspace.ROLES, role).stream())
                     .map(role -> RoleSpending.Key.of(role, day)),
-                ResourceGroup.find(catalog, workload.group()).stream()
+                ResourceGroup.find(catalog, ResourceGroup.inForce(catalog, workload).group())
+                    .stream()
                     .map(group -> RoleSpending.Key.of(group, day)))
             .toList();
     return new Payers(all, all.stream().filter(key -> key.limit(catalog).isPresent()).toList());

@@ -37,6 +37,10 @@ final class Places {
    * @param placed whether it has been allowed to run
    */
   record Claim(String id, Workload workload, double load, boolean placed) {
+    Claim of(Workload other) {
+      return new Claim(id, other, load, placed);
+    }
+
     private String group() {
       return workload.group();
     }

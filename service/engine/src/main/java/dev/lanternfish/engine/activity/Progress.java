@@ -38,6 +38,9 @@ public record Progress(
     Map<String, Double> timeSpent,
     @Nullable String group,
     boolean placed) {
+  /** How the reason begins while a job waits for its batches, which have no pace. */
+  public static final String BATCHES = "batches";
+
   private static final double LEAST_TELLING_FRACTION = 0.01;
 
   public static final Progress NONE = new Progress(0, 0, 0, CallStats.ZERO, Map.of(), 0, null);
@@ -78,6 +81,20 @@ public record Progress(
         activeSeconds,
         waitingFor,
         seconds,
+        group,
+        placed);
+  }
+
+  public Progress withWaitingFor(String reason) {
+    return new Progress(
+        fraction,
+        rowsDone,
+        estimatedCalls,
+        calls,
+        failedRows,
+        activeSeconds,
+        reason,
+        timeSpent,
         group,
         placed);
   }
@@ -161,7 +178,10 @@ public record Progress(
 
   /** At the pace so far, once there is one. */
   public @Nullable Double secondsLeft() {
-    return fraction < LEAST_TELLING_FRACTION ? null : activeSeconds * (1 - fraction) / fraction;
+    boolean awaitsBatches = waitingFor != null && waitingFor.startsWith(BATCHES);
+    return fraction < LEAST_TELLING_FRACTION || awaitsBatches
+        ? null
+        : activeSeconds * (1 - fraction) / fraction;
   }
 
   public long failedRowCount() {

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.activity;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Principal;
@@ -31,6 +32,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,6 +93,9 @@ public final class TrackedStatement {
   private volatile @Nullable String waitingFor;
   private volatile @Nullable Workload workload;
   private final Object holding = new Object();
+  private final IdleTime idleTime = new IdleTime();
+  private volatile long batchAnswers;
+  private volatile long batchInputs;
   private volatile @Nullable String heldFor;
   private volatile boolean placed;
   private volatile Demand ofEndedPlans = Demand.NONE;
@@ -145,8 +150,7 @@ public final class TrackedStatement {
   public Workload workload(CatalogView catalog) {
     Workload known = workload;
     if (known == null) {
-      ResourceGroup group = ResourceGroup.of(catalog, user);
-      known = new Workload(group.name(), group.weight(), user, isJob());
+      known = ResourceGroup.workloadOf(catalog, user, isJob());
       workload = known;
     }
     return known;
@@ -158,6 +162,23 @@ public final class TrackedStatement {
     return running instanceof Execution execution ? execution.demand().after(ended) : ended;
   }
 
+  public IdleTime idleTime() {
+    return idleTime;
+  }
+
+  long batchedCalls() {
+    return batched.get().calls();
+  }
+
+  public double processorSeconds() {
+    return demand().processorSeconds();
+  }
+
+  /** The plan that it is running, if any. */
+  public Optional<PlannedQuery> runningPlan() {
+    return running == null ? Optional.empty() : Streams.findLast(runs.stream()).map(Run::plan);
+  }
+
   /** Whether any of its plans so far calls models. */
   boolean isCalling() {
     return runs.stream().anyMatch(run -> !run.plan().plan().callSites().isEmpty());
@@ -166,6 +187,7 @@ public final class TrackedStatement {
   /** It has a place in its resource group, and goes on. */
   void place() {
     placed = true;
+    idleTime.restart();
     holdFor(null);
   }
 
@@ -308,11 +330,18 @@ public final class TrackedStatement {
     batched = billed;
   }
 
+  /** Counts towards its progress the answers that batches have given to so many inputs. */
+  public void batchesAnswered(long answers, long inputs) {
+    batchInputs = inputs;
+    batchAnswers = answers;
+  }
+
   /** Follows an execution until {@link #detach}. */
   public void attach(PlannedQuery plan, Execution execution, Purpose purpose) {
     runs.add(new Run(plan, execution::stats, purpose));
     synchronized (holding) {
       running = execution;
+      idleTime.setHasPlan(true);
       execution.setHeld(heldFor != null);
     }
     waitingFor = null;
@@ -330,6 +359,7 @@ public final class TrackedStatement {
     Execution execution = running;
     if (execution != null) {
       running = null;
+      idleTime.setHasPlan(false);
       execution.close();
       ofEndedPlans = ofEndedPlans.after(execution.demand());
       ExecutionStats last = execution.stats();
@@ -427,6 +457,11 @@ public final class TrackedStatement {
       ExecutionStats stats = run.stats().get();
       calls = run.callsBySite(stats).values().stream().reduce(calls, CallStats::plus);
       waiting = stats.waitingFor().orElse(waiting);
+      if (run.purpose().kind() == Purpose.Kind.SURVEY && batchAnswers > 0) {
+        double answered =
+            (double) batchAnswers / Math.max(batchInputs, run.plan().estimatedCalls());
+        fraction = Math.min(answered, ALMOST_DONE);
+      }
       if (run.aside()) {
         continue;
       }

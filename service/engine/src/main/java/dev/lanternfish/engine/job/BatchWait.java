@@ -62,6 +62,7 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
         return live;
       }
       tracked.waitFor(describe(all, open));
+      tracked.batchesAnswered(answers(all), inputs(all));
       // A row that is bought live is read and written in the time of its call.
       double left = secondsUntil(due) - passSeconds * answeredShare(all);
       rescuable |= isSafe(live, left);
@@ -84,10 +85,17 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
   }
 
   private static double answeredShare(List<BatchEntry> all) {
+    return (double) answers(all) / inputs(all);
+  }
+
+  private static long answers(List<BatchEntry> all) {
     return all.stream()
-            .mapToDouble(batch -> batch.receipt() == null ? 0 : batch.receipt().answers())
-            .sum()
-        / all.stream().mapToDouble(batch -> batch.file().inputs()).sum();
+        .mapToLong(batch -> batch.receipt() == null ? 0 : batch.receipt().answers())
+        .sum();
+  }
+
+  private static long inputs(List<BatchEntry> all) {
+    return all.stream().mapToLong(batch -> batch.file().inputs()).sum();
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Model;
@@ -87,11 +88,11 @@ public final class JobBatches implements BatchBuyers {
     BatchSpending.reserve(catalog, order.statement().id(), payer(catalog, order), reserved.cost());
   }
 
-  /** The job may have been handed on since the order. */
+  /** Since the order, the job may have been handed on, or its user moved to another group. */
   private static Workload payer(CatalogView catalog, BatchOrder order) {
     Workload ordered = order.statement().workload();
     String user = job(catalog, order).map(JobEntry::user).orElse(ordered.user());
-    return new Workload(ordered.group(), ordered.weight(), user, ordered.job());
+    return ResourceGroup.workloadOf(catalog, user, ordered.job());
   }
 
   /** What WAIT FOR JOB says of a committed job's deadline. */

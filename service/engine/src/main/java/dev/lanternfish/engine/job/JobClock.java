@@ -3,6 +3,7 @@ package dev.lanternfish.engine.job;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.engine.activity.Admission;
+import dev.lanternfish.engine.activity.Progress;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -14,7 +15,7 @@ final class JobClock {
   enum Cause {
     QUOTA(null),
     REPLIES(null),
-    SQL(null),
+    SQL(Standstill.WAIT),
     GATEWAY(null),
     STORE("the store"),
     WORKERS("a worker"),
@@ -23,7 +24,7 @@ final class JobClock {
     BUDGET(Holdup.BUDGET),
     MEMORY("memory"),
     QUEUE(Admission.WAIT),
-    BATCHES("batches"),
+    BATCHES(Progress.BATCHES),
     OTHER_WRITERS("other writers");
 
     /** How a reason for waiting begins. */

@@ -258,7 +258,7 @@ public final class JobCommands {
     // Its last run may still be ending, and the budget must count all that it has spent.
     jobs.announce(job);
     JobDefinition stored = new CatalogView(store.cached()).require(JobDefinition.KEYSPACE, name);
-    JobDefinition wanted = stored.withPolicyAndBudgetsOf(scope.caller().settings());
+    JobDefinition wanted = stored.withPolicyAndBudgetsOf(scope.caller().chosenSettings());
     Services services = scope.services();
     // A scheduled run that could not start has no snapshot to go back to.
     boolean started = stored.hasSnapshot();

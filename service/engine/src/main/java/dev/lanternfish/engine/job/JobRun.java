@@ -2,7 +2,9 @@ package dev.lanternfish.engine.job;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
@@ -27,6 +29,8 @@ import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.write.Recheck;
 import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.Statement;
@@ -74,6 +78,7 @@ final class JobRun {
   private final TrackedStatement tracked;
   private final PendingRecord record;
   private final JobClock clock;
+  private final Standstill standstill = new Standstill(Ticker.systemTicker());
   private final JobBudget budget;
   private final Thread thread;
   private ResolvedNameLog names = new ResolvedNameLog();
@@ -111,8 +116,22 @@ final class JobRun {
 
   Progress progress() {
     Progress now = tracked.progress();
-    return now.withTimeSpent(
-        clock.advance(JobClock.Cause.of(now.waitingFor(), services.calls().pace(job.queryId()))));
+    Bottleneck pace = services.calls().pace(job.queryId());
+    Progress timed = now.withTimeSpent(clock.advance(JobClock.Cause.of(now.waitingFor(), pace)));
+    return standstill
+        .reason(now, pace, tracked.processorSeconds(), remoteTable())
+        .map(timed::withWaitingFor)
+        .orElse(timed);
+  }
+
+  private Optional<String> remoteTable() {
+    return tracked.runningPlan().stream()
+        .flatMap(plan -> plan.plan().fragments().stream())
+        .flatMap(fragment -> fragment.scan().stream())
+        .map(Scan::source)
+        .filter(source -> source instanceof ScanSource.Remote remote && remote.copy() == null)
+        .map(ScanSource::name)
+        .findFirst();
   }
 
   JobBudget budget() {
@@ -237,6 +256,7 @@ final class JobRun {
         tracked.detach();
         tracked.countRows(-tracked.rows());
         tracked.checkNotCancelled();
+        standstill.setBack(progress(), String.valueOf(error.getMessage()));
         if (error instanceof OutsideCommit.Failure) {
           throw e;
         } else if (error instanceof ConflictException conflict && conflict.race().isPresent()) {

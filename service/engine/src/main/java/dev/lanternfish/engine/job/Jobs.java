@@ -375,8 +375,7 @@ public final class Jobs {
     Map<String, Workload> jobs = new HashMap<>();
     for (JobEntry job : runningJobs()) {
       if (job.progress().placed()) {
-        ResourceGroup group = ResourceGroup.of(catalog, job.user());
-        jobs.put(job.queryId(), new Workload(group.name(), group.weight(), job.user(), true));
+        jobs.put(job.queryId(), ResourceGroup.workloadOf(catalog, job.user(), true));
       }
     }
     return jobs;

@@ -36,6 +36,11 @@ public interface Caller extends Submitter {
 
   Settings settings();
 
+  /** Those of its settings that are not just defaults. */
+  default Settings chosenSettings() {
+    return settings();
+  }
+
   /** Changes a setting, to its initial value if {@code value} is null. */
   void set(Setting setting, @Nullable String value, boolean local);
 

@@ -1,7 +1,6 @@
 package dev.lanternfish.engine.query;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
@@ -96,6 +95,7 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
     boolean looksUp = purpose.kind() == Purpose.Kind.LOOK_UP;
     scope.services().admission().enter(scope.tracked(), scope.workload());
     if (asks && !looksUp) {
+      scope.services().admission().expectCalls(scope.tracked(), plan.estimatedCalls());
       scope.services().limits().admit(scope.tracked());
     }
     Deferral deferral =
@@ -108,9 +108,9 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
     Map<String, Page> builtIn = readBuiltInTables(plan.plan(), inputs.keySet());
     CoordinatorRows rows =
         source ->
-            requireNonNullElseGet(
-                inputs.get(source.name()),
-                () -> Iterators.singletonIterator(builtIn.get(source.name())));
+            inputs.get(source.name()) instanceof Iterator<Page> input
+                ? scope.tracked().idleTime().awaiting(input)
+                : Iterators.singletonIterator(builtIn.get(source.name()));
     Execution execution =
         scope
             .services()

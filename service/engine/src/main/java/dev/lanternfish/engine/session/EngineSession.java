@@ -335,6 +335,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
+  public Settings chosenSettings() {
+    return transaction.allSettings().chosen();
+  }
+
+  @Override
   public void set(Setting setting, @Nullable String value, boolean local) {
     transaction.set(setting, value, local);
   }

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RoleEntry;
@@ -11,6 +12,8 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -19,8 +22,9 @@ import java.util.regex.Pattern;
  * @param initial what RESET returns to
  * @param kept what holds after a commit
  * @param effective {@code kept}, with what was set for this transaction alone
+ * @param named those that the client has set or reset by name, other than for one transaction
  */
-record SessionSettings(Settings initial, Settings kept, Settings effective) {
+record SessionSettings(Settings initial, Settings kept, Settings effective, Set<Setting> named) {
   private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
 
   /** From the defaults of a user's roles, then their own, then the start-up message's. */
@@ -46,7 +50,11 @@ record SessionSettings(Settings initial, Settings kept, Settings effective) {
       Setting setting = Setting.named(entry.getKey());
       settings = settings.with(setting, setting.parse(entry.getValue()));
     }
-    return new SessionSettings(settings, settings, settings);
+    return new SessionSettings(
+        settings,
+        settings,
+        settings,
+        given.keySet().stream().map(Setting::named).collect(Sets.toImmutableEnumSet()));
   }
 
   /** A nearer role overrides a farther one, and among equals the last by name wins. */
@@ -60,11 +68,22 @@ record SessionSettings(Settings initial, Settings kept, Settings effective) {
 
   SessionSettings with(Setting setting, String value, boolean local) {
     return new SessionSettings(
-        initial, local ? kept : kept.with(setting, value), effective.with(setting, value));
+        initial,
+        local ? kept : kept.with(setting, value),
+        effective.with(setting, value),
+        local ? named : Sets.immutableEnumSet(Sets.union(named, Set.of(setting))));
+  }
+
+  /** What the client has chosen itself, and does not just have by default. */
+  Settings chosen() {
+    return effective.only(
+        setting ->
+            named.contains(setting)
+                || !Objects.equals(effective.values().get(setting), kept.values().get(setting)));
   }
 
   SessionSettings reset() {
-    return new SessionSettings(initial, initial, initial)
+    return new SessionSettings(initial, initial, initial, Set.of())
         .withModes(
             effective.get(Setting.TRANSACTION_ISOLATION),
             effective.get(Setting.TRANSACTION_READ_ONLY));
@@ -77,7 +96,7 @@ record SessionSettings(Settings initial, Settings kept, Settings effective) {
   }
 
   SessionSettings committed() {
-    return new SessionSettings(initial, kept, kept);
+    return new SessionSettings(initial, kept, kept, named);
   }
 
   private SessionSettings withModes(String isolation, String readOnly) {

@@ -154,14 +154,14 @@ final class ConsoleApi {
   }
 
   /**
-   * This reads the store, whose error must never pass for that of a run which goes on. So a run is
-   * checked only before its start, and is then over for good if that fails.
+   * This reads the store, whose error must never pass for that of a run which goes on. So for a run
+   * it does that only before the start, and the run is then over for good if that fails.
    */
   private boolean hasNewPassword(SignIn signIn, Call call) {
     String id = call.body().path("id").asText();
     boolean isRun = call.action().equals("query") && !id.isEmpty();
     if (Set.of("result", "stop").contains(call.action()) || (isRun && signIn.box().knows(id))) {
-      return false;
+      return !signIn.password().equals(coordinator.logins().lastKnownVerifier(signIn.user()));
     }
     try {
       return !signIn.password().equals(coordinator.logins().verifier(signIn.user()));
@@ -236,15 +236,22 @@ final class ConsoleApi {
 
   /** The name may be another job's by the time that the user has confirmed. */
   private Reply cancelJob(SignIn signIn, String name, String queryId) {
+    String sql =
+        "SELECT ended_at IS NULL, state, name IN (SELECT name FROM system.schedules) FROM system.jobs WHERE name = $1 AND query_id = $2";
     try (LocalSession session = coordinator.openUnlisted(signIn.user())) {
-      if (session
-          .query("SELECT name FROM system.jobs WHERE name = $1 AND query_id = $2", name, queryId)
-          .rows()
-          .isEmpty()) {
+      var rows = session.query(sql, name, queryId).rows();
+      if (rows.isEmpty()) {
         return Reply.error(409, "That job has been dropped, so nothing was cancelled.");
       }
+      var job = rows.getFirst();
+      if ("t".equals(job.getLast())) {
+        // A schedule is known only by its name.
+        return runApart(signIn, "CANCEL JOB " + quoted(name, "\""));
+      }
+      return "t".equals(job.getFirst())
+          ? runApart(signIn, "CANCEL QUERY " + quoted(queryId, "'"))
+          : Reply.error(409, "Too late: that job had ended (" + job.get(1) + ").");
     }
-    return runApart(signIn, "CANCEL JOB " + quoted(name, "\""));
   }
 
   /** The query box's session may be busy, or in a failed transaction. */

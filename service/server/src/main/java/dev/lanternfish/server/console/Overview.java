@@ -10,7 +10,7 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
   /** Each of these two gives all that is running, and the last $1 that have ended. */
   private static final String JOBS =
       """
-      SELECT name, name IN (SELECT name FROM system.schedules) AS scheduled, query_id, user_name, state, waiting_for,
+      SELECT name, name IN (SELECT name FROM system.schedules) AS scheduled, query_id, user_name, state, waiting_for, late,
         left(sql, 300) AS sql, progress, seconds_left,
              CASE WHEN ended_at IS NULL THEN rows_done ELSE rows END AS rows, failed_rows, calls, proxy_answers, cost,
              extract(epoch FROM submitted_at) AS started, extract(epoch FROM ended_at) AS ended,

@@ -154,7 +154,7 @@ class DefinitionsTest {
       bob.run(
           "SET max_model_calls = 1; SUBMIT JOB tagging AS CREATE TABLE tagged AS SELECT tag(n) FROM generate_series(1, 9) n");
       assertFails(bob, "WAIT FOR JOB tagging", "53400");
-      bob.run("RESET ALL");
+      bob.run("RESET max_model_calls");
       sql.run(
           "CREATE OR REPLACE FUNCTION tag(n int) RETURNS text RETURN 'new'; REVOKE EXECUTE ON FUNCTION tag FROM PUBLIC");
       assertFails(bob, "RESUME JOB tagging", "42501");

@@ -109,7 +109,8 @@ class JobsTest {
     first.run("SUBMIT JOB thrifty AS CREATE TABLE paid AS " + answers("thrifty", 200));
     assertFails(second, "WAIT FOR JOB thrifty", "53400");
     assertThat(traffic("thrifty").arrivals).isLessThanOrEqualTo(100);
-    second.run("SET model_hedging = off; RESUME JOB thrifty; WAIT FOR JOB thrifty");
+    second.run(
+        "SET model_hedging = off; RESET max_model_calls; RESUME JOB thrifty; WAIT FOR JOB thrifty");
     assertAnswered("paid", "thrifty", 200);
     assertThat(traffic("thrifty").answered).isBetween(200L, 232L);
     assertThat(second.number("SELECT calls FROM system.jobs WHERE name = 'thrifty'"))

@@ -100,7 +100,7 @@ class RebindingTest extends RaceFixture {
       other.run("VACUUM " + table + " RETAIN '0 hours'");
     }
 
-    other.run("RESUME JOB %1$s; WAIT FOR JOB %1$s".formatted(name));
+    other.run("RESET max_model_calls; RESUME JOB %1$s; WAIT FOR JOB %1$s".formatted(name));
 
     assertThat(contents("digest")).isEqualTo("2old2 3old2 4old2");
   }
@@ -171,7 +171,7 @@ class RebindingTest extends RaceFixture {
     await().until(() -> other.number(due.formatted(name)) == 1);
     cluster.gateway().configure(Map.of("stalled", false));
 
-    other.run("RESUME JOB %1$s; WAIT FOR JOB %1$s".formatted(name));
+    other.run("RESET max_model_calls; RESUME JOB %1$s; WAIT FOR JOB %1$s".formatted(name));
 
     assertThat(contents("digest")).isEqualTo("2old 3old 4old 11old 12old 13old");
   }

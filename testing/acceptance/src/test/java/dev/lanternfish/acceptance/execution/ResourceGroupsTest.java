@@ -288,4 +288,92 @@ class ResourceGroupsTest {
     admin.run("ALTER RESOURCE GROUP flo SET (monthly_model_cost = 3)");
     assertThat(login("gus", 0).number(query + " WHERE id % 20000 = 0")).isEqualTo(10);
   }
+
+  @Test
+  void aPortalThatWaitsForItsClientHoldsNoPlace() throws Exception {
+    createUser("ida", "max_running = 1");
+    Sql session = login("ida", 0);
+    session.connection().setAutoCommit(false);
+    try (var statement = session.connection().createStatement()) {
+      statement.setFetchSize(1);
+      statement.execute(
+          "EXPLAIN ANALYZE SELECT ai_complete('portal ' || body) FROM tickets WHERE id <= 9000");
+
+      login("ida", 1).run("SUBMIT JOB beside AS CREATE TABLE beside AS SELECT id FROM tickets");
+      Rig.eventually()
+          .untilAsserted(
+              () ->
+                  assertThat(admin.rows("SELECT state FROM system.jobs WHERE name = 'beside'"))
+                      .hasToString("[[committed]]"));
+    }
+  }
+
+  @Test
+  void aLongQueueHoldsStatementsBeforeTheyTakeMemory() throws Exception {
+    createUser("jo", "max_running = 1");
+    start(login("jo", 0), ENDLESS);
+    awaitGroup("jo", 1, 0);
+    admin.run(
+        """
+        CREATE GATEWAY trickle WITH (url = '%s', requests_per_second = 1);
+        CREATE MODEL trickle WITH (gateway = 'trickle'); GRANT USAGE ON MODEL trickle TO jo"""
+            .formatted(cluster.gateway().url().toString().replace("127.0.0.1", "localhost")));
+
+    for (int i = 0; i < 11; i++) {
+      start(login("jo", 0), "SELECT max(ai_complete(body, model => 'trickle')) FROM tickets");
+    }
+
+    awaitGroup("jo", 1, 3);
+    assertThat(
+            admin.rows(
+                "SELECT sum(buffered_bytes), sum(calls) FROM system.queries WHERE state = 'queued'"))
+        .hasToString("[[0, 0]]");
+  }
+
+  @Test
+  void workInADroppedGroupKeepsToItsUsersNewGroup() throws Exception {
+    createUser("kim", "max_running = 1");
+    Sql blocker = login("kim", 0);
+    start(blocker, ENDLESS);
+    awaitGroup("kim", 1, 0);
+    Sql session = login("kim", 1);
+    session.run(
+        "SUBMIT JOB moved AS CREATE TABLE moved AS SELECT ai_complete('moved ' || body, max_tokens => 20) FROM tickets WHERE id < 3000");
+    awaitGroup("kim", 1, 1);
+
+    admin.run(
+        """
+        CREATE RESOURCE GROUP renamed WITH (max_running = 1, monthly_model_cost = 0.001);
+        ALTER USER kim SET resource_group = renamed; DROP RESOURCE GROUP kim""");
+
+    awaitGroup("renamed", 1, 1);
+    end(blocker);
+    assertFails(session, "WAIT FOR JOB moved", "53400", "resource group \"renamed\"");
+  }
+
+  @Test
+  void aMemberSeesOnlyTheFiguresThatALimitMakesTheirConcern() throws Exception {
+    createUser("lee", "weight = 1");
+    Sql lee = login("lee", 1);
+    String figures = "SELECT cost_this_month, running, calls FROM system.resource_groups";
+    assertThat(lee.rows(figures)).hasToString("[[null, null, null]]");
+
+    admin.run("ALTER RESOURCE GROUP lee SET (max_running = 2, monthly_model_cost = 1)");
+    assertThat(lee.rows(figures)).hasToString("[[0, 0, null]]");
+  }
+
+  @Test
+  void aResumedJobKeepsItsBudgetUnlessTheSessionNamesIt() throws Exception {
+    createUser("max", "weight = 1");
+    admin.run("ALTER USER max SET max_model_calls = 100000");
+    Sql night = login("max", 0);
+    night.run("SET max_model_calls = 20");
+    night.run(
+        "SUBMIT JOB capped AS CREATE TABLE capped AS SELECT ai_complete('capped ' || body) FROM tickets WHERE id <= 200");
+    assertFails(night, "WAIT FOR JOB capped", "53400", "max_model_calls");
+
+    Sql morning = login("max", 1);
+    assertFails(morning, "RESUME JOB capped; WAIT FOR JOB capped", "53400", "max_model_calls");
+    morning.run("RESET max_model_calls; RESUME JOB capped; WAIT FOR JOB capped");
+  }
 }

@@ -599,6 +599,30 @@ class DeadlinesTest {
   }
 
   @Test
+  void answeredBatchesCountAsProgressAndTheRestAsTheUsersNewGroups() throws SQLException {
+    configure(Map.of("batch_stall_every", 2, "share_done_at_cancel", 1));
+    submit("1 hour", SUMMARIES);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                requestsAtProvider() == DISTINCT_TEXTS
+                    && Double.parseDouble(column("progress")) > 0.1);
+
+    sql.run("CREATE RESOURCE GROUP later; ALTER USER admin SET resource_group = later");
+    try {
+      sql.run("CANCEL JOB " + job);
+      await().atMost(Duration.ofMinutes(1)).until(() -> stats().batches.filesLeft == 0);
+
+      assertThat(
+              sql.number("SELECT cost_this_month FROM system.resource_groups WHERE name = 'later'"))
+          .isPositive();
+    } finally {
+      sql.run("ALTER USER admin RESET resource_group");
+    }
+  }
+
+  @Test
   void aLostReplyToACreationBuysNothingTwice() throws SQLException {
     sql.run("DROP MODEL vectors");
     configure(Map.of("share_creations_lost", 1, "batch_list_lag", "300ms"));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -126,6 +127,49 @@ class ConsoleTest extends InBrowser {
         sql.run("CANCEL JOB again; DROP JOB again");
       }
     }
+  }
+
+  @Test
+  void aLateJobSaysSoAndACancelAfterItsEndIsTooLate() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("SUBMIT JOB tardy DEADLINE '2 seconds' AS " + JOB.statement("tardy"));
+      try {
+        signIn("admin", cluster.nodes().clientEnvironment(0).get("PGPASSWORD"));
+        eventually(() -> assertThat(text("#jobs")).contains("missed its deadline"));
+        click("#jobs", "Cancel");
+        eventually(() -> assertThat(text("#confirm")).contains("tardy"));
+        sql.run("CANCEL JOB tardy");
+        click("#confirm", "Cancel it");
+        eventually(() -> assertThat(text("body")).contains("Too late"));
+      } finally {
+        sql.run("CANCEL JOB tardy; DROP JOB tardy");
+      }
+    }
+  }
+
+  @Test
+  void aNewPasswordEndsAccessToARunsRows() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE USER leaver PASSWORD 'old'");
+      String token =
+          post(0, "sign-in", "", Map.of("user", "leaver", "password", "old"))
+              .path("token")
+              .asText();
+      assertThat(post(0, "query", token, Map.of("id", "run", "sql", "SELECT 'kept'")).toString())
+          .contains("kept");
+      sql.run("ALTER USER leaver PASSWORD 'new'");
+
+      assertThat(post(0, "result", token, Map.of("id", "run")).toString()).contains("sign in");
+    }
+  }
+
+  @Test
+  @KnownBug("Z2704")
+  void aRunThatFailsSaysWhatItSpent() throws Exception {
+    signIn("ana", "her-password");
+    runFor("SELECT ai_complete('no number')::int", "22P02");
+
+    assertThat(text("#result")).contains("1 model call");
   }
 
   @Test

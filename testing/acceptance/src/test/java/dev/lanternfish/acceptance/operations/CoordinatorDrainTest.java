@@ -112,9 +112,15 @@ class CoordinatorDrainTest {
         Sql second = connect(1)) {
       first.run("BEGIN; SELECT 1");
       second.run("BEGIN; SELECT 1");
+      var endless =
+          new FutureTask<>(
+              () ->
+                  first.rows("SELECT max(md5(n::text)) FROM generate_series(1, 1000000000000) n"));
+      Thread.startVirtualThread(endless);
       for (ProcessHandle process : List.of(stop(0), stop(1))) {
         assertThat(process.onExit()).succeedsWithin(EARLY);
       }
+      assertThatThrownBy(endless::get).cause().hasFieldOrPropertyWithValue("SQLState", "57P01");
     }
   }
 

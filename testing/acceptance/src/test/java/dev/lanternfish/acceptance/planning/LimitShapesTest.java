@@ -1,28 +1,30 @@
 package dev.lanternfish.acceptance.planning;
 
-import java.util.stream.Stream;
-import java.util.Random;
-import java.util.OptionalInt;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Collections;
-import java.util.ArrayList;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multisets;
-import com.google.common.collect.Streams;
-import com.google.common.collect.Lists;
-import java.sql.SQLException;
-import dev.lanternfish.acceptance.planning.LimitShape.Operator;
-import dev.lanternfish.acceptance.planning.LimitShape.Ending;
-import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.acceptance.TestCluster;
-import dev.lanternfish.knownbugs.KnownBug;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.Streams;
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.acceptance.planning.LimitShape.Ending;
+import dev.lanternfish.acceptance.planning.LimitShape.Operator;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
 /**
  * Stacks of up to three operators under a LIMIT, against plain SQL's rows and the promise's calls.
  * It runs every single operator, and a sample of the deeper stacks. {@code -Dshapes.count=50000}
@@ -50,12 +52,15 @@ class LimitShapesTest {
     CLUSTER.gateway().configure(Map.of("true_percent", 100, "median", "1ms", "tail_share", 0));
     sql = CLUSTER.connect();
     sql.run("CREATE MODEL warm WITH (gateway = 'main', temperature = 0.7)");
-    sql.run("CREATE TABLE items AS SELECT id FROM generate_series(1, %d) id".formatted(LimitShape.ITEMS));
+    sql.run(
+        "CREATE TABLE items AS SELECT id FROM generate_series(1, %d) id"
+            .formatted(LimitShape.ITEMS));
     sql.run("SET model_hedging = 'off'; SET model_sub_batch = 8; SET statement_timeout = '60s'");
   }
 
   private static Stream<Verdict> verdicts() {
-    return Streams.concat(LimitShape.ofDepth(1), sample(2), sample(3)).map(LimitShapesTest::verdict);
+    return Streams.concat(LimitShape.ofDepth(1), sample(2), sample(3))
+        .map(LimitShapesTest::verdict);
   }
 
   private static Stream<LimitShape> sample(int depth) {
@@ -65,7 +70,9 @@ class LimitShapesTest {
   }
 
   private static Verdict verdict(LimitShape shape) {
-    return VERDICTS.computeIfAbsent(shape, _ -> {
+    return VERDICTS.computeIfAbsent(
+        shape,
+        _ -> {
           String run = "s" + VERDICTS.size();
           try {
             return judge(shape, run);
@@ -88,11 +95,14 @@ class LimitShapesTest {
       long calls = stats.tag(LimitShape.tag(run, level)).arrivals;
       long most = shape.mostCalls(level, last, SLACK);
       if (calls > most) {
-        spareCalls.add("%s: operator %d made %d calls for %d".formatted(shape, level + 1, calls, most));
+        spareCalls.add(
+            "%s: operator %d made %d calls for %d".formatted(shape, level + 1, calls, most));
       }
     }
     return new Verdict(
-        areRight(shape.ending(), rows, sql.rows(shape.plain(run))) ? List.of() : List.of(shape + ": " + rows + " from " + shape.limited(run)),
+        areRight(shape.ending(), rows, sql.rows(shape.plain(run)))
+            ? List.of()
+            : List.of(shape + ": " + rows + " from " + shape.limited(run)),
         spareCalls);
   }
 
@@ -101,7 +111,8 @@ class LimitShapesTest {
     List<List<String>> page = all.stream().skip(ending.offset).limit(LimitShape.COUNT).toList();
     return rows.size() == page.size()
         && Multisets.containsOccurrences(HashMultiset.create(all), HashMultiset.create(rows))
-        && (ending == Ending.UNORDERED || Lists.transform(rows, List::getFirst).equals(Lists.transform(page, List::getFirst)));
+        && (ending == Ending.UNORDERED
+            || Lists.transform(rows, List::getFirst).equals(Lists.transform(page, List::getFirst)));
   }
 
   private static void assertKeepsToTheBound(Ending ending, Operator... operators) {
@@ -116,7 +127,8 @@ class LimitShapesTest {
   @Test
   @KnownBug("Z410")
   void everyShapeKeepsToTheBound() {
-    assertThat(verdicts().flatMap(verdict -> verdict.spareCalls().stream()).collect(joining("\n"))).isEmpty();
+    assertThat(verdicts().flatMap(verdict -> verdict.spareCalls().stream()).collect(joining("\n")))
+        .isEmpty();
   }
 
   @Test

@@ -129,7 +129,8 @@ class DamageTest {
           (table, key) ->
               assertThatThrownBy(() -> sql.run("SELECT sum(n) FROM " + table))
                   .hasMessageContaining(key));
-      assertThatThrownBy(() -> sql.run("RESUME JOB stuck; WAIT FOR JOB stuck"))
+      assertThatThrownBy(
+              () -> sql.run("RESET max_model_calls; RESUME JOB stuck; WAIT FOR JOB stuck"))
           .hasMessageContaining(bookmark);
       assertThat(sql.rows(ASK)).isEqualTo(answers);
       assertThat(

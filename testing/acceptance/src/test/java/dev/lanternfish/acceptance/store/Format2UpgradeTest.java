@@ -93,7 +93,7 @@ class Format2UpgradeTest extends UpgradeContract {
       assertEveryFunctionFindsItsStoredAnswers(restored);
 
       sql.run("RESUME JOB running; WAIT FOR JOB running");
-      ana.run("RESUME JOB failed; WAIT FOR JOB failed");
+      ana.run("RESET max_model_calls; RESUME JOB failed; WAIT FOR JOB failed");
 
       assertThat(sql.rows("SELECT * FROM digest ORDER BY id")).isEqualTo(summaries("running"));
       assertThat(ana.rows("SELECT * FROM resumed ORDER BY id")).isEqualTo(summaries("failed"));

@@ -103,7 +103,7 @@ class LongRunTest {
         .doesNotContainAnyElementsOf(dropped)
         .doesNotContainAnyElementsOf(rolledBack);
     assertFails(sql, "SELECT * FROM idle FOR SYSTEM_TIME AS OF " + yesterday, "22023");
-    other.run("RESUME JOB forgotten; WAIT FOR JOB forgotten");
+    other.run("RESET max_model_calls; RESUME JOB forgotten; WAIT FOR JOB forgotten");
     assertThat(sql.number("SELECT count(s) FROM late")).isEqualTo(30);
 
     clock.jump(Duration.ofDays(2), sql);

@@ -117,7 +117,7 @@ class RestoredStoreTest {
     long paid = answered(job);
     assertThat(paid).isPositive();
 
-    sql.run("RESUME JOB %1$s; WAIT FOR JOB %1$s".formatted(job));
+    sql.run("RESET max_model_calls; RESUME JOB %1$s; WAIT FOR JOB %1$s".formatted(job));
 
     assertThat(sql.number("SELECT count(*) FROM " + job)).isEqualTo(ROWS);
     assertThat(answered(job) - paid).isLessThan(ROWS);

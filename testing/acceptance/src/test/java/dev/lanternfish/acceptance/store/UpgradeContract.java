@@ -137,7 +137,7 @@ abstract class UpgradeContract {
   @Test
   void aFailedJobResumesOnItsSourceAsItStood() throws Exception {
     try (Sql ana = connect("ana")) {
-      ana.run("RESUME JOB failed; WAIT FOR JOB failed");
+      ana.run("RESET max_model_calls; RESUME JOB failed; WAIT FOR JOB failed");
 
       assertThat(ana.rows("SELECT * FROM resumed ORDER BY id")).isEqualTo(summaries("failed"));
       assertThat(gateway.client().stats().tag("failed").rowsAnswered).isEqualTo(35);
