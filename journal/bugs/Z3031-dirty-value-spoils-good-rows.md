@@ -12,4 +12,4 @@ fits no convention is left out as before. The same mistake let `n.a.` or `1.250.
 
 A majority vote was not built: a file that joins two countries' exports would still be half wrong. **Cost:** such a load now needs `date_order` or `decimal`. If the only date that shows an order is itself the stray one, it still decides, as it does without `ON_ERROR`.
 
-The test was seen to fail first. No tester had tried the fix when this was written.
+The test was seen to fail first. An independent tester (a model) then tried the fix, and found Z3348.

@@ -86,8 +86,10 @@ public sealed interface ScanSource {
       NOT_SEEN("not seen "),
       /** A load has it as text, though it may hold dates or numbers. */
       UNSURE_TEXT("unsure text "),
-      /** The statement casts such a column to a date or a number. */
-      CAST("cast ");
+      /** The statement casts such a column to a date or a time. */
+      CAST_TO_DATE("cast to date "),
+      /** The statement casts such a column to a number. */
+      CAST_TO_NUMBER("cast to number ");
 
       private final String prefix;
 

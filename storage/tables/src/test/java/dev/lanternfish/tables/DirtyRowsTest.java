@@ -39,6 +39,7 @@ class DirtyRowsTest extends FileReading {
       textBlock =
           """
       numeric | 7.25 12,5 8.25                   | decimal
+      numeric | 1,5 1.250,50                     | decimal
       numeric | 1.250 n.a. 2.500                 | decimal
       numeric | 1.250 1.250.000                  | decimal
       date    | 01/02/2026 31/12/2025 01/13/2026 | date_order
@@ -57,11 +58,23 @@ class DirtyRowsTest extends FileReading {
       textBlock =
           """
       numeric | 7,25 n.a. . 8,5                           | 7.25 8.5
+      numeric | 1,5 01.02.2026 10.0.0.1                   | 1.5
       date    | 99/99/9999 01/02/2026 00/00/00 01/13/2026 | 2026-01-02 2026-01-13
       date    | 31/12/2025?? 01/02/2026 01/13/2026        | 2026-01-02 2026-01-13
       """)
   void aValueThatNoConventionExplainsIsLeftOut(String type, String values, String kept) {
     assertThat(load(type, values)).isEqualTo(load(type, kept));
+  }
+
+  @Test
+  void anAmbiguousOffsetCostsOnlyItsRow() {
+    assertThat(
+            copy(
+                "2026-01-02 03:00+00\n2026-01-02 03:00 GMT+2",
+                List.of(SqlType.TIMESTAMPTZ),
+                Map.of("format", "csv", "on_error", "ignore"),
+                new ArrayList<>()))
+        .hasSize(1);
   }
 
   @Test

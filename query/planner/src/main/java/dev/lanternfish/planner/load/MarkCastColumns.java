@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * that it can refuse a value that the cast would misread.
  *
  * <pre>
- * nullif(due, 'unknown')::date over Scan        the same, with the note CAST on due
+ * nullif(due, 'unknown')::date over Scan        the same, with the note CAST_TO_DATE on due
  * </pre>
  *
  * It leaves alone the columns that the user has asked to have as text.
@@ -35,6 +35,11 @@ public final class MarkCastColumns {
   private MarkCastColumns() {}
 
   public static Rel apply(Rel rel) {
+    return apply(
+        apply(rel, Category.DATETIME, Note.CAST_TO_DATE), Category.NUMBER, Note.CAST_TO_NUMBER);
+  }
+
+  private static Rel apply(Rel rel, Category target, Note note) {
     List<Rel> nodes =
         SharedQueries.relations(rel).stream()
             .flatMap(each -> Rels.allNodes(each).stream())
@@ -46,11 +51,12 @@ public final class MarkCastColumns {
     Deque<Term> texts = new ArrayDeque<>();
     for (Rel node : nodes) {
       define(node, definitions);
-      Rels.terms(node).forEach(term -> findCastTexts(term, texts));
+      Rels.terms(node).forEach(term -> findCastTexts(term, target, texts));
     }
     Set<Variable> cast = new HashSet<>();
     while (texts.poll() instanceof Term text) {
-      if (Category.of(text.type()) != Category.STRING) {
+      Category category = Category.of(text.type());
+      if (category != Category.STRING && category != Category.ARRAY) {
         continue;
       }
       switch (text) {
@@ -58,22 +64,21 @@ public final class MarkCastColumns {
             texts.addAll(cast.add(variable) ? definitions.get(variable) : List.of());
         case Term.Subquery subquery -> texts.add(subquery.value());
         case Term.ModelAnswer _ -> {}
+        case Term.Call call when Respellings.settles(call, target) -> {}
         default -> texts.addAll(text.arguments());
       }
     }
     return cast.isEmpty()
         ? rel
-        : SharedQueries.everywhere(rel, each -> Rels.rewrite(each, node -> mark(node, cast)));
+        : SharedQueries.everywhere(rel, each -> Rels.rewrite(each, node -> mark(node, cast, note)));
   }
 
-  private static void findCastTexts(Term term, Deque<Term> texts) {
-    Category category = Category.of(term.type());
-    if (Logic.is(term, Expr.Form.CAST)
-        && (category == Category.DATETIME || category == Category.NUMBER)) {
+  private static void findCastTexts(Term term, Category target, Deque<Term> texts) {
+    if (Logic.is(term, Expr.Form.CAST) && Category.of(term.type()) == target) {
       texts.add(term.arguments().getFirst());
     }
     (term instanceof Term.Subquery subquery ? List.of(subquery.value()) : term.arguments())
-        .forEach(part -> findCastTexts(part, texts));
+        .forEach(part -> findCastTexts(part, target, texts));
   }
 
   private static void define(Rel node, Multimap<Variable, Term> definitions) {
@@ -98,7 +103,7 @@ public final class MarkCastColumns {
     }
   }
 
-  private static Rel mark(Rel node, Set<Variable> cast) {
+  private static Rel mark(Rel node, Set<Variable> cast, Note note) {
     if (!(node instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Files files)) {
       return node;
     }
@@ -108,9 +113,7 @@ public final class MarkCastColumns {
       if (position >= 0 && cast.contains(scan.variables().get(i))) {
         Column column = files.columns().get(position);
         marked =
-            files.has(Note.UNSURE_TEXT, column)
-                ? marked.withOption(Note.CAST.key(column), "")
-                : marked;
+            files.has(Note.UNSURE_TEXT, column) ? marked.withOption(note.key(column), "") : marked;
       }
     }
     return new Rel.Scan(marked, scan.variables(), scan.positions());

@@ -83,6 +83,14 @@ public record Feed(
         header);
   }
 
+  public Feed named(String other) {
+    return new Feed(other, columns, filenameAt, records, longNames, header);
+  }
+
+  public List<String> columnNames() {
+    return columns.stream().map(Column::name).toList();
+  }
+
   public Feed withHeader(List<String> last) {
     return new Feed(name, columns, filenameAt, records, longNames, last);
   }
@@ -108,11 +116,14 @@ public record Feed(
 
   /** The names with which each file of a source is compared. None before the first file. */
   List<String> expectedOf(ScanSource.Files source) {
+    // 0.4.0 kept only the cut names.
+    Map<String, String> whole = new TreeMap<>(FileNaming.longNames(source));
+    whole.putAll(longNames);
     return header != null
         ? header
         : columns.stream()
             .filter(column -> !source.has(Note.IN_PATH, column))
-            .map(this::writtenName)
+            .map(column -> whole.getOrDefault(column.name(), column.name()))
             .toList();
   }
 }

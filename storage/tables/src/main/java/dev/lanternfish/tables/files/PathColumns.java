@@ -135,11 +135,7 @@ final class PathColumns {
                   () ->
                       new Channel.Constant(
                           column.type(),
-                          parse(
-                              column,
-                              written,
-                              options,
-                              source.has(Note.CAST, source.columns().get(position))))));
+                          parse(column, written, options, TextReading.castsOf(source, position)))));
         }
       }
     }
@@ -149,7 +145,7 @@ final class PathColumns {
   /** A folder such as day=05 may only share its name with the files' own column of dates. */
   private static boolean fits(Column column, String written, TextOptions options) {
     try {
-      var _ = parse(column, written, options, false);
+      var _ = parse(column, written, options, Set.of());
       return true;
     } catch (SqlException _) {
       return false;
@@ -157,7 +153,7 @@ final class PathColumns {
   }
 
   private static @Nullable Object parse(
-      Column column, String written, TextOptions options, boolean isCast) {
+      Column column, String written, TextOptions options, Set<Category> casts) {
     SqlType type = column.type();
     if (isNull(written, options) || (written.isEmpty() && !type.equals(SqlType.TEXT))) {
       return null;
@@ -171,9 +167,7 @@ final class PathColumns {
               options,
               number ? FieldParser.Types.DECLARED : FieldParser.Types.GUESSED,
               List.of());
-      if (isCast) {
-        parser.guardCasts();
-      }
+      parser.guardCasts(casts);
       return parser.parse(written);
     } catch (SqlException e) {
       throw new SqlException(e.state(), "column \"" + column.name() + "\": " + e.getMessage(), e);

@@ -3,9 +3,11 @@ package dev.lanternfish.tables.files;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.ScanSource.Files.Note;
@@ -27,6 +29,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
@@ -103,7 +106,15 @@ record TextReading(Scan scan, TextOptions options) {
             FieldParser.Types.GUESSED,
             RejectedRows.of(options))
         .withDefaults(defaults)
-        .guardingCasts(position -> source().has(Note.CAST, source().columns().get(position)));
+        .guardingCasts(position -> castsOf(source(), position));
+  }
+
+  /** What the statement casts a column of unsure text to. */
+  static Set<Category> castsOf(ScanSource.Files source, int position) {
+    return Maps.filterValues(
+            Map.of(Category.DATETIME, Note.CAST_TO_DATE, Category.NUMBER, Note.CAST_TO_NUMBER),
+            note -> source.has(note, source.columns().get(position)))
+        .keySet();
   }
 
   private Lines lines(TextFile file) {

@@ -23,10 +23,27 @@ final class FeedNames {
 
   private static final Pattern ANY_NUMBER = Pattern.compile("\\d{2,}");
 
+  private static final Pattern NUMBERS = Pattern.compile("(?:(?:<date>|#|\\d{2,})[-_./:T ]?)++");
+
+  /** Ends the pattern's part of a name. No path has it. */
+  private static final String END = "\0";
+
   private FeedNames() {}
 
-  static String of(String format, String uri) {
-    return format + " " + DATE.matcher(uri).replaceAll("<date>");
+  static String of(Loads.Call call, String uri) {
+    String pattern = call.format() + " " + DATE.matcher(uri).replaceAll("<date>");
+    return call.options().has("sheet") ? pattern + END + call.options().text("sheet", "") : pattern;
+  }
+
+  /** For a call that cannot share the feed of its pattern. */
+  static String own(Loads.Call call, String uri) {
+    return String.join(END, of(call, uri), uri, call.options().text("records", ""));
+  }
+
+  /** What is the same in the names of calls that differ only in numbers, an array or a sheet. */
+  static String family(String name) {
+    int end = name.indexOf(END);
+    return NUMBERS.matcher(end < 0 ? name : name.substring(0, end)).replaceAll("#");
   }
 
   /** What 0.4.0 called it. A pattern that has no feed of its own yet goes on from that one. */

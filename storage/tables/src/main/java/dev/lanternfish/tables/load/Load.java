@@ -28,6 +28,7 @@ import java.util.Set;
 public record Load(ScanSource.Files source) {
   private static final String FILENAME = "filename";
   private static final String FEED = "feed of the load";
+  private static final String OWN_NAME = "own name of the feed";
   private static final String REPLACES = "reloads ";
 
   public static Optional<Load> of(ScanSource source) {
@@ -39,8 +40,10 @@ public record Load(ScanSource.Files source) {
   /**
    * @param replaced what the record says of those of the files that it has
    */
-  static Load of(ScanSource.Files found, Feed feed, List<ScanSource.File> replaced) {
+  static Load of(
+      ScanSource.Files found, Feed feed, String ownName, List<ScanSource.File> replaced) {
     Map<String, String> notes = new HashMap<>(found.options());
+    notes.put(OWN_NAME, ownName);
     replaced.forEach(then -> notes.put(REPLACES + then.uri(), new String(Json.write(then), UTF_8)));
     return new Load(
             new ScanSource.Files(
@@ -90,6 +93,22 @@ public record Load(ScanSource.Files source) {
 
   Load with(Feed feed) {
     return new Load(feed.addTo(source, FEED));
+  }
+
+  /**
+   * What to record, if anything. Calls of one statement must not overwrite each other's columns.
+   */
+  Optional<Feed> feedAmong(List<Load> loads) {
+    Feed feed = feed();
+    boolean clashes =
+        loads.stream()
+            .map(Load::feed)
+            .filter(other -> other.name().equals(feed.name()))
+            .anyMatch(
+                other -> !FeedChoice.continues(feed, other) && !FeedChoice.continues(other, feed));
+    return clashes
+        ? Optional.of(feed.named(source.options().getOrDefault(OWN_NAME, feed.name())))
+        : Optional.of(feed).filter(_ -> changesFeed());
   }
 
   boolean changesFeed() {

@@ -11,6 +11,8 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.tables.files.Feed;
 import dev.lanternfish.tables.load.LoadRecord.Segment;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,9 +40,15 @@ public final class LoadedFiles {
   private record Content(Map<String, ScanSource.File> files, Map<String, Feed> feeds) {
     /** Of those with one name, the last counts. */
     static Content of(Stream<ScanSource.File> files, Stream<Feed> feeds) {
+      Map<String, Feed> oldestFirst = new LinkedHashMap<>();
+      feeds.forEachOrdered(
+          feed -> {
+            oldestFirst.remove(feed.name());
+            oldestFirst.put(feed.name(), feed);
+          });
       return new Content(
           files.collect(toMap(ScanSource.File::uri, file -> file, (_, later) -> later)),
-          feeds.collect(toMap(Feed::name, feed -> feed, (_, later) -> later)));
+          oldestFirst);
     }
   }
 
@@ -65,6 +73,15 @@ public final class LoadedFiles {
           .map(each -> each.feeds.get(name))
           .filter(Objects::nonNull)
           .findFirst();
+    }
+
+    /** The feeds of a name's {@link FeedNames#family}, newest first. */
+    List<Feed> family(String name) {
+      String family = FeedNames.family(name);
+      return newestFirst.stream()
+          .flatMap(each -> List.copyOf(each.feeds.values()).reversed().stream())
+          .filter(feed -> FeedNames.family(feed.name()).equals(family))
+          .toList();
     }
 
     /** Whether another write has loaded a file since this load chose it. */
@@ -129,7 +146,9 @@ public final class LoadedFiles {
         write(
             Content.of(
                 loads.stream().flatMap(load -> load.source().files().stream()),
-                loads.stream().filter(Load::changesFeed).map(Load::feed)),
+                loads.stream()
+                    .flatMap(load -> load.feedAmong(loads).stream())
+                    .sorted(Comparator.comparingInt(feed -> feed.columns().size()))),
             keys.get());
     List<Segment> parts = newest.dueForMerge();
     if (parts.isEmpty()) {

@@ -96,16 +96,14 @@ public final class Loads {
 
   private Load describe(Call call, List<ScanSource.File> files, LoadedFiles.Lookup loaded) {
     String uri = locations.resolve(call.path).uri();
-    String name = FeedNames.of(call.format, uri);
-    Feed earlier =
-        loaded
-            .feed(name)
-            .or(() -> loaded.feed(FeedNames.former(call.format, uri)))
-            .orElse(Feed.NONE);
+    FeedChoice choice =
+        FeedChoice.of(call, uri, loaded, () -> describer.describe(call, files, Feed.NONE));
+    Feed earlier = choice.earlier();
     ScanSource.Files found = describer.describe(call, files, earlier);
     return Load.of(
         found,
-        earlier.after(found, name),
+        earlier.after(found, choice.name()),
+        FeedNames.own(call, uri),
         found.files().stream().flatMap(file -> loaded.file(file.uri()).stream()).toList());
   }
 

@@ -5,10 +5,12 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.type.Category;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class CastGuard {
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
+  private final Set<Category> targets;
   private final TextOptions options;
   private final List<String> sample;
   private final Map<SqlType, FieldParser> parsers = new HashMap<>();
 
-  CastGuard(TextOptions options, List<String> sample) {
+  CastGuard(Set<Category> targets, TextOptions options, List<String> sample) {
+    this.targets = Set.copyOf(targets);
     // A cast rounds nanoseconds, as its writer knows.
     this.options = options.with(Loss.OPTION, "true");
     this.sample = sample;
@@ -31,7 +35,7 @@ final class CastGuard {
 
   void check(String field) {
     SqlType type = typeAtStake(field);
-    if (type == null) {
+    if (type == null || !targets.contains(Category.of(type))) {
       return;
     }
     FieldParser reader =
@@ -60,7 +64,8 @@ final class CastGuard {
       case NUMERIC -> SqlType.NUMERIC;
       case DATE, TIMESTAMP -> SqlType.DATE;
       case TIMESTAMPTZ -> SqlType.TIMESTAMPTZ;
-      default -> null;
+      // No column is guessed to be a date from 01.02.26, but a cast takes it for one.
+      default -> FieldParser.YEAR_LAST.matcher(field).matches() ? SqlType.DATE : null;
     };
   }
 

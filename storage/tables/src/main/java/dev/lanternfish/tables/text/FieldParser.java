@@ -12,7 +12,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,7 +49,9 @@ public final class FieldParser {
   private static final Pattern DECIMAL_POINT =
       Pattern.compile("\\s*[-+\u2212]?(?:\\d+\\.\\d*|\\.\\d+)(?:[eE][-+]?\\d+)?\\s*");
   private static final Pattern ANY_NUMBER =
-      Pattern.compile("\\s*[-+]?[.,]?\\d[\\d.,'\\h]*+(?:[eE][-+]?\\d+)?\\s*");
+      Pattern.compile(
+          DECIMAL_POINT.pattern()
+              + "|\\s*[-+]?\\d{1,3}([.,'\\h])(?:\\d{2,3}\\1){0,9}\\d{3}(?:(?!\\1)[.,]\\d*)?\\s*");
   private static final CharMatcher PLAIN_TIME =
       CharMatcher.inRange('0', '9').or(CharMatcher.anyOf(":.")).precomputed();
 
@@ -88,14 +90,14 @@ public final class FieldParser {
   private final boolean decimalComma;
   private final boolean doubtfulPoint;
   private final boolean mayBeList;
-  private final Supplier<CastGuard> makeGuard;
+  private final Function<Set<Category>, CastGuard> makeGuard;
   private @Nullable CastGuard guard;
   private Order order;
 
   public FieldParser(SqlType type, TextOptions options, Types types, List<String> sample) {
     this.types = types;
     this.type = type;
-    makeGuard = () -> new CastGuard(options, sample);
+    makeGuard = targets -> new CastGuard(targets, options, sample);
     zone = options.zone();
     abbreviations = new SharedAbbreviations(zone);
     loss = Loss.of(options);
@@ -140,8 +142,8 @@ public final class FieldParser {
   }
 
   /** Has a text column refuse each date or number that a cast in SQL would read differently. */
-  public void guardCasts() {
-    guard = makeGuard.get();
+  public void guardCasts(Set<Category> targets) {
+    guard = targets.isEmpty() ? null : makeGuard.apply(targets);
   }
 
   public Object parse(String field) {
@@ -284,7 +286,7 @@ public final class FieldParser {
             .matcher(field)
             .results()
             .anyMatch(offset -> !offset.group(1).matches(".(\\d{4}|[0:]+)"))) {
-      throw new Doubt(
+      throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,
           "an offset after GMT or UTC counts hours west to PostgreSQL and east to most programs; write the offset alone");
     }

@@ -4,6 +4,7 @@ import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.tables.schema.TableColumn;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.connector.SourcePage;
@@ -11,7 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns lines, which have a field for each column, into pages. */
@@ -64,11 +66,9 @@ public final class LinePages {
   }
 
   /** See {@link FieldParser#guardCasts}. The columns are given by position. */
-  public LinePages guardingCasts(IntPredicate cast) {
+  public LinePages guardingCasts(IntFunction<Set<Category>> casts) {
     for (int channel = 0; channel < wanted.size(); channel++) {
-      if (cast.test(wanted.get(channel))) {
-        parsers.get(channel).guardCasts();
-      }
+      parsers.get(channel).guardCasts(casts.apply(wanted.get(channel)));
     }
     return this;
   }

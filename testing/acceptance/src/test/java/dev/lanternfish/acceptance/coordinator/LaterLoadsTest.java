@@ -262,6 +262,122 @@ class LaterLoadsTest {
     assertThat(stored("body")).isEqualTo(third);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "batch_0017, batch_0018",
+    "1767225600, 1767312000",
+    "260101, 260102",
+    "01-Jan-2026, 02-Jan-2026",
+    "202601/01, 202601/02",
+    "2026-01-01T03:00:00.123Z, 2026-01-02T03:00:00.456Z"
+  })
+  void numberedFoldersWithTheSameKeysKeepTheirOrder(String first, String second) throws Exception {
+    arrive(first + "/a", "{'id': 1, 'body': '7'}");
+    arrive(second + "/a", "{'body': '8', 'id': 2}");
+    loadFolders(first, second);
+    assertThat(stored("id || body")).isEqualTo("17 28");
+  }
+
+  @Test
+  void numberedFoldersMayLoseAndGainKeys() throws Exception {
+    arrive("b10/a", "{'id': 1, 'body': 'a'}");
+    arrive("b11/a", "{'body': 'b'}");
+    arrive("b12/a", "{'due': '2026-01-02', 'id': 3}");
+    loadFolders("b10", "b11", "b12");
+    assertThat(stored("concat(id, ':', body, ':', due)")).isEqualTo("1:a: 3::2026-01-02 :b:");
+  }
+
+  @Test
+  @KnownBug("Z3245")
+  void aNumberedFoldersNewKeyDoesNotTakeThePlaceOfOneThatItLacks() throws Exception {
+    arrive("b10/a", "{'id': 1, 'body': 'a'}");
+    arrive("b11/a", "{'id': 2, 'due': '2026-01-02'}");
+    loadFolders("b10", "b11");
+    assertThat(stored("body")).isEqualTo("a");
+  }
+
+  private void loadFolders(String... folders) throws SQLException {
+    for (String folder : folders) {
+      sql.run("INSERT INTO t SELECT * FROM " + call("json", folder, ""));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"all", "2026-01-0?"})
+  void twoArraysOfTheSameFilesKeepTheirOwnColumns(String folders) throws Exception {
+    for (int day = 1; day <= 3; day++) {
+      String folder = folders.replace("?", String.valueOf(day));
+      String ticket = day == 1 ? "'ticket': 1, 'author': 7" : "'author': 7, 'ticket': " + day;
+      arrive(
+          folder + "/" + day,
+          "{'tickets': [{%s}], 'users': [{'uid': 7, 'name': 'a'}]}".formatted(ticket));
+      sql.run(
+          "INSERT INTO t SELECT a, name FROM %s n (a, b) JOIN %s u ON uid = b"
+              .formatted(
+                  call("json", folder, ", records => 'tickets'"),
+                  call("json", folder, ", records => 'users'")));
+    }
+    assertThat(stored("id || body")).isEqualTo("1a 2a 3a");
+  }
+
+  @Test
+  void twoYearsInOneStatementKeepTheirOwnHeaders() throws Exception {
+    for (int day = 1; day <= 3; day++) {
+      arrive("2025/" + day, "id,name~" + day + ",a");
+      arrive("2026/" + day, "id,title~1" + day + ",b");
+      sql.run(
+          "INSERT INTO t SELECT * FROM %s UNION ALL SELECT * FROM %s"
+              .formatted(call("csv", "2025", ""), call("csv", "2026", "")));
+    }
+    assertThat(stored("body")).isEqualTo("a a a b b b");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          1.250      ; replace(replace(v, '.', ''), ',', '.')::numeric                       ; 1250
+          01.02.2026 ; (substr(v, 7) || '-' || substr(v, 4, 2) || '-' || left(v, 2))::date   ; 2026-02-01
+          01.02.2026 ; (split_part(v, '.', 3) || '-' || split_part(v, '.', 2) || '-1')::date ; 2026-02-01
+          01.02.2026 ; regexp_replace(v, '(..).(..).(....)', '\\3-\\2-\\1')::date            ; 2026-02-01
+          01.02.2026 ; right(v, 4)::int                                                      ; 2026
+          03/04/2026 ; substring(v FROM '[0-9]+')::int                                       ; 3
+          """)
+  void aConversionThatIsSpelledOutLoads(String field, String value, String result)
+      throws Exception {
+    sql.run(loadAfterWords(field, value));
+    assertThat(stored("body")).isEqualTo(result);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          01.02.26   ; v::date
+          01.02.2026 ; (string_to_array(v, ' '))[1]::date
+          01.02.2026 ; left(v, 10)::date
+          01.02.2026 ; replace(v, '.', '/')::date
+          01.02.2026 ; (v || ' 10:00')::timestamp
+          1.250      ; replace(v, ',', '.')::numeric
+          """)
+  void aCastThatStillGetsTheDoubtfulValueIsRefused(String field, String value) throws Exception {
+    assertFails(sql, loadAfterWords(field, value), "22P02").hasMessageContaining("misread");
+  }
+
+  private String loadAfterWords(String field, String value) throws Exception {
+    String statement =
+        "INSERT INTO t SELECT id, (%s)::text FROM (SELECT id, nullif(v, 'unknown') v FROM %s) n"
+            .formatted(value, call("csv", "", ", date_order => 'dmy'"));
+    arrive("1", "id;v~1;unknown");
+    sql.run(statement);
+    arrive("2", "id;v~2;" + field);
+    return statement;
+  }
+
   @Test
   void aFileThatHadoopIsCopyingWaits() throws Exception {
     arrive("a.csv._COPYING_", "id~1");
