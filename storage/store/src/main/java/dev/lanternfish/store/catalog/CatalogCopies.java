@@ -44,9 +44,9 @@ public final class CatalogCopies {
   public static void verifyHead(ObjectStore store, CatalogSnapshot catalog) {
     if (StoreIdentity.of(catalog).filter(identity -> store.isAt(identity.location())).isPresent()) {
       Heads.read(store)
+          // No twin is due in an older format, or before the first raise of a restored store.
+          .filter(heads -> heads.main().head() == null || (heads.head().raisedAt() != null && !StoreFormat.isOld(catalog)))
           .flatMap(Heads::missing)
-          // Older formats have no twin.
-          .filter(_ -> !StoreFormat.isOld(catalog))
           .ifPresent(copy -> store.require(copy.key(), () -> store.cell(copy.key())));
     }
   }
