@@ -45,7 +45,10 @@ public final class CatalogCopies {
     if (StoreIdentity.of(catalog).filter(identity -> store.isAt(identity.location())).isPresent()) {
       Heads.read(store)
           // No twin is due in an older format, or before the first raise of a restored store.
-          .filter(heads -> heads.main().head() == null || (heads.head().raisedAt() != null && !StoreFormat.isOld(catalog)))
+          .filter(
+              heads ->
+                  heads.main().head() == null
+                      || (heads.head().raisedAt() != null && !StoreFormat.isOld(catalog)))
           .flatMap(Heads::missing)
           .ifPresent(copy -> store.require(copy.key(), () -> store.cell(copy.key())));
     }
