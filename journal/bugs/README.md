@@ -76,6 +76,10 @@ No tester has tried the mends of their finds, or the fixes of memory, resource g
 | The store, backups and the upgrade | Z3360, Z3361 | Z2353, Z3201, Z2550, Z2552, Z2554, Z2555, Z2559, Z3051, Z2600, Z2003, Z2004, Z1702; the triggers of Z2553, Z2560 and Z2601 |
 | Views and queries | Z3380 to Z3384 | Z2010, Z3002, Z2650, Z2603 to Z2613, Z2014; the triggers of Z2651, Z2657, Z3000, Z1720 and Z1781 |
 
+At dfc4c002, the finders' 49 scripts of lost data and wrong answers ran once: 362 checks held. Z2601's script stopped early, and its page has the replacement.
+At 6c3a8149, 16 scripts of loads, order, resource groups and jobs' waits held all 89 checks. G20's and F20's were among them, and returned rows again, none wrong.
+An overnight job of 10,000 rows, twice with a deadline and twice without, gave every row right through a wiped worker and killed coordinators.
+
 Their leads, which nobody has followed:
 
 - `DiskAnswers.completeFromRuns` may give a peer a replaced answer after a timeout, and `Shortfalls` forgets a survey after a quiet hour.
