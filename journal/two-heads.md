@@ -60,3 +60,11 @@ No tester has tried the spares, or heads that go back.
 ## Cost
 
 Each commit has one more PUT, and so six round trips where it had five. Each read of the catalog has one more GET, in parallel. A reader that finishes another's commit also reads the entry again, and stores a spare.
+
+87087111 and 40803026 ran in turn, three times each, on 32 idle cores. These figures are for all the fixes between them. The sixth round trip would explain most of the loss, but was not timed alone.
+
+| | 87087111 | 40803026 |
+|---|---|---|
+| `bench feed --parts COMMITS --commits 2000`: commits a second | 56.2, 53.2, 54.0 | 45.8, 41.0, 43.9 |
+| Its p99, in seconds | 1.53, 1.50, 1.48 | 1.60, 1.73, 1.62 |
+| `bench job`, in seconds | 74.9, 74.4, 74.4 | 74.3, 74.2, 74.4 |
