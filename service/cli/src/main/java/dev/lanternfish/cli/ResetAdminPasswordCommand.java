@@ -7,6 +7,7 @@ import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.store.catalog.RestoredStore;
 import java.io.PrintWriter;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class ResetAdminPasswordCommand implements Runnable {
   @Override
   public void run() {
     String password = UUID.randomUUID().toString();
-    try (ObjectStore store = options.open()) {
+    try (ObjectStore store = RestoredStore.orPlace(options.open())) {
       if (store instanceof DirectoryStore directory) {
         directory.requireOwner("catalog");
       }

@@ -27,9 +27,11 @@ import dev.lanternfish.server.console.GatewayHistory;
 import dev.lanternfish.server.http.HttpServer;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.store.catalog.RestoredStore;
 import dev.lanternfish.store.catalog.StoreIdentity;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.io.DiskCache;
@@ -108,7 +110,8 @@ public final class Node implements AutoCloseable {
     Thread.ofPlatform().name("call-rehearsal").daemon().start(CallRehearsal::run);
     NodeDirectory directory = own(new NodeDirectory(config.dir()));
     S3Settings s3 = new S3Settings(config.store().s3Endpoint(), System.getenv());
-    ObjectStore store = own(ObjectStores.open(config.store().location(), s3));
+    ObjectStore place = own(ObjectStores.open(config.store().location(), s3));
+    ObjectStore store = Patience.untilAnswered(() -> RestoredStore.orPlace(place));
     Catalog catalog =
         sql == null
             ? Catalogs.open(store, Upgrade.of(store))

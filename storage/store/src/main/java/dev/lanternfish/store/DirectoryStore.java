@@ -56,7 +56,7 @@ public final class DirectoryStore implements ObjectStore {
   static final FileAttribute<?> FOLDER_MODE = mode("rwxrwx---");
 
   /** At the root of a file system, and closed to all but root. */
-  private static final String LOST_AND_FOUND = "lost+found";
+  static final String LOST_AND_FOUND = "lost+found";
 
   private static final int MAX_LINKS = 40;
 
@@ -65,6 +65,7 @@ public final class DirectoryStore implements ObjectStore {
   private final Path root;
   private final Cache<Path, Boolean> durableDirectories =
       CacheBuilder.newBuilder().maximumSize(10_000).build();
+  private volatile @Nullable DirectoryFence fence;
 
   /** Touches nothing: directories are made as objects need them. */
   public DirectoryStore(Path root) {
@@ -102,6 +103,19 @@ public final class DirectoryStore implements ObjectStore {
     } catch (IOException e) {
       throw failure("read", path, e);
     }
+  }
+
+  /** Makes an empty file, without which this object writes and deletes nothing from now on. */
+  public void fenceBy(String key) {
+    if (stat(key).isEmpty()) {
+      putIfAbsent(key, new byte[0]);
+    }
+    fence = new DirectoryFence(path(key));
+  }
+
+  /** Comes before a restore, in case only the files of an earlier store were removed. */
+  public void removeEmptyFolders() {
+    DirectoryFence.removeEmptyFolders(root);
   }
 
   @Override
@@ -272,6 +286,8 @@ public final class DirectoryStore implements ObjectStore {
     try {
       if (Files.isDirectory(path(key))) {
         new DirectoryCell(path(key)).delete();
+      } else if (fence instanceof DirectoryFence own) {
+        own.delete(path(key));
       } else {
         Files.deleteIfExists(path(key));
       }
@@ -437,9 +453,11 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   private FileUpload upload(Path target) {
+    Runnable check = fence instanceof DirectoryFence own ? own::check : () -> {};
+    check.run();
     try {
       createDurably(parent(target));
-      return new FileUpload(target);
+      return new FileUpload(target, check);
     } catch (IOException e) {
       throw failure("write", target, e);
     }

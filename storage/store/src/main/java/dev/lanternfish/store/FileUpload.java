@@ -29,9 +29,11 @@ final class FileUpload extends Exports.Upload {
   private final Path target;
   private final Path temporary;
   private final FileOutputStream out;
+  private final Runnable beforeNaming;
   private boolean parked;
 
-  FileUpload(Path target) throws IOException {
+  FileUpload(Path target, Runnable beforeNaming) throws IOException {
+    this.beforeNaming = beforeNaming;
     this.target = target;
     // The suffix is short, since the whole name must fit in 255 bytes.
     temporary =
@@ -112,6 +114,7 @@ final class FileUpload extends Exports.Upload {
     boolean named = true;
     try {
       sync(temporary);
+      beforeNaming.run();
       naming.apply(temporary, target);
     } catch (FileAlreadyExistsException e) {
       named = false;

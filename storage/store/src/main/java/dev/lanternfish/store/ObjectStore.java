@@ -21,6 +21,11 @@ public interface ObjectStore extends AutoCloseable {
   /** The name by which other programs find a key. */
   String uri(String key);
 
+  /** The directory or prefix that the operator names. A restored store may be a folder in it. */
+  default ObjectStore place() {
+    return this;
+  }
+
   /** Whether each request crosses a network. */
   default boolean isRemote() {
     return false;

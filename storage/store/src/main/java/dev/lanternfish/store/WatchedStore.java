@@ -99,6 +99,11 @@ public final class WatchedStore implements ObjectStore {
   }
 
   @Override
+  public ObjectStore place() {
+    return store.place();
+  }
+
+  @Override
   public String uri(String key) {
     return store.uri(key);
   }

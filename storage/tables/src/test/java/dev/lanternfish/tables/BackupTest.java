@@ -15,7 +15,6 @@ import com.google.common.reflect.Reflection;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -538,8 +537,8 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug("Z2002")
   void aDeleteThatWasOnItsWayThroughARestoreInPlaceRemovesNothingThere() throws IOException {
+    Catalogs.open(store, Migration.NONE);
     Backup.run(store, backup, LAYOUT);
     original.commit(transaction -> transaction.truncate(T));
     Set<String> late = ConcurrentHashMap.newKeySet();
@@ -555,7 +554,8 @@ class BackupTest {
     destroyOriginal();
     restore(backup, "original");
 
-    late.forEach(store::delete);
+    late.forEach(
+        key -> assertThatThrownBy(() -> store.delete(key)).hasMessageContaining("replaced"));
 
     assertThat(late).isNotEmpty();
     assertThat(Verification.of(at("original"), LAYOUT).problems()).isEmpty();

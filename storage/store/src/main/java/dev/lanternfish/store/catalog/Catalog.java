@@ -129,6 +129,7 @@ public final class Catalog {
     } catch (SqlException e) {
       if (!StoreException.isUnclear(e)) {
         unreadable = true;
+        reader.requireNoSuccessor();
       }
       throw e;
     }

@@ -3,6 +3,7 @@ package dev.lanternfish.store.catalog;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.RacingCheck;
@@ -22,7 +23,8 @@ public final class Catalogs {
   private Catalogs() {}
 
   /** Makes a store in an empty place. Returns false, with nothing changed, if one is there. */
-  public static boolean init(ObjectStore store) {
+  public static boolean init(ObjectStore place) {
+    ObjectStore store = Patience.untilAnswered(() -> RestoredStore.orPlace(place));
     Catalog catalog = Patience.untilAnswered(() -> new Catalog(store));
     if (Patience.untilAnswered(catalog::snapshot).version() != CatalogSnapshot.ABSENT) {
       return false;
@@ -82,7 +84,7 @@ public final class Catalogs {
       new CatalogLog(store).checkpoint(catalog.cached());
       LOG.info("Upgraded the store from format {}", format);
     }
-    return requireInPlace(catalog, store);
+    return fenced(requireInPlace(catalog, store), store);
   }
 
   /** Format 1 has no head, so only a listing shows a hole in its log. */
@@ -116,7 +118,7 @@ public final class Catalogs {
         Sleeper.SYSTEM.sleep(UPGRADE_POLL);
       }
     }
-    return requireInPlace(catalog, store);
+    return fenced(requireInPlace(catalog, store), store);
   }
 
   private static Catalog openExisting(ObjectStore store, Migration migration) {
@@ -131,6 +133,16 @@ public final class Catalogs {
 
   private static Catalog requireInPlace(Catalog catalog, ObjectStore store) {
     requireAt(store, catalog.identity().location());
+    return catalog;
+  }
+
+  /** Keeps this node from a store that is later restored in its directory. */
+  private static Catalog fenced(Catalog catalog, ObjectStore store) {
+    if (store instanceof DirectoryStore directory) {
+      directory.fenceBy("catalog/id-" + catalog.identity().id());
+      // The mark may have been made in the next store.
+      var _ = Patience.untilAnswered(catalog::snapshot);
+    }
     return catalog;
   }
 

@@ -374,6 +374,14 @@ final class LogReader {
     }
   }
 
+  /** After a failed read. Throws if the place now holds a store in another folder. */
+  void requireNoSuccessor() {
+    if (store.isRemote() && !RestoredStore.orPlace(store).isAt(store.uri(""))) {
+      successor.complete(replaced());
+      throw replaced();
+    }
+  }
+
   CompletableFuture<SqlException> whenReplaced() {
     return successor.copy();
   }

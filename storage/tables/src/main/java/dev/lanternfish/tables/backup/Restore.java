@@ -1,11 +1,13 @@
 package dev.lanternfish.tables.backup;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.RacingCheck;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Installation;
+import dev.lanternfish.store.catalog.RestoredStore;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.TableEntry;
 import dev.lanternfish.tables.iceberg.FileNames;
@@ -49,13 +51,14 @@ public final class Restore {
    */
   public static Outcome run(
       ObjectStore from,
-      ObjectStore store,
+      ObjectStore place,
       BackupLayout layout,
       Function<CatalogSnapshot, Change> pause) {
     Source source = new Source(from, layout, Source::fail);
-    Installation.requireNoStore(store);
+    Installation.requireNoStore(place);
 
-    TargetClaim.make(CLAIM, from, source.catalog().version(), store);
+    TargetClaim.make(CLAIM, from, source.catalog().version(), place);
+    ObjectStore store = outOfReach(place);
     RacingCheck.verify(store);
 
     Map<Boolean, List<Source.File>> isPortable =
@@ -84,7 +87,7 @@ public final class Restore {
               store.putIfAbsent(key, content);
             });
     Problems warnings = new Problems();
-    Parallel.map(files, file -> source.flawOf(from, file))
+    Parallel.map(files, file -> source.flawOf(source.store(), file))
         .forEach(flaw -> flaw.ifPresent(warnings));
     List<String> keys = files.stream().map(Source.File::key).toList();
     source.checkNamedFiles(Set.copyOf(keys), warnings);
@@ -116,8 +119,16 @@ public final class Restore {
             .collect(Collectors.toCollection(TreeSet::new));
     installation.finish(first -> Retention.startAt(catalog, first, folders));
 
-    store.delete(CLAIM);
+    place.delete(CLAIM);
     return new Outcome(copied, warnings.lines());
+  }
+
+  /** Where no late request of an earlier store in the place can change a file. */
+  private static ObjectStore outOfReach(ObjectStore place) {
+    if (place instanceof DirectoryStore directory) {
+      directory.removeEmptyFolders();
+    }
+    return place.isRemote() ? RestoredStore.begin(place) : place;
   }
 
   private static Optional<Inventory.File> copy(

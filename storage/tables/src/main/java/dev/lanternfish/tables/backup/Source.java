@@ -12,6 +12,7 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogCopies;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.RestoredStore;
 import dev.lanternfish.store.catalog.StoreFormat;
 import dev.lanternfish.tables.PinnedVersions;
 import dev.lanternfish.tables.Retention;
@@ -87,7 +88,8 @@ final class Source {
   private final ParquetFiles parquet;
 
   /** Reports a job's version that cannot be read, and goes on without it. */
-  Source(ObjectStore store, BackupLayout layout, Consumer<SqlException> problems) {
+  Source(ObjectStore place, BackupLayout layout, Consumer<SqlException> problems) {
+    ObjectStore store = RestoredStore.orPlace(place);
     this.store = store;
     this.layout = layout;
     Locations locations = Locations.within(store, FileNames::key);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.CatalogCopies;
+import dev.lanternfish.store.catalog.RestoredStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
  * @param problems a line for each file that is missing or damaged
  */
 public record Verification(Totals sound, List<String> problems) {
-  public static Verification of(ObjectStore store, BackupLayout layout) {
+  public static Verification of(ObjectStore place, BackupLayout layout) {
+    ObjectStore store = RestoredStore.orPlace(place);
     Problems problems = new Problems();
     List<Inventory.File> sound = new ArrayList<>();
     Source.attempt(() -> CatalogCopies.verify(store, problems), problems);

@@ -70,12 +70,13 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
 
   /** Some S3 services resolve dots and doubled slashes as a file system does. */
   boolean isOwnObject(String s3Uri) {
-    return Location.isRemote(store) && normalized(s3Uri).startsWith(normalized(store.uri("")));
+    return Location.isRemote(store)
+        && normalized(s3Uri).startsWith(normalized(store.place().uri("")));
   }
 
   boolean isOwn(Path realPath) {
     return (!Location.isRemote(store)
-            && realPath.startsWith(realPath(Locations.localPath(store.uri("")))))
+            && realPath.startsWith(realPath(Locations.localPath(store.place().uri("")))))
         || node.isOwnFile().test(realPath);
   }
 
