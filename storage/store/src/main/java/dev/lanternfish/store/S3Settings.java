@@ -7,7 +7,6 @@ import dev.lanternfish.core.SqlState;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -33,7 +32,7 @@ public final class S3Settings {
 
   private final @Nullable URI endpoint;
   private final Map<String, String> environment;
-  private final @Nullable Supplier<Keys> keys;
+  private final @Nullable KeySource keys;
 
   /** An access key, with its session's token if it is temporary. */
   public record Keys(String id, String secret, @Nullable String token) {
@@ -49,13 +48,21 @@ public final class S3Settings {
     }
   }
 
+  /** Keys that another service hands out, and may end without notice. */
+  public interface KeySource {
+    Keys current();
+
+    /** Makes {@link #current} ask for others, unless it has done so since it gave these. */
+    void discard(Keys refused);
+  }
+
   /** Takes the {@code --s3-endpoint} option, if given, and the process's environment. */
   public S3Settings(@Nullable URI endpoint, Map<String, String> environment) {
     this(endpoint, environment, null);
   }
 
   private S3Settings(
-      @Nullable URI endpoint, Map<String, String> environment, @Nullable Supplier<Keys> keys) {
+      @Nullable URI endpoint, Map<String, String> environment, @Nullable KeySource keys) {
     this.endpoint = endpoint;
     this.environment = environment;
     this.keys = keys;
@@ -63,7 +70,7 @@ public final class S3Settings {
 
   /** With other keys, which are asked for at each request. A null endpoint or region is kept. */
   public S3Settings withKeys(
-      Supplier<Keys> others, @Nullable URI otherEndpoint, @Nullable String otherRegion) {
+      KeySource others, @Nullable URI otherEndpoint, @Nullable String otherRegion) {
     return new S3Settings(
         otherEndpoint == null ? endpoint() : otherEndpoint,
         Map.of("AWS_REGION", requireNonNullElse(otherRegion, region())),
@@ -76,6 +83,10 @@ public final class S3Settings {
     return endpoint != null || variable == null ? endpoint : URI.create(variable);
   }
 
+  @Nullable KeySource keySource() {
+    return keys;
+  }
+
   String region() {
     String region = first("AWS_REGION", "AWS_DEFAULT_REGION");
     return region == null ? "us-east-1" : region;
@@ -83,8 +94,8 @@ public final class S3Settings {
 
   /** A role's credentials are renewed before they expire. */
   AwsCredentialsProvider credentials() {
-    if (keys instanceof Supplier<Keys> given) {
-      return () -> given.get().credentials();
+    if (keys instanceof KeySource given) {
+      return () -> given.current().credentials();
     }
     String key = first("AWS_ACCESS_KEY_ID");
     String secret = first("AWS_SECRET_ACCESS_KEY");

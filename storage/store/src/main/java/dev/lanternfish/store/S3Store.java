@@ -50,7 +50,9 @@ import software.amazon.awssdk.utils.BinaryUtils;
 /** A store under a prefix of an S3 bucket. Put-if-absent is a PUT with {@code If-None-Match: *}. */
 public final class S3Store implements ObjectStore {
   private static final Logger LOG = LoggerFactory.getLogger(S3Store.class);
-  private static final Duration DENIAL_LIMIT = Duration.ofSeconds(20);
+
+  /** How long an object that must exist is asked for. */
+  public static final Duration DENIAL_LIMIT = Duration.ofSeconds(20);
 
   /** Once an object has proved to be lost, others may be too, and are not each waited for. */
   private static final Duration BELIEF = Duration.ofMinutes(1);
@@ -93,7 +95,14 @@ public final class S3Store implements ObjectStore {
         builder.overrideConfiguration().toBuilder()
             .scheduledExecutorService(Shared.TIMERS)
             .build());
-    return new S3Store(bucket, "", settings, builder.build());
+    S3Client client = builder.build();
+    return new S3Store(
+        bucket,
+        "",
+        settings,
+        settings.keySource() instanceof S3Settings.KeySource keys
+            ? new RenewingClient(client, keys)
+            : client);
   }
 
   private static final class Shared {

@@ -28,6 +28,13 @@ public interface LocationFiles {
 
   Found find(AttachmentSource.File file);
 
+  /**
+   * @param whenDenied runs whenever a bucket says that it lacks the file, and is to be asked again
+   */
+  default Found find(AttachmentSource.File file, Runnable whenDenied) {
+    return find(file);
+  }
+
   /** All of one version of a file, for a reader that has no digest to check it by. */
   default byte[] read(AttachmentSource.File file) {
     Found before = find(file);

@@ -46,12 +46,17 @@ public final class InputReader {
     forRequests = new ReadRoom(memoryBytes - memoryBytes / 3);
   }
 
-  /** It fails only if a location cannot be read. */
-  public CompletableFuture<Input> inspect(Supplier<RowInput> row, Model model) {
+  /**
+   * It fails only if a location cannot be read.
+   *
+   * @param whenDenied as in {@link LocationFiles#find(AttachmentSource.File, Runnable)}
+   */
+  public CompletableFuture<Input> inspect(
+      Supplier<RowInput> row, Model model, Runnable whenDenied) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return inspectNow(row.get(), model);
+            return inspectNow(row.get(), model, whenDenied);
           } catch (UnusableFile e) {
             return unusable(
                 switch (e.state()) {
@@ -65,7 +70,7 @@ public final class InputReader {
         threads);
   }
 
-  private Input inspectNow(RowInput row, Model model) {
+  private Input inspectNow(RowInput row, Model model, Runnable whenDenied) {
     if (row.sources().size() > MOST_ATTACHMENTS) {
       return unusable(
           Answer.Reason.INPUT_TOO_LONG,
@@ -74,7 +79,7 @@ public final class InputReader {
     List<Input.Part> parts = new ArrayList<>();
     long bytes = row.text().length;
     for (AttachmentSource source : row.sources()) {
-      Input.Part part = part(source).orElse(null);
+      Input.Part part = part(source, find(source, whenDenied)).orElse(null);
       if (part == null) {
         return unusable(
             Answer.Reason.INVALID_INPUT,
@@ -103,8 +108,7 @@ public final class InputReader {
   }
 
   /** Empty if its type is unknown. */
-  private Optional<Input.Part> part(AttachmentSource source) {
-    LocationFiles.Found found = find(source);
+  private Optional<Input.Part> part(AttachmentSource source, LocationFiles.Found found) {
     Optional<Input.Part> part =
         forDigests.read(
             location(source),
@@ -125,11 +129,11 @@ public final class InputReader {
     return part;
   }
 
-  private LocationFiles.Found find(AttachmentSource source) {
+  private LocationFiles.Found find(AttachmentSource source, Runnable whenDenied) {
     return switch (source) {
       case AttachmentSource.Inline(byte[] content) ->
           new LocationFiles.Found(content.length, null, () -> content);
-      case AttachmentSource.File file -> files.find(file);
+      case AttachmentSource.File file -> files.find(file, whenDenied);
     };
   }
 
@@ -183,7 +187,7 @@ public final class InputReader {
 
     private Optional<byte[]> readUnchanged(Input.Part part) {
       try {
-        return Optional.of(find(part.source()))
+        return Optional.of(find(part.source(), () -> {}))
             .filter(found -> found.bytes() == part.bytes())
             .map(found -> found.content().get())
             .filter(content -> digest(content).equals(part.digest()));

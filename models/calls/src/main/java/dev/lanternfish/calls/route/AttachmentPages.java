@@ -14,6 +14,7 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class AttachmentPages<R> implements CallPages<R> {
   private static final int MOST_READS = 64;
+
+  /** Reads that wait for a missing object are not counted, up to this many. */
+  private static final int MOST_DENIED = 448;
 
   // The kinds of key. They are a stored format.
   private static final String BY_CONTENT = "attachments";
@@ -47,6 +51,7 @@ final class AttachmentPages<R> implements CallPages<R> {
   private final TextPages<Row> inspected;
   private final Queue<Row> unread = new ArrayDeque<>();
   private final Set<Row> open = new LinkedHashSet<>();
+  private final Set<Row> denied = new HashSet<>();
   private int reads;
 
   AttachmentPages(
@@ -100,12 +105,13 @@ final class AttachmentPages<R> implements CallPages<R> {
     if (task.failure() instanceof SqlException failure) {
       fail(failure);
     }
-    while (reads < MOST_READS && unread.poll() instanceof Row row) {
+    while (reads < MOST_READS + Math.min(denied.size(), MOST_DENIED)
+        && unread.poll() instanceof Row row) {
       if (open.contains(row)) {
         reads++;
         services
             .inputs()
-            .inspect(row::input, model)
+            .inspect(row::input, model, () -> services.loop().execute(() -> noteDenial(row)))
             .whenCompleteAsync((input, error) -> finishRead(row, input, error), services.loop());
       } else {
         site.ended(1, 0);
@@ -113,9 +119,15 @@ final class AttachmentPages<R> implements CallPages<R> {
     }
   }
 
+  private void noteDenial(Row row) {
+    denied.add(row);
+    startReads();
+  }
+
   /** Until now the row has counted as an unsent call, so slow reads hold the scan back. */
   private void finishRead(Row row, Input input, @Nullable Throwable error) {
     reads--;
+    denied.remove(row);
     if (open.contains(row)) {
       try {
         if (error != null) {

@@ -3,6 +3,7 @@ package dev.lanternfish.tables.outside;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.attachment.Attachment;
@@ -10,6 +11,9 @@ import dev.lanternfish.core.attachment.AttachmentSource;
 import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.core.attachment.UnusableFile;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.S3Store;
+import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
@@ -64,6 +68,11 @@ public final class ConfinedFiles implements LocationFiles {
 
   @Override
   public Found find(AttachmentSource.File file) {
+    return find(file, () -> {});
+  }
+
+  @Override
+  public Found find(AttachmentSource.File file, Runnable whenDenied) {
     // Some S3 services resolve dots, and backslashes, as a file system does.
     if (file.path().startsWith("/")
         || Splitter.on(CharMatcher.anyOf("/\\"))
@@ -78,13 +87,15 @@ public final class ConfinedFiles implements LocationFiles {
       throw new UnusableFile(SqlState.UNDEFINED_FILE, file, "has too long a name");
     }
     Location place = isBucket(file.url()) ? inBucket(file) : inFolder(file);
-    ObjectStore.Listed listed = require(file, place, () -> stat(place));
+    ObjectStore.Listed listed = require(file, place, () -> stat(place), whenDenied);
     long size = listed.size();
     if (size > Attachment.MAX_BYTES) {
       throw new UnusableFile(SqlState.PROGRAM_LIMIT_EXCEEDED, file, "is larger than 25 MB");
     }
     return new Found(
-        (int) size, listed.tag(), () -> require(file, place, () -> read(place, (int) size)));
+        (int) size,
+        listed.tag(),
+        () -> require(file, place, () -> read(place, (int) size), () -> {}));
   }
 
   /** A view may hide both the location's URL and the path. */
@@ -107,11 +118,25 @@ public final class ConfinedFiles implements LocationFiles {
     return found;
   }
 
-  /** A bucket may deny an object for a while, which must not count against its row. */
+  /**
+   * A bucket may deny an object for a while, which must not count against its row. So each object
+   * gets the whole wait, however many others have proved to be missing.
+   */
   private static <T> T require(
-      AttachmentSource.File file, Location place, Supplier<Optional<T>> request) {
+      AttachmentSource.File file,
+      Location place,
+      Supplier<Optional<T>> request,
+      Runnable whenDenied) {
     try {
-      return place.store().require(place.key(), request);
+      Optional<T> found = request.get();
+      var patience = new Patience(Sleeper.SYSTEM, S3Store.DENIAL_LIMIT);
+      while (found.isEmpty() && place.isRemote() && !patience.isSpent()) {
+        whenDenied.run();
+        CancellationCheck.spend(0);
+        patience.pause();
+        found = request.get();
+      }
+      return found.orElseThrow(() -> missing(file));
     } catch (StoreException e) {
       throw switch (e.state()) {
         case UNDEFINED_FILE -> missing(file);

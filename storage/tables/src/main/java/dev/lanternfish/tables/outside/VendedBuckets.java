@@ -70,8 +70,24 @@ final class VendedBuckets {
         new Bucket(table, bucket, first.endpoint(), first.region()),
         _ ->
             S3Store.onSharedConnections(
-                bucket,
-                s3.withKeys(() -> current(table).keys(), first.endpoint(), first.region())));
+                bucket, s3.withKeys(keysOf(table), first.endpoint(), first.region())));
+  }
+
+  private S3Settings.KeySource keysOf(Table table) {
+    return new S3Settings.KeySource() {
+      @Override
+      public S3Settings.Keys current() {
+        return VendedBuckets.this.current(table).keys();
+      }
+
+      @Override
+      public void discard(S3Settings.Keys refused) {
+        TableConfig.Vended held = VendedBuckets.this.current(table);
+        if (held.keys().equals(refused)) {
+          keys.synchronous().asMap().remove(table, held);
+        }
+      }
+    };
   }
 
   private TableConfig.Vended current(Table table) {

@@ -10,11 +10,11 @@ import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.attachment.AttachmentSource;
 import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.core.attachment.UnusableFile;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.Minio;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Locations;
@@ -65,7 +65,7 @@ class BucketLocationTest {
       assertThatThrownBy(() -> replacedOnceFound.read(growing))
           .hasMessageContaining("changed while it was read");
       assertThat(replacedOnceFound.read(growing)).hasSize(1000);
-      for (String path :
+      Requests.forEach(
           List.of(
               "gone",
               "-private/a",
@@ -77,12 +77,12 @@ class BucketLocationTest {
               "a\r",
               "a/",
               "",
-              "x".repeat(300))) {
-        assertThatThrownBy(
-                () -> files.find(new AttachmentSource.File("l", BUCKET + "/uploads", path)))
-            .as(path)
-            .isInstanceOf(UnusableFile.class);
-      }
+              "x".repeat(300)),
+          path ->
+              assertThatThrownBy(
+                      () -> files.find(new AttachmentSource.File("l", BUCKET + "/uploads", path)))
+                  .as(path)
+                  .isInstanceOf(UnusableFile.class));
       assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", BUCKET, "store/head")))
           .hasMessageContaining("leads out");
       assertThatThrownBy(() -> files.find(new AttachmentSource.File("l", "s3://no-bucket", "a")))
@@ -99,7 +99,6 @@ class BucketLocationTest {
   }
 
   @Test
-  @KnownBug("Z3240")
   void soIsOneJustAfterAnotherWasReallyMissing(@TempDir Path directory) throws IOException {
     readThroughDenials(
         directory,
