@@ -42,6 +42,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Reads a split without the rows that Iceberg's deletion vectors and delete files remove. */
 final class DeletingPageSource implements PageSource {
+  private static final int MOST_KEYS = 500_000;
+
   /** For as long as any open split uses them. */
   private static final Cache<KeyFiles, KeyHashes> SHARED =
       Caffeine.newBuilder().weakValues().build();
@@ -134,17 +136,19 @@ final class DeletingPageSource implements PageSource {
       List<Split.DeleteFile> deletes, Function<ScanSource.File, List<FileColumn>> columnsIn) {
     var keys =
         new KeyHashes(
-            deletes.stream()
-                .flatMap(delete -> parquet.footer(delete.file()).rowGroups().stream())
-                .mapToLong(BlockMetadata::rowCount)
-                .sum());
+            Math.min(
+                MOST_KEYS,
+                deletes.stream()
+                    .flatMap(delete -> parquet.footer(delete.file()).rowGroups().stream())
+                    .mapToLong(BlockMetadata::rowCount)
+                    .sum()));
     Consumer<List<@Nullable Object>> add =
         key -> {
           if (!keys.tryAdd(key)) {
             throw new SqlException(
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                 "more than "
-                    + KeyHashes.MOST_KEYS
+                    + MOST_KEYS
                     + " equality deletes apply to one data file; compact the table with the engine that owns it");
           }
         };

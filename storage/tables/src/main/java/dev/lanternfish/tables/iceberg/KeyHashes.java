@@ -7,12 +7,13 @@ import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Heap;
 import io.airlift.slice.Slice;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A set of rows, as hashes of 128 bits. Threads may share it once it is filled. */
 public final class KeyHashes {
-  public static final int MOST_KEYS = 500_000;
+  private final long capacity;
 
   /** Two longs for each slot, of which the first is 0 only in an empty one. */
   private final long[] slots;
@@ -20,10 +21,11 @@ public final class KeyHashes {
   private int size;
 
   /**
-   * @param rows how many will be added
+   * @param capacity how many it can hold
    */
-  public KeyHashes(long rows) {
-    int length = 2 * (int) (Math.min(rows, MOST_KEYS) * 4 / 3 + 2);
+  public KeyHashes(long capacity) {
+    this.capacity = capacity;
+    int length = Math.toIntExact(2 * (capacity * 4 / 3 + 2));
     try (var memory = new Heap.Claim()) {
       memory.add((long) length * Long.BYTES);
       slots = new long[length];
@@ -34,11 +36,16 @@ public final class KeyHashes {
   public boolean tryAdd(List<@Nullable Object> key) {
     long[] hash = hash(key);
     int at = find(hash);
-    if (slots[at] == 0 && ++size > MOST_KEYS) {
+    if (slots[at] == 0 && ++size > capacity) {
       return false;
     }
     System.arraycopy(hash, 0, slots, at, 2);
     return true;
+  }
+
+  public void clear() {
+    Arrays.fill(slots, 0);
+    size = 0;
   }
 
   public boolean contains(List<@Nullable Object> key) {

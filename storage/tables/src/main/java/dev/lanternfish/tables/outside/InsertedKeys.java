@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.Heap;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -40,8 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys that a write found missing from a catalog's table, and so adds. */
 final class InsertedKeys {
-  /** More of other writers' rows are not read, and count as a conflict. */
-  private static final long MOST_READ_ROWS = 10_000_000;
+  /** They take about a fiftieth of the heap. */
+  private static final int MOST_HELD_KEYS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 1, 1 << 28);
 
   /** The heap that one file's statistics of a column take. */
   private static final int COLUMN_BYTES = 300;
@@ -71,10 +73,12 @@ final class InsertedKeys {
     if (suspects.isEmpty()) {
       return false;
     }
-    if (rows(suspects) > MOST_READ_ROWS
-        || !now.schema().sameSchema(then.schema())
-        || suspects.stream().anyMatch(file -> file.format() != FileFormat.PARQUET)
-        || keys.stream().anyMatch(key -> mayShare(key, suspects))) {
+    if (suspects.stream().anyMatch(file -> file.format() != FileFormat.PARQUET)
+        || keys.stream()
+            .anyMatch(
+                key ->
+                    !key.stream().allMatch(column -> isUnchanged(column, now))
+                        || mayShare(key, suspects))) {
       return true;
     }
     suspects.forEach(file -> cleared.add(file.location()));
@@ -152,10 +156,33 @@ final class InsertedKeys {
             .filter(
                 column -> IcebergTypes.isOrdered(type(column)) || type(column).kind() == Kind.UUID)
             .toList();
-    var hashes = new KeyHashes(rows(ours));
-    return columns.isEmpty()
-        || anyRow(ours, columns, row -> !hashes.tryAdd(row))
-        || anyRow(theirs, columns, hashes::contains);
+    if (columns.isEmpty()) {
+      return true;
+    }
+    return rows(ours) <= rows(theirs) ? share(ours, theirs, columns) : share(theirs, ours, columns);
+  }
+
+  /** Holds as many of the fewer rows as fit, and reads the others once for each such share. */
+  private boolean share(List<DataFile> fewer, List<DataFile> more, List<Integer> columns) {
+    var held = new KeyHashes(Math.clamp(rows(fewer), 1, MOST_HELD_KEYS));
+    return anyRow(
+            fewer,
+            columns,
+            row -> {
+              while (!held.tryAdd(row)) {
+                if (anyRow(more, columns, held::contains)) {
+                  return true;
+                }
+                held.clear();
+              }
+              return false;
+            })
+        || anyRow(more, columns, held::contains);
+  }
+
+  private boolean isUnchanged(int column, TableMetadata now) {
+    NestedField field = then.schema().columns().get(column);
+    return field.type().equals(now.schema().findType(field.fieldId()));
   }
 
   private boolean anyRow(
@@ -164,6 +191,7 @@ final class InsertedKeys {
     for (DataFile file : files) {
       try (PageSource pages = target.open(file, columns)) {
         for (SourcePage page = pages.next(); page != null; page = pages.next()) {
+          CancellationCheck.spend(0);
           if (Values.rows(types, page.getPage()).stream().anyMatch(test)) {
             return true;
           }
