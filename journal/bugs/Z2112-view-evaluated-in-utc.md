@@ -7,4 +7,4 @@ A view that groups by `at::date` gave other days than on its server, since our s
 
 Views and policies now run in the zone that is set for the server's user or database, or else in the statement's. An offset is sent with PostgreSQL's opposite sign. An independent tester (a model) then failed to break it.
 
-Still open: [Z3194](Z3194-zone-shifts-a-row-policy.md). A session's time zone shifts a row policy of PostgreSQL.
+Fixed later: [Z3194](Z3194-zone-shifts-a-row-policy.md). A session's time zone shifts a row policy of PostgreSQL.

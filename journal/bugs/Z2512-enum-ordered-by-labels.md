@@ -9,4 +9,4 @@ Refusing orderings would have broken `GROUP BY p ORDER BY p`, and a type of our 
 
 Such a comparison is no longer sent to the server. A job fails with 55000 if the labels change before it starts. An enum in an array, or beside other text, is still ordered as text, as is one in a job that 0.4.0 accepted. An independent tester (a model) then found Z3300 and Z3304.
 
-Still open: [Z3189](Z3189-enum-in-an-array.md). PostgreSQL's enum is ordered as text in an array.
+Fixed later: [Z3189](Z3189-enum-in-an-array.md). PostgreSQL's enum is ordered as text in an array.

@@ -7,6 +7,6 @@ A user read an administrator's export through a table that listed it. A new cata
 
 Catalogs of earlier releases keep reading any file until the option is set, since a table with imported files would otherwise stop a night's job. A catalog that will write its metadata wherever it is told still needs a list of folders. No tester has tried the fix.
 
-Still open: [Z3193](Z3193-older-catalog-reads-any-file.md). A catalog of an earlier release still reads any file.
+Fixed later: [Z3193](Z3193-older-catalog-reads-any-file.md). A catalog of an earlier release still reads any file.
 
-Still open: [Z3198](Z3198-table-names-a-neighbours-file.md). A lake's table can name another table's files.
+Fixed later: [Z3198](Z3198-table-names-a-neighbours-file.md). A lake's table can name another table's files.

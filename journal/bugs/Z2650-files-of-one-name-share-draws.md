@@ -11,4 +11,4 @@ All others keep theirs. The keys of random answers (`OriginDraws.answerKey`) sta
 
 No tester has tried to break the fix yet.
 
-Still open: [Z3191](Z3191-repeatable-sample-of-one-name.md). A REPEATABLE sample takes the same rows from files of one name.
+Fixed later: [Z3191](Z3191-repeatable-sample-of-one-name.md). A REPEATABLE sample takes the same rows from files of one name.

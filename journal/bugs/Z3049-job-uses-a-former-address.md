@@ -10,4 +10,4 @@ A job that only reads a lake's snapshot, or has its copy of PostgreSQL's rows, g
 
 The lake's test was seen to fail first. No tester had tried the fix when this was written.
 
-Still open: [Z3196](Z3196-job-keeps-a-former-password.md). A catalog's new credentials do not reach an unfinished job.
+Fixed later: [Z3196](Z3196-job-keeps-a-former-password.md). A catalog's new credentials do not reach an unfinished job.

@@ -51,6 +51,11 @@ public sealed interface ScanSource {
       return new Table(name, columns, metadataLocation, fieldIds, schemaHash, outside, allowed);
     }
 
+    /** Whether no two of its files have one name in different folders, as other engines' may. */
+    public boolean namesFilesUniquely() {
+      return schemaHash == null && outside == null;
+    }
+
     /** Only its first columns, under other names. */
     public Table withColumns(List<Column> first) {
       return new Table(
@@ -158,15 +163,8 @@ public sealed interface ScanSource {
      * @param rows an estimate of those
      * @param limit how many of them are enough
      * @param checked whether readers must look for changes that its locks do not prevent
-     * @param timeZone in which the database runs its own code for the read. Null if it runs none
      */
-    public record Snapshot(
-        String id,
-        List<String> parts,
-        long rows,
-        long limit,
-        boolean checked,
-        @Nullable String timeZone) {}
+    public record Snapshot(String id, List<String> parts, long rows, long limit, boolean checked) {}
 
     public Remote at(Snapshot taken) {
       return new Remote(name, columns, table, taken, null, only, enums);

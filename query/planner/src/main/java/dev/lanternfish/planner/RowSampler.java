@@ -8,7 +8,6 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.OriginDraws;
-import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowOrigins;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,8 +83,7 @@ public final class RowSampler {
    * sorted for it.
    */
   public PlannedQuery lastingSample(List<Draw> draws) {
-    Term digest = new Term.Call("row_digest", List.copyOf(Rels.variables(rows)), SqlType.BYTEA);
-    return sample(draws, traced.orElseGet(() -> RowOrigins.byContents(rows, digest)));
+    return sample(draws, traced.orElseGet(() -> RowOrigins.byContents(rows)));
   }
 
   private PlannedQuery sample(List<Draw> draws, RowOrigins.Traced from) {

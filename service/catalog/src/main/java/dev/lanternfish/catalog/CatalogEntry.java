@@ -19,7 +19,6 @@ import dev.lanternfish.tables.text.Loss;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -38,16 +37,8 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
    */
   public static final String OWNER = "pg_database_owner";
 
-  public static final String LOCATIONS = "locations";
-
-  /** A new one. Only those of earlier releases lack locations, and so may name any file. */
-  public static CatalogEntry create(String name, Map<String, String> given) {
-    Map<String, String> options = new TreeMap<>(given);
-    if (new CatalogEntry(UUID.randomUUID(), name, given).config()
-        instanceof CatalogConfig.IcebergRest) {
-      options.putIfAbsent(LOCATIONS, CatalogConfig.IcebergRest.WAREHOUSE);
-    }
-    return new CatalogEntry(UUID.randomUUID(), name, options);
+  public static Optional<CatalogConfig> configIn(CatalogView catalog, String name) {
+    return catalog.get(KEYSPACE, name).map(CatalogEntry::config);
   }
 
   /** The catalog that a schema lies in, if any. */
@@ -115,7 +106,9 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
                 .optional("vended_credentials", value -> Quantities.choice(value, "on", "off"))
                 .orElse("on")
                 .equals("on"),
-            given.optional(LOCATIONS, CatalogEntry::locations).orElse(null));
+            given
+                .optional("locations", CatalogEntry::locations)
+                .orElse(List.of(CatalogConfig.IcebergRest.WAREHOUSE)));
     var _ = lossy(given);
     given.rejectUnknown();
     if (config.tokenEnv() != null && config.credentialEnv() != null) {

@@ -3,6 +3,8 @@ package dev.lanternfish.server;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallRehearsal;
 import dev.lanternfish.calls.CallService;
+import dev.lanternfish.catalog.CatalogEntry;
+import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.cluster.Member;
@@ -128,6 +130,9 @@ public final class Node implements AutoCloseable {
             config.secrets().apiKeys()::get, Secrets.OWN, new OwnFiles(config, catalog));
     Storage storage = own(new Storage(store, s3, dataCache, environment));
     LocationFiles.OF_THIS_NODE.set(storage.locationFiles());
+    storage
+        .catalogs()
+        .follow(name -> CatalogEntry.configIn(new CatalogView(catalog.snapshot()), name));
     StoreIdentity.firstLocation(catalog.cached()).ifPresent(storage::wasFirstAt);
     MemoryPool memory = new MemoryPool(config.memory().operatorBytes());
 

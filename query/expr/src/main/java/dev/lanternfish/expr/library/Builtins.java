@@ -28,6 +28,7 @@ public final class Builtins {
     JsonEditing.declare(LIBRARY);
     JsonPath.declare(LIBRARY);
     ArrayFunctions.declare(LIBRARY);
+    EnumFunctions.declare(LIBRARY);
     Series.declare(LIBRARY);
     Ranges.declare(LIBRARY);
     ModelHelpers.declare(LIBRARY);

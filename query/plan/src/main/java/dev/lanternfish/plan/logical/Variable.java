@@ -1,6 +1,7 @@
 package dev.lanternfish.plan.logical;
 
 import dev.lanternfish.core.type.SqlType;
+import java.util.List;
 
 /**
  * A column, known by identity and not by position. One node defines it, and any node above may use
@@ -19,6 +20,7 @@ public final class Variable implements Term {
   private final SqlType type;
   private Variable origin = this;
   private Hint hint = Hint.NONE;
+  private boolean mayHoldLabels = true;
 
   /** The name is only for EXPLAIN, and need not be unique. */
   public Variable(String name, SqlType type) {
@@ -27,7 +29,7 @@ public final class Variable implements Term {
   }
 
   public static Variable ofText(String name, Hint hint) {
-    Variable variable = new Variable(name, SqlType.TEXT);
+    Variable variable = from(name, SqlType.TEXT, List.of());
     variable.hint = hint;
     return variable;
   }
@@ -36,7 +38,19 @@ public final class Variable implements Term {
   public static Variable holding(String name, Term value) {
     Variable variable = new Variable(name, value.type());
     variable.hint = hintOf(value);
+    variable.mayHoldLabels = EnumValues.mayBeIn(value);
     return variable;
+  }
+
+  /** A new variable that has no {@linkplain EnumValues labels} but those of these terms. */
+  public static Variable from(String name, SqlType type, List<Term> sources) {
+    Variable variable = new Variable(name, type);
+    variable.mayHoldLabels = sources.stream().anyMatch(EnumValues::mayBeIn);
+    return variable;
+  }
+
+  boolean mayHoldLabels() {
+    return mayHoldLabels;
   }
 
   public static Hint hintOf(Term term) {
@@ -57,6 +71,7 @@ public final class Variable implements Term {
     Variable copy = new Variable(name, type);
     copy.origin = origin;
     copy.hint = hint;
+    copy.mayHoldLabels = mayHoldLabels;
     return copy;
   }
 

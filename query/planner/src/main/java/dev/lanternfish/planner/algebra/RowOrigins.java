@@ -50,19 +50,30 @@ public final class RowOrigins {
   /** The columns that {@link #throughSharedQueries} has added. */
   private final Set<Variable> sharedKeys = new HashSet<>();
 
-  private final boolean numbersSharedRows;
+  private final Span span;
 
-  private RowOrigins(boolean numbersSharedRows) {
-    this.numbersSharedRows = numbersSharedRows;
+  private enum Span {
+    READERS,
+    RUNS,
+    REFRESHES
+  }
+
+  private RowOrigins(Span span) {
+    this.span = span;
   }
 
   public static RowOrigins acrossRuns() {
-    return new RowOrigins(false);
+    return new RowOrigins(Span.RUNS);
+  }
+
+  /** Also knows another database's rows by the values that are read, which takes a sort. */
+  public static RowOrigins acrossRefreshes() {
+    return new RowOrigins(Span.REFRESHES);
   }
 
   /** Also numbers shared rows that have no origin, so that their readers agree within a run. */
   public static RowOrigins acrossReaders() {
-    return new RowOrigins(true);
+    return new RowOrigins(Span.READERS);
   }
 
   /** The same plan, whose shared queries tell their readers the origins of their rows. */
@@ -73,7 +84,7 @@ public final class RowOrigins {
   private SharedQuery withOrigin(SharedQuery query) {
     Variable id = new Variable("row", SqlType.BYTEA);
     Traced rows = of(query.rel()).orElse(null);
-    if (rows == null && numbersSharedRows && query.parameters().isEmpty()) {
+    if (rows == null && span == Span.READERS && query.parameters().isEmpty()) {
       rows = new Traced(new Rel.Numbered(query.rel(), id), List.of(id));
     }
     if (rows == null) {
@@ -102,6 +113,7 @@ public final class RowOrigins {
                       (hasUniqueNames(scan.source()) ? FILE : PATH).fresh()),
                   Scan.FIRST_POSITION,
                   position()));
+      case Rel _ when span == Span.REFRESHES && isRemoteRead(rel) -> Optional.of(byContents(rel));
       case Rel.Rows rows -> Optional.of(numbered(rows));
       case Rel.Shared reader -> ofReader(reader);
       case Rel.Join join -> ofJoin(join);
@@ -157,7 +169,7 @@ public final class RowOrigins {
 
   private static boolean hasUniqueNames(ScanSource source) {
     return switch (source) {
-      case ScanSource.Table table -> table.schemaHash() == null && table.outside() == null;
+      case ScanSource.Table table -> table.namesFilesUniquely();
       case ScanSource.Files found ->
           found.files().stream()
                   .map(file -> file.uri().substring(file.uri().lastIndexOf('/') + 1))
@@ -179,6 +191,21 @@ public final class RowOrigins {
         RowNumbers.add(
             new Rel.Compute(rows, List.of(values)), List.of(values.variable()), List.of(), copy),
         List.of(values.variable(), copy));
+  }
+
+  /** The same, by all of its variables. */
+  public static Traced byContents(Rel rows) {
+    List<Term> values = List.copyOf(Rels.variables(rows));
+    return byContents(
+        rows,
+        values.isEmpty() ? Terms.bigint(0) : new Term.Call("row_digest", values, SqlType.BYTEA));
+  }
+
+  /** A filter stays on its scan, so that the other database applies it. */
+  private static boolean isRemoteRead(Rel rel) {
+    return rel instanceof Rel.Filter filter
+        ? isRemoteRead(filter.input())
+        : rel instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Remote;
   }
 
   /** A VALUES list with the position of each row. */

@@ -41,6 +41,8 @@ public final class Terms {
           "lower",
           "upper",
           "starts_with",
+          "enum_key",
+          "enum_of_key",
           "sample_stream",
           "sample_path",
           "sample_draw",

@@ -31,7 +31,8 @@ public final class KeyRandomAnswers {
         || Rels.nodes(calls.input()).stream().anyMatch(KeyRandomAnswers::rulesOut)) {
       return calls;
     }
-    return RowOrigins.acrossRuns()
+    // Calls that a LIMIT stops may rely on the order of their rows.
+    return (calls.isStopped() ? RowOrigins.acrossRuns() : RowOrigins.acrossRefreshes())
         .of(calls.input())
         .map(
             rows -> {

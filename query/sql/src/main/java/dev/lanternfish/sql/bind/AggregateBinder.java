@@ -7,6 +7,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.FunctionKind;
 import dev.lanternfish.expr.function.Signature;
 import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.plan.logical.EnumValues;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -118,7 +119,10 @@ final class AggregateBinder {
     boolean jsonRows =
         call.name().equals("json_agg") && new RowBinder(inside).isRow(written.getFirst());
     return new Rel.AggregateValue(
-        new Variable(call.name(), signature.result()),
+        Variable.from(
+            call.name(),
+            signature.result(),
+            EnumValues.sources(new Term.Call(call.name(), arguments, signature.result()))),
         jsonRows ? "json_agg_rows" : call.name(),
         arguments,
         aggregation.distinct(),
@@ -148,7 +152,10 @@ final class AggregateBinder {
         new Ordering(
             arguments.getFirst(), items.getFirst().descending(), items.getFirst().nullsFirst());
     return new Rel.AggregateValue(
-        new Variable(call.name(), signature.result()),
+        Variable.from(
+            call.name(),
+            signature.result(),
+            EnumValues.sources(new Term.Call(call.name(), arguments, signature.result()))),
         call.name(),
         arguments,
         false,

@@ -73,12 +73,6 @@ final class CastBinder {
     if (cast.type().equals(TypeName.of(TypeName.ONE_BYTE))) {
       return explicit(typing.call("one_byte", typing.typed(operand)), type);
     }
-    // An enum is bound as text, so only this cast shows that it is to be ordered as one.
-    if (type.equals(SqlType.TEXT)
-        && operand.type().equals(type)
-        && scope.findings().mayBeEnum(operand)) {
-      return new Term.Special(Expr.Form.CAST, List.of(operand), type);
-    }
     return explicit(
         Category.of(type) == Category.STRING ? printed(cast.operand(), operand) : operand, type);
   }
@@ -179,6 +173,9 @@ final class CastBinder {
   }
 
   private Term explicit(Term term, SqlType type) {
-    return typing.cast(term, type, CastContext.EXPLICIT);
+    // An enum is bound as text, so only this cast shows that it is to be ordered as one.
+    return term.type().equals(type) && scope.findings().mayBeEnum(term)
+        ? new Term.Special(Expr.Form.CAST, List.of(term), type)
+        : typing.cast(term, type, CastContext.EXPLICIT);
   }
 }

@@ -3,9 +3,9 @@ package dev.lanternfish.sql.bind;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.EnumValues;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -40,7 +40,6 @@ final class Findings {
   private int hiddenSources;
   private int groupingsWithSets;
   private boolean readsEnums;
-  private final Set<Term> otherColumns = Sets.newIdentityHashSet();
 
   void countGroupingWithSets() {
     groupingsWithSets++;
@@ -99,24 +98,12 @@ final class Findings {
   }
 
   void noteEnumsOf(Rel.Scan scan) {
-    for (Variable column : scan.variables()) {
-      if (scan.source() instanceof ScanSource.Remote remote
-          && remote.enums().containsKey(column.name())) {
-        readsEnums = true;
-      } else {
-        otherColumns.add(column);
-      }
-    }
+    readsEnums |= scan.source() instanceof ScanSource.Remote remote && !remote.enums().isEmpty();
   }
 
-  /** Whether a text may be a value of another database's enum. */
-  boolean mayBeEnum(Term text) {
-    return readsEnums
-        && switch (text) {
-          case Term.Literal _ -> false;
-          case Term.Call call -> call.arguments().stream().anyMatch(this::mayBeEnum);
-          default -> !otherColumns.contains(text);
-        };
+  /** Whether a term may give labels of another database's enum. */
+  boolean mayBeEnum(Term term) {
+    return readsEnums && EnumValues.mayBeIn(term);
   }
 
   int hiddenSources() {

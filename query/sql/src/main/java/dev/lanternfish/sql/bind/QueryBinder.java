@@ -60,9 +60,9 @@ final class QueryBinder {
     List<Variable> variables = new ArrayList<>();
     for (int column = 0; column < width(values); column++) {
       int index = column;
-      SqlType type =
-          Casts.commonType("VALUES", rows.stream().map(row -> row.get(index).type()).toList());
-      variables.add(new Variable("column" + (column + 1), type));
+      List<Term> given = rows.stream().map(row -> row.get(index)).toList();
+      SqlType type = Casts.commonType("VALUES", Terms.types(given));
+      variables.add(Variable.from("column" + (column + 1), type, given));
     }
     List<List<Term>> cast =
         rows.stream().map(row -> castAll(row, variables, scope.typing())).toList();
@@ -112,7 +112,8 @@ final class QueryBinder {
     List<Variable> variables = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       List<Term> pair = List.of(left.fields().get(i).value(), right.fields().get(i).value());
-      variables.add(new Variable(names.get(i), Casts.commonType(construct, Terms.types(pair))));
+      variables.add(
+          Variable.from(names.get(i), Casts.commonType(construct, Terms.types(pair)), pair));
     }
     return variables;
   }

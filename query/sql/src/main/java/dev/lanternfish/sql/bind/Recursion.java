@@ -75,7 +75,7 @@ final class Recursion {
     readsItself = true;
     List<Variable> columns =
         start.fields().stream()
-            .map(field -> new Variable(field.name(), field.value().type()))
+            .map(field -> Variable.from(field.name(), field.value().type(), List.of(field.value())))
             .toList();
     return Output.of(
         new Rel.LastRound(round, columns, IntStream.range(0, columns.size()).boxed().toList()),

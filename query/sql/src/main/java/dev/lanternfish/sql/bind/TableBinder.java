@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
@@ -138,7 +139,7 @@ final class TableBinder {
 
   /** A number from 0 to 1 that stays the same until its row is changed. */
   private static Output drawByIdentity(Rel table, Expression written, Scope scope) {
-    if (!(table instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Table)) {
+    if (!(table instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Table stored)) {
       throw SqlException.unsupported("a REPEATABLE sample of anything but a stored table");
     }
     Typing typing = scope.typing();
@@ -151,7 +152,8 @@ final class TableBinder {
     }
     Variable file = new Variable("file", SqlType.TEXT);
     Variable position = new Variable("position", SqlType.BIGINT);
-    Term draw = typing.call("sample_draw", typing.call("sample_stream", file, seed), position);
+    Term name = stored.namesFilesUniquely() ? file : typing.call("sample_path", file);
+    Term draw = typing.call("sample_draw", typing.call("sample_stream", name, seed), position);
     return new Output(
         StoredRows.withIdentity(scan, file, position), List.of(new Field("draw", draw)));
   }
@@ -204,10 +206,16 @@ final class TableBinder {
                 column ->
                     untyped.contains(column.name()) && column.type().equals(SqlType.TEXT)
                         ? Variable.ofText(column.name(), Variable.Hint.NO_VALUES)
-                        : new Variable(column.name(), column.type()))
+                        : variableOf(column, source))
             .toList();
     return Output.of(
         new Rel.Scan(source, variables, IntStream.range(0, variables.size()).boxed().toList()),
         variables);
+  }
+
+  private static Variable variableOf(Column column, ScanSource source) {
+    return source instanceof ScanSource.Remote remote && remote.enums().containsKey(column.name())
+        ? new Variable(column.name(), column.type())
+        : Variable.from(column.name(), column.type(), List.of());
   }
 }

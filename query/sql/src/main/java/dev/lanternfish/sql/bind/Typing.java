@@ -135,7 +135,7 @@ final class Typing {
         function,
         arguments(arguments, signature.parameters()),
         signature.columns().stream()
-            .map(column -> new Variable(column.name(), column.type()))
+            .map(column -> Variable.from(column.name(), column.type(), arguments))
             .toList());
   }
 

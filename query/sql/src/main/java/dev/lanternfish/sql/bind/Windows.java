@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.EnumValues;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -29,7 +30,13 @@ final class Windows {
 
   Variable add(Call call, SqlType type) {
     StatementLimits.check(calls.size(), StatementLimits.MAX_COLUMNS, "window functions in a query");
-    return calls.computeIfAbsent(call, _ -> new Variable(call.function(), type));
+    return calls.computeIfAbsent(
+        call,
+        _ ->
+            Variable.from(
+                call.function(),
+                type,
+                EnumValues.sources(new Term.Call(call.function(), call.arguments(), type))));
   }
 
   boolean defines(Term term) {

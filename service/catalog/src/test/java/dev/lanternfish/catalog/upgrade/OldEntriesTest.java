@@ -88,7 +88,6 @@ class OldEntriesTest {
     assertThat(after(VolatilityUpgrade::changeOf, key).at("/body/unstable").asBoolean()).isTrue();
   }
 
-  @KnownBug("Z3193")
   @Test
   void aCatalogThatWasStoredWithoutLocationsIsConfined() {
     var stored =

@@ -12,11 +12,11 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.syntax.QualifiedName;
-import dev.lanternfish.tables.outside.CatalogConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,7 +36,7 @@ final class CatalogCommands {
     if (name.contains(".") || name.startsWith("pg_") || name.equals(QualifiedName.DATABASE)) {
       throw new SqlException(SqlState.RESERVED_NAME, "unacceptable catalog name \"" + name + "\"");
     }
-    CatalogEntry entry = checked(CatalogEntry.create(name, create.options()));
+    CatalogEntry entry = checked(new CatalogEntry(UUID.randomUUID(), name, create.options()));
     scope.change(
         catalog -> {
           catalog.create(CatalogEntry.KEYSPACE, name, entry);
@@ -65,9 +65,6 @@ final class CatalogCommands {
                           SqlState.INVALID_PARAMETER_VALUE,
                           "catalog option \"" + option + "\" is not set");
                     }
-                  }
-                  if (alter.reset().contains(CatalogEntry.LOCATIONS)) {
-                    options.put(CatalogEntry.LOCATIONS, CatalogConfig.IcebergRest.WAREHOUSE);
                   }
                   return checked(new CatalogEntry(old.id(), old.name(), options));
                 }));

@@ -46,20 +46,21 @@ public final class OutsideTables {
     return BindingEffects.lookUpKeys(write);
   }
 
-  /** Fails a job that is about to use a system which its catalog no longer stands for. */
-  public void requireSameAddress(ScanSource table) {
+  /**
+   * Fails a statement that is about to use a system which its catalog no longer stands for. Returns
+   * the catalog's present options.
+   */
+  @CanIgnoreReturnValue
+  public static CatalogConfig requireSameAddress(ScanSource table, CatalogView definitions) {
     CatalogConfig then = CatalogConfig.of(table);
-    if (scope
-        .caller()
-        .definitions()
-        .get(CatalogEntry.KEYSPACE, then.name())
-        .filter(now -> !now.config().address().equals(then.address()))
-        .isPresent()) {
+    CatalogConfig now = CatalogEntry.configIn(definitions, then.name()).orElse(then);
+    if (!now.address().equals(then.address())) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "catalog \"%s\" has been given another address since this statement began: set it back and resume the job, or run the statement afresh"
               .formatted(then.name()));
     }
+    return now;
   }
 
   /** Asks the catalog, unless the statement or job has seen the table. */

@@ -19,6 +19,7 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.outside.CatalogConfig;
 import dev.lanternfish.tables.postgres.ExportedSnapshot;
 import dev.lanternfish.tables.postgres.PostgresRead;
 import dev.lanternfish.tables.postgres.PostgresScanner;
@@ -112,7 +113,7 @@ record RemoteReads(StatementScope scope) {
   }
 
   private List<ScanSource.Remote> take(ExportedSnapshot snapshot, List<PostgresRead> reads) {
-    return scope.tracked().await(snapshot.take(reads, scope.context().timeZone()));
+    return scope.tracked().await(snapshot.take(reads));
   }
 
   private PostgresScanner postgres() {
@@ -136,8 +137,18 @@ record RemoteReads(StatementScope scope) {
     return pinned;
   }
 
-  private ScanSource.Table[] copyAll(List<PostgresRead> reads, String location) {
-    reads.forEach(read -> new OutsideTables(scope).requireSameAddress(read.source()));
+  /**
+   * A job's plan keeps its catalog's first options, since its pieces and copies are found by it.
+   */
+  private PostgresRead withPresentOptions(PostgresRead read) {
+    return read.through(
+        ((CatalogConfig.Postgres)
+                OutsideTables.requireSameAddress(read.source(), scope.caller().definitions()))
+            .server());
+  }
+
+  private ScanSource.Table[] copyAll(List<PostgresRead> planned, String location) {
+    List<PostgresRead> reads = planned.stream().map(this::withPresentOptions).toList();
     List<Runnable> releases = new ArrayList<>();
     try {
       scope.tracked().waitFor("PostgreSQL: a snapshot of " + reads.getFirst().source().name());

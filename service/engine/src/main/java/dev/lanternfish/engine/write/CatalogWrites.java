@@ -115,7 +115,7 @@ final class CatalogWrites {
                     "new-outside/" + table.key(),
                     _ -> stage(table, ((BoundStatement.Rows) bound).columns(), create.options()))
             : new OutsideTables(scope).require(table);
-    new OutsideTables(scope).requireSameAddress(source);
+    OutsideTables.requireSameAddress(source, scope.caller().definitions());
     return targets.of((ScanSource.Table) source);
   }
 
@@ -159,6 +159,7 @@ final class CatalogWrites {
       if (table.catalog(catalog).isEmpty()) {
         throw RelationEntry.missing(table.qualifiedName());
       }
+      OutsideTables.requireSameAddress(source, catalog);
       if (!rules.isEmpty() && !catalog.contains(Keyspace.RELATIONS, table.key())) {
         catalog.put(Keyspace.RELATIONS, table.key(), table.withOutsideColumns(source.columns()));
       }

@@ -31,7 +31,8 @@ public sealed interface CatalogConfig {
    * @param credentialEnv holds {@code id:secret}, which OAuth exchanges for tokens
    * @param tokenUrl null for the catalog's own
    * @param vendedCredentials whether to ask it for the keys to each table's files
-   * @param locations the folders in which its tables' files may lie. Null for any
+   * @param locations the folders in which its tables' files may lie. Null in the jobs of earlier
+   *     releases
    */
   record IcebergRest(
       String name,

@@ -48,7 +48,8 @@ public final class CatalogScanner implements Scanner {
   private final Locations files;
   private final TableScanner tables;
 
-  CatalogScanner(Locations own, Confinement confinement, VendedBuckets vended) {
+  CatalogScanner(
+      Locations own, Confinement confinement, TableFolders folders, VendedBuckets vended) {
     // It has caches of its own, or a file that another scan had read would skip the check.
     files =
         own.restricted(
@@ -56,7 +57,7 @@ public final class CatalogScanner implements Scanner {
               IcebergSnapshot table = requireNonNull(READING.get());
               return table.vended() ? vended.open(table, bucket) : own.bucket(bucket);
             },
-            file -> Confinement.requireOf(requireNonNull(READING.get()), confinement.check(file)));
+            file -> folders.requireOf(requireNonNull(READING.get()), confinement.check(file)));
     var parquet = new ParquetFiles(files, RangeCache.NONE);
     tables =
         new TableScanner(

@@ -43,31 +43,6 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
     return Locations.local(path);
   }
 
-  /**
-   * Fails with 42501 unless the file lies in one of the table's folders, or its own keys open it.
-   */
-  static Location requireOf(IcebergSnapshot table, Location file) {
-    if (table.folders() == null
-        || (table.vended() && file.isRemote())
-        || table.folders().stream().anyMatch(folder -> holds(folder, file))) {
-      return file;
-    }
-    throw new SqlException(
-        SqlState.INSUFFICIENT_PRIVILEGE,
-        "permission denied: table \"%s\" names \"%s\", which the option locations of catalog \"%s\" does not allow"
-            .formatted(table.name(), file.uri(), table.catalog().name()));
-  }
-
-  private static boolean holds(String folder, Location file) {
-    String uri = folder.replaceFirst("^s3[an]:", "s3:");
-    return uri.startsWith("s3:")
-        ? file.isRemote()
-            && !file.uri().contains("/../")
-            && normalized(file.uri()).startsWith(normalized(uri))
-        : !file.isRemote()
-            && Locations.localPath(file.uri()).startsWith(realPath(Locations.localPath(uri)));
-  }
-
   /** Some S3 services resolve dots and doubled slashes as a file system does. */
   boolean isOwnObject(String s3Uri) {
     return Location.isRemote(store)
@@ -80,12 +55,12 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
         || node.isOwnFile().test(realPath);
   }
 
-  private static Path normalized(String s3Uri) {
+  static Path normalized(String s3Uri) {
     return Path.of(s3Uri.substring("s3:/".length())).normalize();
   }
 
   /** Follows the links in as much of the path as exists. */
-  private static Path realPath(Path path) {
+  static Path realPath(Path path) {
     try {
       return path.toRealPath();
     } catch (NoSuchFileException _) {

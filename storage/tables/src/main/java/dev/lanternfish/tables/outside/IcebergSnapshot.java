@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -14,6 +15,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
@@ -22,7 +24,6 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.LocationUtil;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan or a job keeps of a catalog's table. It has the metadata itself, since the catalog's
@@ -32,15 +33,16 @@ import org.jspecify.annotations.Nullable;
  * @param metadata Iceberg's, with only the current snapshot and the properties that scans and
  *     writes need
  * @param staged whether the table is yet to be created
- * @param folders those in which its files may lie. Null for any
+ * @param displaced whether the catalog keeps its metadata elsewhere than at its location
  */
+@JsonIgnoreProperties("folders")
 record IcebergSnapshot(
     CatalogConfig.IcebergRest catalog,
     OutsideName name,
     boolean vended,
     JsonNode metadata,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean staged,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> folders) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean displaced) {
   static ScanSource source(
       CatalogConfig.IcebergRest catalog, OutsideName name, IcebergRestCatalog.Loaded loaded) {
     TableMetadata table = loaded.metadata();
@@ -52,7 +54,7 @@ record IcebergSnapshot(
                 loaded.vended().isPresent(),
                 trimmed(table),
                 loaded.staged(),
-                folders(catalog, name, table)));
+                isDisplaced(table)));
     String fullName = catalog.name() + "." + name;
     return TableSchema.foreignSource(
             table, fullName, fullName + "#" + Hashing.sha256().hashBytes(json))
@@ -64,21 +66,30 @@ record IcebergSnapshot(
   }
 
   /** A writer may set any location, so it counts only if the catalog itself has written there. */
-  private static @Nullable List<String> folders(
-      CatalogConfig.IcebergRest catalog, OutsideName name, TableMetadata table) {
-    String own = LocationUtil.stripTrailingSlash(table.location()) + "/";
-    boolean proved =
-        requireNonNullElse(table.metadataFileLocation(), own + "metadata/")
-            .matches(Pattern.quote(own) + "metadata/[^/]*");
-    return catalog.locations() == null
-        ? null
-        : catalog.locations().stream()
-            .flatMap(
-                folder ->
-                    folder.equals(CatalogConfig.IcebergRest.WAREHOUSE)
-                        ? Stream.of(warehouse(own, name)).filter(_ -> proved)
-                        : Stream.of(folder))
-            .toList();
+  private static boolean isDisplaced(TableMetadata table) {
+    String own = folder(table.location());
+    return !requireNonNullElse(table.metadataFileLocation(), own + "metadata/")
+        .matches(Pattern.quote(own) + "metadata/[^/]*");
+  }
+
+  private static String folder(String location) {
+    return LocationUtil.stripTrailingSlash(location) + "/";
+  }
+
+  /** Its own folder, if that is proved. */
+  Optional<String> home() {
+    return displaced ? Optional.empty() : Optional.of(folder(metadata.path("location").asText()));
+  }
+
+  /** The folders that a catalog's option stands for. */
+  List<String> foldersIn(List<String> locations) {
+    return locations.stream()
+        .flatMap(
+            folder ->
+                folder.equals(CatalogConfig.IcebergRest.WAREHOUSE)
+                    ? home().stream().map(own -> warehouse(own, name))
+                    : Stream.of(folder))
+        .toList();
   }
 
   /** A table's folder, less its namespace and name if it ends with those. */

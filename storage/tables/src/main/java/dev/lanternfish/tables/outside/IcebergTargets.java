@@ -36,6 +36,7 @@ public final class IcebergTargets {
       Clients clients,
       Locations own,
       Confinement confinement,
+      TableFolders folders,
       VendedBuckets vended,
       CatalogScanner scanner) {
     this.scanner = scanner;
@@ -44,7 +45,7 @@ public final class IcebergTargets {
         table ->
             own.restricted(
                 bucket -> table.vended() ? vended.open(table, bucket) : own.bucket(bucket),
-                file -> Confinement.requireOf(table, confinement.checkNew(file)));
+                file -> folders.requireOf(table, confinement.checkNew(file)));
   }
 
   /** Has the catalog choose a new table's location. The table exists only once a write commits. */

@@ -16,10 +16,12 @@ import dev.lanternfish.tables.postgres.PostgresSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * A node's way to other systems' catalogs. Each has its own connections, and each request its own
@@ -37,6 +39,7 @@ public final class OutsideCatalogs implements AutoCloseable {
   private final VendedBuckets vended;
   private final CatalogScanner scanner;
   private final IcebergTargets targets;
+  private volatile Function<String, Optional<CatalogConfig>> definitions = _ -> Optional.empty();
 
   public OutsideCatalogs(
       ObjectStore store, Locations locations, S3Settings s3, NodeEnvironment node) {
@@ -53,8 +56,27 @@ public final class OutsideCatalogs implements AutoCloseable {
             .build(config -> new Listing(() -> clients.get(config)));
     vended = new VendedBuckets(s3, this::vend);
     var confinement = new Confinement(store, node);
-    scanner = new CatalogScanner(locations, confinement, vended);
-    targets = new IcebergTargets(this::ask, locations, confinement, vended, scanner);
+    var folders = new TableFolders(locations, this::present);
+    scanner = new CatalogScanner(locations, confinement, folders, vended);
+    targets = new IcebergTargets(this::askAsNow, locations, confinement, folders, vended, scanner);
+  }
+
+  /** Takes what reads a catalog's newest options by its name. */
+  public void follow(Function<String, Optional<CatalogConfig>> newest) {
+    definitions = newest;
+  }
+
+  /** A plan keeps the options that it was made with. Newer ones serve, if they name its system. */
+  private CatalogConfig present(CatalogConfig planned) {
+    return definitions
+        .apply(planned.name())
+        .filter(now -> now.address().equals(planned.address()))
+        .orElse(planned);
+  }
+
+  private <T> CompletableFuture<T> askAsNow(
+      CatalogConfig planned, Function<OutsideCatalog, T> request) {
+    return ask(planned, this::present, request);
   }
 
   private OutsideCatalog connect(CatalogConfig config) {
@@ -74,6 +96,7 @@ public final class OutsideCatalogs implements AutoCloseable {
   public CompletableFuture<ScanSource> table(CatalogConfig catalog, OutsideName name) {
     return ask(
         catalog,
+        UnaryOperator.identity(),
         client ->
             client
                 .table(name)
@@ -114,7 +137,7 @@ public final class OutsideCatalogs implements AutoCloseable {
   }
 
   private CompletableFuture<TableConfig.Vended> vend(VendedBuckets.Table table) {
-    return ask(
+    return askAsNow(
         table.catalog(),
         client ->
             ((IcebergRestCatalog) client)
@@ -127,13 +150,16 @@ public final class OutsideCatalogs implements AutoCloseable {
                                 .formatted(table.catalog().name(), table.name()))));
   }
 
-  private <T> CompletableFuture<T> ask(CatalogConfig catalog, Function<OutsideCatalog, T> request) {
+  private <T> CompletableFuture<T> ask(
+      CatalogConfig catalog,
+      UnaryOperator<CatalogConfig> update,
+      Function<OutsideCatalog, T> request) {
     var reply = new CompletableFuture<T>();
     Thread asking =
         Thread.startVirtualThread(
             () -> {
               try {
-                reply.complete(request.apply(clients.get(catalog)));
+                reply.complete(request.apply(clients.get(update.apply(catalog))));
               } catch (RuntimeException | Error e) {
                 reply.completeExceptionally(e);
               }

@@ -144,9 +144,6 @@ final class CopyPages implements PageSource {
   /** The exporter cannot lock the tables that a view's or a policy's functions read. */
   private void begin() throws SQLException {
     session.begin(snapshot == null ? null : snapshot.id());
-    if (snapshot != null && snapshot.timeZone() instanceof String zone) {
-      session.setTimeZone(zone);
-    }
     if (snapshot != null && snapshot.checked()) {
       var check = new SnapshotCheck(session);
       if (check.isInDoubt()) {

@@ -9,7 +9,6 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ScanSource;
 import java.sql.SQLException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,15 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class ExportedSnapshot implements AutoCloseable {
   private record Division(PostgresRead read, Extent extent, List<String> parts, long rows) {}
 
-  /** The driver's own zone hides the server's, unless that is set for the user or the database. */
-  private static final String USERS_ZONE =
-      """
-      SELECT split_part(setting, '=', 2) FROM pg_db_role_setting, unnest(setconfig) setting
-      WHERE setting LIKE 'TimeZone=%'
-        AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
-        AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-      ORDER BY setrole = 0, setdatabase = 0""";
-
   private final PostgresServer server;
   private final PostgresSession session;
   private final @Nullable String earlier;
@@ -45,16 +35,12 @@ public final class ExportedSnapshot implements AutoCloseable {
     session = new PostgresSession(server, secrets);
   }
 
-  /**
-   * Takes the snapshot, on a thread of its own. Gives each read's source at it. Call it once.
-   *
-   * @param zone the statement's
-   */
-  public CompletableFuture<List<ScanSource.Remote>> take(List<PostgresRead> reads, ZoneId zone) {
-    return CompletableFuture.supplyAsync(() -> export(reads, zone), Thread::startVirtualThread);
+  /** Takes the snapshot, on a thread of its own. Gives each read's source at it. Call it once. */
+  public CompletableFuture<List<ScanSource.Remote>> take(List<PostgresRead> reads) {
+    return CompletableFuture.supplyAsync(() -> export(reads), Thread::startVirtualThread);
   }
 
-  private List<ScanSource.Remote> export(List<PostgresRead> reads, ZoneId zone) {
+  private List<ScanSource.Remote> export(List<PostgresRead> reads) {
     try {
       session.begin(earlier, earlier == null ? ServerRoom.FOR_STATEMENT : ServerRoom.FOR_READER);
       List<Division> divisions = new ArrayList<>();
@@ -71,13 +57,12 @@ public final class ExportedSnapshot implements AutoCloseable {
       for (Division each : divisions) {
         // No lock keeps a label from being renamed.
         boolean checked = each.extent.isOpenEnded() || !each.read.source().enums().isEmpty();
-        String itsZone = each.extent.computed() ? zoneOr(zone) : null;
         sources.add(
             each.read
                 .source()
                 .at(
                     new ScanSource.Remote.Snapshot(
-                        exported, each.parts, each.rows, each.read.limit(), checked, itsZone)));
+                        exported, each.parts, each.rows, each.read.limit(), checked)));
       }
       return sources;
     } catch (SQLException e) {
@@ -108,12 +93,6 @@ public final class ExportedSnapshot implements AutoCloseable {
       }
     }
     return true;
-  }
-
-  private String zoneOr(ZoneId statements) throws SQLException {
-    return session.query(USERS_ZONE, row -> row.getString(1)).stream()
-        .findFirst()
-        .orElseGet(() -> SqlText.zone(statements));
   }
 
   /** A column's new type would be cast to its old one, and a renamed one would escape its rules. */

@@ -62,6 +62,11 @@ public record PostgresRead(
     return new PostgresRead(source, scan.columns(), PushedFilter.of(scan).sql(), limit);
   }
 
+  /** The same read, with other options for its server. */
+  public PostgresRead through(PostgresServer server) {
+    return new PostgresRead(PostgresTable.through(server, source), columns, condition, limit);
+  }
+
   private static long limitIn(Fragment fragment) {
     return fragment
         .root()

@@ -31,7 +31,7 @@ public final class PostgresSchema {
         coalesce(modifier, atttypmod) AS modifier,
         format_type(atttypid, atttypmod) AS type_name,
         t.typtype = 'e' AS is_enum,
-        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder) AS labels,
+        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid IN (t.oid, t.typelem) ORDER BY enumsortorder) AS labels,
         (SELECT typtype = 'e' FROM pg_type WHERE oid = t.typelem) AS holds_enums,
         getdatabaseencoding() = 'UTF8' AND coalesce(
           (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true) AS bytewise

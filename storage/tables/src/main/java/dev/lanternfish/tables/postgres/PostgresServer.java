@@ -23,6 +23,7 @@ public record PostgresServer(
   /** The driver has others, which load classes or hold passwords. */
   private static final Set<String> PARAMETERS = Set.of("sslmode", "sslrootcert");
 
+  private static final Set<String> THIS_MACHINE = Set.of("localhost", "127.0.0.1", "[::1]");
   private static final List<String> SSL_MODES =
       List.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full");
 
@@ -41,7 +42,7 @@ public record PostgresServer(
       checkArgument(
           PARAMETERS.containsAll(parameters(uri).keySet()),
           "its only parameters are sslmode and sslrootcert");
-      checkTls(parameters(uri));
+      checkTls(security(uri));
       return uri;
     } catch (URISyntaxException _) {
       throw new IllegalArgumentException(expected);
@@ -58,7 +59,16 @@ public record PostgresServer(
         "sslrootcert needs sslmode=verify-full or verify-ca");
   }
 
-  static Map<String, String> parameters(URI uri) {
+  /** The parameters with their defaults. A server on another machine must prove its name. */
+  static Map<String, String> security(URI uri) {
+    Map<String, String> given = parameters(uri);
+    if (!THIS_MACHINE.contains(uri.getHost())) {
+      given.putIfAbsent("sslmode", "verify-full");
+    }
+    return given;
+  }
+
+  private static Map<String, String> parameters(URI uri) {
     Map<String, String> found = new HashMap<>();
     for (String pair :
         Splitter.on('&').omitEmptyStrings().split(Strings.nullToEmpty(uri.getQuery()))) {

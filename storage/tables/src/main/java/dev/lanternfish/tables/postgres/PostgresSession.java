@@ -23,6 +23,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
@@ -51,7 +52,7 @@ final class PostgresSession implements AutoCloseable {
    */
   private static final String SETTINGS =
       """
-      SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL timezone = 'UTC';
+      SET LOCAL idle_in_transaction_session_timeout = 0;
       SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL jit = off;
       SET LOCAL synchronize_seqscans = off""";
 
@@ -142,7 +143,7 @@ final class PostgresSession implements AutoCloseable {
   }
 
   private BaseConnection connect() throws SQLException {
-    Map<String, String> given = PostgresServer.parameters(server.uri());
+    Map<String, String> given = PostgresServer.security(server.uri());
     if (password.isEmpty()
         || !Set.of("prefer", "allow").contains(given.getOrDefault("sslmode", "prefer"))) {
       return connect(given);
@@ -184,6 +185,7 @@ final class PostgresSession implements AutoCloseable {
     PGProperty.SOCKET_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.TCP_KEEP_ALIVE.set(options, true);
     PGProperty.SOCKET_FACTORY.set(options, ProbedSockets.class.getName());
+    PGProperty.SSL_FACTORY.set(options, TlsSockets.class.getName());
     PGProperty.PREPARE_THRESHOLD.set(options, 0);
     String url =
         "jdbc:postgresql://%s:%d/%s"
@@ -209,10 +211,6 @@ final class PostgresSession implements AutoCloseable {
 
   boolean hasRows(String sql) throws SQLException {
     return !query(sql, _ -> true).isEmpty();
-  }
-
-  void setTimeZone(String zone) throws SQLException {
-    var _ = hasRows("SELECT set_config('timezone', %s, true)".formatted(SqlText.literal(zone)));
   }
 
   /** The server's plan. Making it locks the query's tables against rewrites, until the close. */
@@ -255,6 +253,12 @@ final class PostgresSession implements AutoCloseable {
       state = SqlState.INSUFFICIENT_PRIVILEGE;
     } else if (code.equals(LOCK_NOT_AVAILABLE)) {
       message = "another session wants the table for itself: try again";
+    } else if (isRejection(cause) && message.contains("SSL")) {
+      message =
+          "the server has no TLS: turn that on, or allow this with sslmode=disable in the catalog's uri";
+    } else if (cause.getCause() instanceof SSLHandshakeException) {
+      message +=
+          ": name the server's authority with sslrootcert in the catalog's uri, or skip the check with sslmode=require";
     } else if (message.contains(PostgresTable.REPLACED)) {
       state = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
       message = PostgresTable.REPLACED;

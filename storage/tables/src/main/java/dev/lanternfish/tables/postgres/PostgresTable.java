@@ -46,6 +46,15 @@ public record PostgresTable(
         enums);
   }
 
+  /** The same table, which is reached with other options. */
+  static ScanSource.Remote through(PostgresServer other, ScanSource.Remote source) {
+    PostgresTable old = of(source);
+    ScanSource.Remote changed =
+        new PostgresTable(other, old.schema, old.name, old.oid, old.rows, old.attributes)
+            .source(source.columns(), source.enums());
+    return source.only() ? changed.withoutChildren() : changed;
+  }
+
   PostgresTable withRows(double estimate) {
     return new PostgresTable(server, schema, name, oid, estimate, attributes);
   }

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.postgres;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import javax.net.SocketFactory;
@@ -16,7 +17,13 @@ public final class ProbedSockets extends SocketFactory {
 
   @Override
   public Socket createSocket() throws IOException {
-    var socket = new Socket();
+    var socket =
+        new Socket() {
+          @Override
+          public OutputStream getOutputStream() throws IOException {
+            return new ZonelessLogin(super.getOutputStream());
+          }
+        };
     socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, PROBE_SECONDS);
     socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, PROBE_SECONDS);
     socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, PROBES);

@@ -2,8 +2,6 @@ package dev.lanternfish.tables.postgres;
 
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 
 /** Names and values as PostgreSQL reads them, whatever its settings. */
 final class SqlText {
@@ -22,12 +20,5 @@ final class SqlText {
     return type.kind() == Kind.ARRAY
         ? cast(value, type.elementType()) + "[]"
         : value + "::pg_catalog." + type.kind().catalogName();
-  }
-
-  /** In a zone's name, the server counts an offset westwards. */
-  static String zone(ZoneId zone) {
-    return zone.normalized() instanceof ZoneOffset offset
-        ? ZoneId.ofOffset("UTC", ZoneOffset.ofTotalSeconds(-offset.getTotalSeconds())).getId()
-        : zone.getId();
   }
 }

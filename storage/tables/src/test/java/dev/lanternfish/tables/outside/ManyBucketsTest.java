@@ -17,10 +17,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node may use any number of buckets and of tables' keys, each for as long as it likes. */
 class ManyBucketsTest {
@@ -58,30 +61,52 @@ class ManyBucketsTest {
 
   @Test
   void aTablesClientOutlastsItsPlaceInTheCache() {
-    var keys =
-        new TableConfig.Vended(
-            new S3Settings.Keys("vended", "secret", null),
-            Instant.now().plus(Duration.ofHours(1)),
-            endpoint,
-            null);
-    var catalog =
-        new CatalogConfig.IcebergRest("lake", endpoint, null, null, null, null, null, true, null);
-    var buckets = new VendedBuckets(settings, _ -> CompletableFuture.completedFuture(keys));
-
+    var buckets =
+        new VendedBuckets(settings, _ -> CompletableFuture.completedFuture(keys("vended")));
     List<ObjectStore> inUse =
-        IntStream.range(0, 400)
-            .mapToObj(
-                i ->
-                    new IcebergSnapshot(
-                        catalog,
-                        new OutsideName("db", "t" + i),
-                        true,
-                        Json.MAPPER.createObjectNode(),
-                        false,
-                        null))
-            .map(table -> buckets.open(table, "lake"))
-            .toList();
+        IntStream.range(0, 400).mapToObj(i -> buckets.open(table("t" + i), "lake")).toList();
 
     assertThat(inUse).allMatch(bucket -> bucket.get("file").isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 403})
+  void keysThatEndUnannouncedAreRenewed(int status) {
+    String bucket = "ending" + status;
+    server.createContext(
+        "/" + bucket,
+        HttpHandlers.handleOrElse(
+            request ->
+                String.valueOf(request.getRequestHeaders().getFirst("Authorization"))
+                    .contains("=key1/"),
+            HttpHandlers.of(status, new Headers(), "<Error><Code>ExpiredToken</Code></Error>"),
+            HttpHandlers.of(200, new Headers(), "")));
+    var vended = new AtomicInteger();
+    var buckets =
+        new VendedBuckets(
+            settings,
+            _ -> CompletableFuture.completedFuture(keys("key" + vended.incrementAndGet())));
+
+    assertThat(buckets.open(table("t"), bucket).get("file")).isPresent();
+    assertThat(buckets.open(table("t"), bucket).get("file")).isPresent();
+    assertThat(vended).hasValue(2);
+  }
+
+  private static TableConfig.Vended keys(String id) {
+    return new TableConfig.Vended(
+        new S3Settings.Keys(id, "secret", null),
+        Instant.now().plus(Duration.ofHours(1)),
+        endpoint,
+        null);
+  }
+
+  private static IcebergSnapshot table(String name) {
+    return new IcebergSnapshot(
+        new CatalogConfig.IcebergRest("lake", endpoint, null, null, null, null, null, true, null),
+        new OutsideName("db", name),
+        true,
+        Json.MAPPER.createObjectNode(),
+        false,
+        false);
   }
 }

@@ -18,6 +18,7 @@ import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.Minio;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -29,7 +30,9 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
@@ -648,7 +651,6 @@ class IcebergCatalogTest {
     }
   }
 
-  @KnownBug("Z3198")
   @Test
   void aTableGivesNoFileOfAnotherInItsWarehouse() throws Exception {
     lake.python(
@@ -661,12 +663,25 @@ class IcebergCatalogTest {
     admin.run("GRANT SELECT ON lake.support.borrower TO ana");
     try {
       assertFails(ana, "SELECT sum(id) FROM lake.support.borrower", "42501");
+      assertThat(rows(admin, "SELECT sum(id) FROM lake.support.payroll")).isEqualTo("2");
+      assertFails(ana, "SELECT sum(id) FROM lake.support.borrower", "42501");
+
+      createCatalog(
+          "sharing",
+          "token_env = 'LAKE_TOKEN', locations = 'warehouse, %s'"
+              .formatted(
+                  URI.create(
+                          lake.catalog
+                              .loadTable(TableIdentifier.of("support", "payroll"))
+                              .location())
+                      .getPath()));
+      assertThat(rows(admin, "SELECT sum(id) FROM sharing.support.borrower")).isEqualTo("3");
+      admin.run("DROP CATALOG sharing");
     } finally {
       admin.run("REVOKE SELECT ON lake.support.borrower FROM ana");
     }
   }
 
-  @KnownBug("Z3191")
   @Test
   void aRepeatableSampleDrawsFilesOfOneNameApart() throws Exception {
     lake.python(
@@ -682,5 +697,45 @@ class IcebergCatalogTest {
         "SELECT array_agg(n ORDER BY n) FROM lake.support.shops TABLESAMPLE BERNOULLI (10) REPEATABLE (1) GROUP BY shop";
 
     assertThat(admin.rows(drawn)).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aTableGivesNoFileOfOneThatLiesInItsFolder() throws Exception {
+    lake.python(
+        """
+        inner = make('nest.outer.inner', {'id': [2]})
+        make('nest.outer', {'id': [1]}).add_files([task.file.file_path for task in inner.scan().plan_files()])""");
+
+    assertFails(admin, "SELECT sum(id) FROM lake.nest.outer", "42501");
+  }
+
+  @Test
+  void aMovedTableKeepsTheFilesInItsFormerFolder() throws Exception {
+    lake.python("make('support.mover', {'id': [1]})");
+    var table = lake.catalog.loadTable(TableIdentifier.of("support", "mover"));
+    Path namespace = Path.of(URI.create(table.location())).getParent();
+    // Most catalogs write this file, which ours keeps in memory.
+    Files.writeString(
+        namespace.resolve("mover/metadata/00001.metadata.json"),
+        TableMetadataParser.toJson(((BaseTable) table).operations().current()));
+    table.updateLocation().setLocation(table.location() + "_moved").commit();
+    createCatalog("moving", "token_env = 'LAKE_TOKEN', locations = '%s'".formatted(namespace));
+
+    assertThat(rows(admin, "SELECT sum(id) FROM moving.support.mover")).isEqualTo("1");
+    admin.run("DROP CATALOG moving");
+  }
+
+  @KnownBug("Z3541")
+  @Test
+  void aTableGivesNoFileThatAnotherHasImported() throws Exception {
+    lake.python(
+        """
+        first = make('support.importer', {'id': [1]})
+        path = first.location() + '-import.parquet'
+        pq.write_table(pa.table({'id': [2]}), path)
+        first.add_files([path])
+        make('support.follower', {'id': [1]}).add_files([path])""");
+
+    assertFails(admin, "SELECT sum(id) FROM lake.support.follower", "42501");
   }
 }

@@ -101,6 +101,10 @@ public final class Lake implements AutoCloseable {
     return "http://127.0.0.1:" + server.getURI().getPort();
   }
 
+  void issue(String token) {
+    issuedTokens.add(token);
+  }
+
   void expireTokens() {
     issuedTokens.clear();
   }

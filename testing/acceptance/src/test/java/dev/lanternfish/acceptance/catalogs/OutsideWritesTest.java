@@ -1,6 +1,7 @@
 package dev.lanternfish.acceptance.catalogs;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,6 +49,8 @@ class OutsideWritesTest {
   private static final String DIGEST =
       "SELECT id, ai_summarize(body) AS body FROM lake.support.tickets";
 
+  private static final String PASSING_TOKEN = "a-passing-token";
+
   @TempDir static Path files;
   @AutoClose private static Minio minio;
   @AutoClose private static Lake lake;
@@ -64,6 +67,8 @@ class OutsideWritesTest {
         Map.of(
             "LAKE_TOKEN",
             Lake.TOKEN,
+            "PASSING_TOKEN",
+            PASSING_TOKEN,
             "AWS_ENDPOINT_URL",
             minio.endpoint().toString(),
             "AWS_EC2_METADATA_DISABLED",
@@ -636,5 +641,92 @@ class OutsideWritesTest {
     assertThat(file)
         .hasContent(
             "{\"te\\\"xt\":\"a\\n\\\"b\\\\\",\"doc\":[1, 2],\"none\":null,\"price\":1.50}\n");
+  }
+
+  @Test
+  void aJobUsesItsCatalogsNewTokenForItsKeysAndItsCommit() throws Exception {
+    lake.issue(PASSING_TOKEN);
+    admin.run(
+        "CREATE CATALOG rotated WITH (type = 'iceberg_rest', uri = '%s', token_env = 'PASSING_TOKEN')"
+            .formatted(lake.uri()));
+    createEmpty("rotating");
+    lake.catalog
+        .loadTable(TableIdentifier.of("support", "rotating"))
+        .updateProperties()
+        .set("write.data.path", "s3://" + Minio.BUCKET + "/rotating")
+        .commit();
+    lake.tableConfigs.put(
+        "rotating",
+        Map.of(
+            "s3.access-key-id",
+            requireNonNull(Minio.CREDENTIALS.get("AWS_ACCESS_KEY_ID")),
+            "s3.secret-access-key",
+            requireNonNull(Minio.CREDENTIALS.get("AWS_SECRET_ACCESS_KEY")),
+            "s3.endpoint",
+            minio.endpoint().toString()));
+    cluster.gateway().configure(Map.of("stalled", true));
+    admin.run(
+        "SUBMIT JOB rotating AS INSERT INTO rotated.support.rotating SELECT 0, ai_summarize('a new token')");
+
+    admin.run("ALTER CATALOG rotated SET (token_env = 'LAKE_TOKEN')");
+    lake.expireTokens();
+    cluster.gateway().configure(Map.of("stalled", false));
+
+    assertThat(rows("WAIT FOR JOB rotating")).isEqualTo("rotating|committed|1");
+    admin.run("DROP CATALOG rotated");
+  }
+
+  @Test
+  void aWriteThatIsUnderWayIsNotCommittedAtAFormerAddress() throws Exception {
+    admin.run(
+        "CREATE CATALOG leaving WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN')"
+            .formatted(lake.uri()));
+    createEmpty("deserted");
+    try (Sql writer = cluster.connect()) {
+      writer.run("BEGIN; INSERT INTO leaving.support.deserted VALUES (1, 'a')");
+      admin.run("ALTER CATALOG leaving SET (uri = '%s/scratch')".formatted(lake.uri()));
+
+      assertFails(writer, "COMMIT", "55000");
+    }
+    assertThat(admin.rows("TABLE lake.support.deserted")).isEmpty();
+    admin.run("DROP CATALOG leaving");
+  }
+
+  /** Ours are the even keys. The rival's are odd, apart from its last. */
+  @ParameterizedTest
+  @CsvSource({
+    "600000, 3, 1",
+    "600000, 3, 1200000",
+    "600000, 600000, 1",
+    "600000, 600000, 1200000",
+    "3, 10000001, 1",
+    "3, 3, 6"
+  })
+  void anInsertOfWhatIsMissingConflictsOnlyOverAKeyAtAnySize(int ours, int theirs, int last)
+      throws Exception {
+    String table = "keys_%d_%d_%d".formatted(ours, theirs, last);
+    String name = "lake.support." + table;
+    admin.run("CREATE TABLE %s AS SELECT 0 AS id".formatted(name));
+    try (Sql writer = cluster.connect()) {
+      writer.run(
+          "BEGIN; INSERT INTO %1$s SELECT k FROM generate_series(2, 2 * %2$d, 2) k WHERE NOT EXISTS (SELECT FROM %1$s WHERE id = k)"
+              .formatted(name, ours));
+      lake.catalog
+          .loadTable(TableIdentifier.of("support", table))
+          .updateSchema()
+          .addColumn("note", Types.StringType.get())
+          .commit();
+      admin.run(
+          "INSERT INTO %s (id) SELECT 2 * (k %% 1000) + 1 FROM generate_series(1, %d) k UNION ALL SELECT %d"
+              .formatted(name, theirs, last));
+
+      if (last % 2 == 0) {
+        assertFails(writer, "COMMIT", "40001");
+      } else {
+        writer.run("COMMIT");
+      }
+    }
+    assertThat(admin.number("SELECT count(*) FROM " + name))
+        .isEqualTo(theirs + 2L + (last % 2 == 0 ? 0 : ours));
   }
 }

@@ -16,6 +16,7 @@ import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.LocalPorts;
 import dev.lanternfish.knownbugs.KnownBug;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -219,7 +220,7 @@ class PostgresCatalogTest {
             "t ? 'it''s'",
             "t ? '\\'",
             "'B' ? t",
-            "t ? e",
+            "t ? e::text",
             "t ? b",
             "b ? 'a'",
             "c ? 'a'",
@@ -250,6 +251,8 @@ class PostgresCatalogTest {
                   random.nextBoolean() ? "AND" : "OR",
                   tests.get(random.nextInt(plain))));
     }
+
+    tests.add("t = e");
 
     assertThat(
             rows(
@@ -509,9 +512,10 @@ class PostgresCatalogTest {
       })
   void anEnumIsOrderedAsOnItsServer(String query) throws Exception {
     server.run(
-        "CREATE TABLE IF NOT EXISTS moods AS SELECT id, labels[id / 4] AS m, labels[id % 4] AS n, 'a' AS word FROM generate_series(0, 15) id, enum_range(NULL::mood) labels");
+        "CREATE TABLE IF NOT EXISTS moods AS SELECT id, labels[id / 4] AS m, labels[id % 4] AS n, labels[id % 4:3] AS ms, 'a' AS word FROM generate_series(0, 15) id, enum_range(NULL::mood) labels");
 
     assertThat(admin.rows(query.replace("@", "ops.public.moods")))
+        .as(query)
         .isEqualTo(server.rows(query.replace("@", "moods")));
   }
 
@@ -553,22 +557,101 @@ class PostgresCatalogTest {
   }
 
   @Test
-  void aViewIsReadInItsUsersTimeZoneOrElseInTheStatements() throws Exception {
+  void aViewIsReadInTheTimeZoneThatItsServerGivesOurUser() throws Exception {
     server.run("CREATE VIEW noon AS SELECT timestamptz '2026-03-01 12:00Z'::time");
     try (Sql session = cluster.connect()) {
       String noon = "TABLE ops.public.noon";
-      for (String zone : List.of("'UTC'", "'Asia/Tokyo'", "5", "'UTC+3:30'")) {
-        session.run("SET TIME ZONE " + zone);
-        assertThat(session.rows(noon))
-            .isEqualTo(session.rows("SELECT timestamptz '2026-03-01 12:00Z'::time"));
-      }
+      session.run("SET TIME ZONE 5");
+      server.run("ALTER SYSTEM SET timezone = 'Asia/Tokyo'");
+      reloadServer();
+      assertThat(CatalogChecks.rows(session, noon)).isEqualTo("21:00:00");
       server.run("ALTER DATABASE postgres SET timezone = 'America/New_York'");
       assertThat(CatalogChecks.rows(session, noon)).isEqualTo("07:00:00");
       server.run("ALTER USER reader SET timezone = 'Europe/Berlin'");
       assertThat(CatalogChecks.rows(session, noon)).isEqualTo("13:00:00");
     } finally {
       server.run("ALTER DATABASE postgres RESET ALL; ALTER USER reader RESET ALL");
+      server.run("ALTER SYSTEM RESET timezone");
+      reloadServer();
     }
+  }
+
+  private static void reloadServer() throws SQLException {
+    String loaded = CatalogChecks.rows(server, "SELECT pg_conf_load_time()");
+    server.run("SELECT pg_reload_conf()");
+    await().until(() -> !CatalogChecks.rows(server, "SELECT pg_conf_load_time()").equals(loaded));
+  }
+
+  /** The relay's address stands for another machine's. */
+  @Test
+  void anotherMachineMustProveItsNameUnlessTheUriSaysOtherwise() throws Exception {
+    Path data = Path.of(CatalogChecks.rows(server, "SHOW data_directory"));
+    List<String> certify = new ArrayList<>(List.of(TestCluster.tool("openssl").toString()));
+    Collections.addAll(
+        certify,
+        "req -x509 -newkey rsa:2048 -nodes -keyout server.key -out server.crt -subj /CN=db -addext subjectAltName=IP:127.0.0.2"
+            .split(" "));
+    assertThat(new ProcessBuilder(certify).directory(data.toFile()).start().waitFor()).isZero();
+    server.run(
+        "CREATE VIEW link AS SELECT ssl, source FROM pg_stat_ssl, pg_settings WHERE pid = pg_backend_pid() AND name = 'TimeZone'");
+    int port = (int) server.number("SELECT inet_server_port()");
+    try (var named = new PostgresRelay(port, InetAddress.ofLiteral("127.0.0.2"));
+        var other = new PostgresRelay(port, InetAddress.ofLiteral("127.0.0.3"))) {
+      String uri = "postgresql://reader@127.0.0.2:%d/postgres".formatted(named.port());
+      String trusting = "?sslrootcert=" + data.resolve("server.crt");
+      String link = "TABLE far.public.link";
+      admin.run(catalogSql("far", uri, "OPS_PASSWORD"));
+      assertFails(admin, link, "58030").hasMessageContaining("sslmode");
+
+      server.run("ALTER SYSTEM SET ssl = on");
+      reloadServer();
+      assertFails(admin, link, "58030").hasMessageContaining("sslrootcert");
+      for (String allowed :
+          List.of(
+              trusting, trusting + "&sslmode=verify-ca", "?sslmode=require", "?sslmode=prefer")) {
+        admin.run("ALTER CATALOG far SET (uri = '%s')".formatted(uri + allowed));
+        assertThat(rows(link)).isEqualTo("t|configuration file");
+      }
+      admin.run(
+          "ALTER CATALOG far SET (uri = 'postgresql://reader@127.0.0.3:%d/postgres%s')"
+              .formatted(other.port(), trusting));
+      assertFails(admin, link, "58030").hasMessageContaining("127.0.0.3");
+    } finally {
+      server.run("ALTER SYSTEM RESET ssl");
+      reloadServer();
+      admin.run("DROP CATALOG far");
+    }
+  }
+
+  @Test
+  void aViewKeepsTheRandomAnswersOfUnchangedRows() throws Exception {
+    server.run(
+        "CREATE TABLE drawn AS SELECT n / 2 AS id, 'text' AS body FROM generate_series(0, 19) n");
+    admin.run(
+        "CREATE MODEL warm WITH (gateway = 'main', kind = 'chat', name = 'quill', temperature = 0.7)");
+    try {
+      long before = requests();
+      admin.run(
+          "CREATE MATERIALIZED VIEW drawn AS SELECT id, ai_complete(body, model => 'warm') AS a FROM ops.public.drawn WHERE id < 9");
+      assertThat(requests() - before).isEqualTo(18);
+      String unchanged = "SELECT * FROM drawn WHERE id > 0 ORDER BY 1, 2";
+      String answers = rows(unchanged);
+
+      server.run("UPDATE drawn SET body = CASE id WHEN 0 THEN 'other' ELSE body END WHERE id < 5");
+      admin.run("REFRESH MATERIALIZED VIEW drawn");
+      admin.run("SUBMIT JOB redraw AS REFRESH MATERIALIZED VIEW drawn");
+      admin.run("WAIT FOR JOB redraw");
+
+      assertThat(requests() - before).isEqualTo(20);
+      assertThat(rows(unchanged)).isEqualTo(answers);
+    } finally {
+      admin.run("DROP MATERIALIZED VIEW IF EXISTS drawn");
+      admin.run("DROP MODEL warm");
+    }
+  }
+
+  private static long requests() {
+    return cluster.gateway().stats().arrivals;
   }
 
   @Test
@@ -673,9 +756,7 @@ class PostgresCatalogTest {
     server.run("CREATE USER plain PASSWORD '%s' IN ROLE pg_read_all_data".formatted(PASSWORD));
     Path rules = Path.of(CatalogChecks.rows(server, "SHOW hba_file"));
     Files.writeString(rules, "host all plain 127.0.0.1/32 password\n" + Files.readString(rules));
-    String loaded = CatalogChecks.rows(server, "SELECT pg_conf_load_time()");
-    server.run("SELECT pg_reload_conf()");
-    await().until(() -> !CatalogChecks.rows(server, "SELECT pg_conf_load_time()").equals(loaded));
+    reloadServer();
     admin.run(catalogSql("plain", uri("plain"), "OPS_PASSWORD"));
 
     assertFails(admin, "TABLE plain.public.small", "28000").hasMessageContaining("sslmode=disable");
@@ -831,25 +912,60 @@ class PostgresCatalogTest {
         .doesNotContain("text 2");
   }
 
-  @KnownBug("Z3189")
   @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT id FROM @ WHERE m IS NOT NULL ORDER BY ARRAY[m], id",
-        "SELECT max(e) FROM @, unnest(ARRAY[m, n]) e WHERE e <> 'fine'"
+        "SELECT max(e) FROM @, unnest(ARRAY[m, n]) e WHERE e <> 'fine'",
+        "SELECT max(e), min(w) FROM @, unnest(ARRAY[m], ARRAY[n::text]) u (e, w)",
+        "SELECT array_agg(DISTINCT m), max(ARRAY[m, n]), percentile_disc(ARRAY[0.2, 0.9]) WITHIN GROUP (ORDER BY m) FROM @",
+        "SELECT id, m > ANY ('{fine}'), m <= ALL (ARRAY[n]), ARRAY[m]::text[] < '{glad}' FROM @ ORDER BY id"
       })
   void anEnumInAnArrayIsOrderedAsOnItsServer(String query) throws Exception {
     anEnumIsOrderedAsOnItsServer(query);
   }
 
-  @KnownBug("Z3190")
-  @Test
-  void aComputedTextBesideAnEnumMatchesItsCastToText() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT upper(word), m FROM @",
+        "SELECT m::text, m FROM @",
+        "SELECT CASE WHEN m > n THEN word END, m FROM @",
+        "SELECT (SELECT max(word) FROM @), m FROM @",
+        "SELECT lag(word) OVER (ORDER BY id), m FROM @",
+        "SELECT unnest(ARRAY[word]), m FROM @",
+        "SELECT v, m FROM @, (VALUES ('a')) x (v)",
+        "WITH RECURSIVE r (v) AS (SELECT word FROM @ UNION SELECT v FROM r) SELECT v, m FROM @, r",
+        "SELECT word, m FROM @ UNION SELECT 'b', n FROM @"
+      })
+  void aComputedTextBesideAnEnumMatchesItsCastToText(String rows) throws Exception {
     anEnumIsOrderedAsOnItsServer(
-        "SELECT w, max(m) FROM (SELECT upper(word) AS w, m FROM @) s GROUP BY w::text");
+        "SELECT w, max(m) FROM (%s) s (w, m) GROUP BY w::text ORDER BY 1".formatted(rows));
   }
 
-  @KnownBug("Z3194")
+  @Test
+  void generatedExpressionsOfAnEnumAreOrderedAsOnItsServer() throws Exception {
+    var queries = new EnumQueries(new Random(1));
+    for (int i = 0; i < 120; i++) {
+      anEnumIsOrderedAsOnItsServer(queries.next());
+    }
+  }
+
+  /** The server refuses to mix the two. */
+  @Test
+  void labelsKeepTheirOrderBesideOtherText() throws Exception {
+    server.run("CREATE TABLE felt AS SELECT unnest(enum_range(NULL::mood) || NULL::mood) AS m");
+    admin.run("CREATE TABLE least_mood AS SELECT 'fine' AS word");
+
+    assertThat(rows("SELECT m FROM ops.public.felt, least_mood WHERE m >= word ORDER BY m"))
+        .isEqualTo("fine glad");
+    assertThat(rows("SELECT coalesce(m, 'absent') FROM ops.public.felt ORDER BY 1"))
+        .isEqualTo("sad fine glad absent");
+    assertThat(rows("SELECT max(m) FROM (TABLE ops.public.felt UNION TABLE least_mood) u"))
+        .isEqualTo("glad");
+    assertFails(admin, "SELECT m FROM ops.public.felt WHERE m >= 'fien'", "22P02");
+  }
+
   @Test
   void aSessionsTimeZoneShowsNoRowThatAPolicyHides() throws Exception {
     server.run(
@@ -866,7 +982,6 @@ class PostgresCatalogTest {
     }
   }
 
-  @KnownBug("Z3196")
   @Test
   void aResumedJobUsesItsCatalogsNewPassword() throws Exception {
     server.run(
@@ -889,5 +1004,25 @@ class PostgresCatalogTest {
       admin.run("DROP JOB IF EXISTS portions");
       admin.run("DROP CATALOG rotated");
     }
+  }
+
+  /** A job's record of an enum without labels is what 0.4.0 kept of any enum. */
+  @KnownBug("Z3540")
+  @Test
+  void aJobThatKnowsNoLabelsDoesNotOrderThemAsText() throws Exception {
+    server.run(
+        """
+        CREATE TYPE size AS ENUM ();
+        CREATE TABLE parcels AS SELECT NULL::size AS s, 0 AS n;
+        CREATE VIEW sized AS SELECT s FROM parcels WHERE 1 / n = 1""");
+    admin.run("SUBMIT JOB largest AS CREATE TABLE largest AS SELECT max(s) FROM ops.public.sized");
+    assertFails(admin, "WAIT FOR JOB largest", "58030");
+    server.run("ALTER TYPE size ADD VALUE 'small'; ALTER TYPE size ADD VALUE 'large'");
+    server.run("DELETE FROM parcels; INSERT INTO parcels VALUES ('small', 1), ('large', 1)");
+
+    admin.run("RESUME JOB largest");
+    admin.run("WAIT FOR JOB largest");
+
+    assertThat(rows("TABLE largest")).isEqualTo("large");
   }
 }

@@ -11,9 +11,14 @@ final class PostgresRelay implements AutoCloseable {
 
   volatile Runnable beforeQuery = () -> {};
 
-  private final ServerSocket listener = new ServerSocket(0, 0, LOOPBACK);
+  private final ServerSocket listener;
 
   PostgresRelay(int serverPort) throws IOException {
+    this(serverPort, LOOPBACK);
+  }
+
+  PostgresRelay(int serverPort, InetAddress own) throws IOException {
+    listener = new ServerSocket(0, 0, own);
     Thread.startVirtualThread(
         () -> {
           try {

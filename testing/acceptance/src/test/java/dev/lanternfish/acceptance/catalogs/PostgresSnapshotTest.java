@@ -20,7 +20,6 @@ import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.connector.SourcePage;
 import java.net.URI;
 import java.sql.SQLException;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -145,9 +144,7 @@ class PostgresSnapshotTest {
     owner.run("CREATE TYPE grade AS ENUM ('a'); CREATE TABLE graded AS SELECT 'a'::grade");
     var read = new PostgresRead(table("public", "graded"), List.of(0), "true", Limit.ALL);
     try (ExportedSnapshot snapshot = scanner.snapshotOf(server(), null)) {
-      var scan =
-          new Scan(
-              snapshot.take(List.of(read), ZoneOffset.UTC).join().getFirst(), List.of(0), null);
+      var scan = new Scan(snapshot.take(List.of(read)).join().getFirst(), List.of(0), null);
       owner.run("ALTER TYPE grade RENAME VALUE 'a' TO 'b'");
 
       try (PageSource pages = scanner.open(scan, scanner.splits(scan).getFirst())) {
@@ -211,7 +208,7 @@ class PostgresSnapshotTest {
             .map(table -> new PostgresRead(table, List.of(0), "true", Limit.ALL))
             .toList();
     try (ExportedSnapshot snapshot = scanner.snapshotOf(server(), null)) {
-      for (ScanSource.Remote source : snapshot.take(reads, ZoneOffset.UTC).join()) {
+      for (ScanSource.Remote source : snapshot.take(reads).join()) {
         var scan = new Scan(source, List.of(0), null);
         for (Split split : scanner.splits(scan)) {
           try (PageSource pages = scanner.open(scan, split)) {

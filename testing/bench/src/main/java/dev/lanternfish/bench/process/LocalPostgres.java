@@ -9,6 +9,7 @@ import dev.lanternfish.core.LocalPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -48,6 +49,8 @@ public class LocalPostgres implements AutoCloseable {
             "--pwfile=password");
     checkState(
         initdb.waitFor() == 0, "initdb failed: %s", Files.readString(dir.resolve("initdb.log")));
+    Files.writeString(
+        dir.resolve("data/postgresql.conf"), "timezone = UTC\n", StandardOpenOption.APPEND);
     port = LocalPorts.reserve(1);
     server =
         launch(
@@ -61,8 +64,6 @@ public class LocalPostgres implements AutoCloseable {
             "-k",
             "",
             "-F",
-            "-c",
-            "timezone=UTC",
             "-c",
             "jit=off");
     awaitLogin();

@@ -1,0 +1,8 @@
+# Z3541. A lake's table can name another's file that lies in no table's folder
+Status: open
+Found by: a developer (a model), fixing Z3198
+Test: `IcebergCatalogTest.aTableGivesNoFileThatAnotherHasImported`
+
+[Z3198](Z3198-table-names-a-neighbours-file.md) knows a file's owner by the folder in which it lies. A file that was imported from elsewhere in `locations`, or written under a shared `write.data.path`, has none. Two tables that a catalog lets share one folder are not told apart either.
+
+Refusing such files was tried for [Z2516](Z2516-table-names-any-file.md), and refused sound tables. Reading all tables' manifests would show that two list a file, but not whose it is.
