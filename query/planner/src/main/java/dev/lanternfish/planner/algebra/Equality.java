@@ -81,7 +81,7 @@ public record Equality(Term left, Term right, boolean nullsEqual) {
                 operand -> (compares && operand instanceof Variable) || isSameForEquals(operand));
   }
 
-  static boolean isText(SqlType type) {
+  public static boolean isText(SqlType type) {
     return TEXTS.contains(type.kind());
   }
 

@@ -1,276 +1,165 @@
 package dev.lanternfish.planner.load;
 
-import static com.google.common.base.Verify.verify;
-import static java.util.stream.Collectors.toSet;
-
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.plan.JoinKind;
-import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.SharedQueries;
-import java.util.ArrayList;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import dev.lanternfish.planner.load.Influence.Trait;
+import dev.lanternfish.planner.algebra.Equality;
 
 /**
- * Finds which files of a source a bound statement lets in, as far as their paths decide that. The
- * others give it no row, and so must not count as loaded. See journal/later-loads.md.
+ * Finds which of its new files a bound statement uses up. Where a path can keep rows out, a file
+ * stays new unless a query shows that it gives a row, that its rows fail wherever they lie, or that
+ * a later file supersedes it. See journal/files-that-count-as-loaded.md.
  */
 public final class AdmittedFiles {
-  /**
-   * @param giving the routes by which rows reach the result
-   * @param comparing those that only help to choose the files
-   */
-  private record Readings(List<Route> giving, List<Route> comparing) {}
+  private final NewFiles files;
+  private final Readings readings;
+  private final Function<Query, List<List<@Nullable Object>>> run;
+  private final Set<String> all;
+  private final Influence outcome;
 
-  private static final int MAX_ROUTES = 1_000;
-
-  private final ScanSource.Files source;
-  private final ScanSource.Files listing;
-  private final Set<Integer> pathColumns;
-  private final Function<Query, Stream<String>> run;
-
-  /** The routes that end in a subquery. */
-  private final Map<Term.Subquery, List<Route>> inSubqueries = new IdentityHashMap<>();
-
-  /** Subqueries that only help to choose the files, as in {@code day < (SELECT max(day) ...)}. */
-  private final Set<Term.Subquery> choosing = Sets.newIdentityHashSet();
-
-  private final Set<SharedQuery> withoutRoutes = new HashSet<>();
-  private int count;
-
-  /** Whether new routes keep the conditions that compare the files with each other. */
-  private boolean keepsComparisons;
-
-  private AdmittedFiles(
-      ScanSource.Files source,
-      ScanSource.Files listing,
-      Set<Integer> pathColumns,
-      Function<Query, Stream<String>> run) {
-    this.source = source;
-    this.listing = listing;
-    this.pathColumns = pathColumns;
+  public AdmittedFiles(
+      Query statement, NewFiles files, Function<Query, List<List<@Nullable Object>>> run) {
+    this.files = files;
     this.run = run;
+    readings = new Readings(statement, files);
+    all = files.tags();
+    outcome =
+        readings.giving().stream()
+            .map(route -> new Trial(route, files, Trial.Kind.ALL).outcome())
+            .reduce(Influence.NONE, Influence::and);
   }
 
-  /**
-   * The URIs of those files, and of the ones that they supersede.
-   *
-   * @param listing has the source's columns, and then each file's URI
-   * @param pathColumns the positions of the columns that the paths give
-   * @param run gives the values of a query's only column
-   */
-  public static Set<String> find(
-      Query statement,
-      ScanSource.Files source,
-      ScanSource.Files listing,
-      Set<Integer> pathColumns,
-      Function<Query, Stream<String>> run) {
-    List<Assignment> outputs =
-        statement.outputs().stream().map(output -> Assignment.of("output", output)).toList();
-    return new AdmittedFiles(source, listing, pathColumns, run)
-        .usedUpBy(new Rel.Compute(statement.rel(), outputs));
+  /** Whether {@link #find} needs a model's answers, which the statement should then buy first. */
+  public boolean needsAnswers() {
+    return outcome.has(Trait.ANSWER);
   }
 
-  private Set<String> usedUpBy(Rel statement) {
-    Readings readings = readings(statement, true);
-    Set<String> admitted = passing(readings.giving(), rel -> rel);
-    // Taking the oldest first works through a backlog.
-    if (readings.comparing().stream().allMatch(Route::givesOnlyOldest)
-        || admitted.isEmpty()
-        || admitted.size() == source.files().size()
-        || passing(readings.giving(), rel -> without(admitted, rel)).isEmpty()) {
-      return admitted;
-    }
-    // A repeat with no new file would take the runners-up, so they do not wait for anything.
-    Set<String> superseded =
-        Sets.intersection(
-            passing(readings.comparing(), rel -> rel),
-            passing(readings(statement, false).giving(), rel -> rel));
-    return Sets.union(admitted, superseded);
-  }
-
-  private Readings readings(Rel statement, boolean keepsComparisons) {
-    this.keepsComparisons = keepsComparisons;
-    count = 0;
-    List<Route> giving = new ArrayList<>(routes(statement));
-    List<Route> comparing = new ArrayList<>();
-    inSubqueries.forEach(
-        (subquery, its) -> (choosing.contains(subquery) ? comparing : giving).addAll(its));
-    if (!giving.stream().allMatch(Route::givesOnlyExtremes)) {
-      giving.stream().filter(Route::givesOnlyExtremes).forEach(comparing::add);
-      giving.removeIf(Route::givesOnlyExtremes);
-    }
-    return new Readings(giving, comparing);
-  }
-
-  /** The URIs that pass on any of the routes, once their queries are adapted. */
-  private Set<String> passing(List<Route> routes, UnaryOperator<Rel> adapt) {
-    List<Query> queries = routes.stream().flatMap(route -> route.passing().stream()).toList();
-    if (queries.isEmpty() || queries.size() < routes.size()) {
-      return source.files().stream().map(file -> file.uri()).collect(toSet());
-    }
-    Set<String> uris =
-        queries.stream()
-            .map(query -> new Query(adapt.apply(query.rel()), query.outputs()))
-            .flatMap(run)
-            .collect(toSet());
-    if (uris.size() < source.files().size()
-        && !queries.stream().allMatch(AdmittedFiles::isRepeatable)) {
+  /** The tags of the files that count as loaded. */
+  public Set<String> find() {
+    Set<String> admitted = admittedAmong(all);
+    Set<String> usedUp = Sets.union(admitted, supersededBy(admitted)).immutableCopy();
+    if (usedUp.size() < all.size() && (outcome.has(Trait.DRAW) || outcome.has(Trait.UNPINNED))) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "only_new cannot leave out files by a condition that uses a volatile function, a system table or a table of PostgreSQL; store its values in a table first");
+          "only_new cannot leave out files by a condition that uses a volatile function, an answer that is not stored, a system table or a table of PostgreSQL; store its values in a table first");
     }
-    return uris;
+    return usedUp;
   }
 
-  /** The relation as it will be when these files are no longer new. */
-  private Rel without(Set<String> uris, Rel rel) {
-    var rest = source.files().stream().filter(file -> !uris.contains(file.uri())).toList();
-    UnaryOperator<Rel> narrow =
-        node ->
-            node instanceof Rel.Scan scan
-                    && scan.source() instanceof ScanSource.Files files
-                    && (files.equals(source) || files.equals(listing))
-                ? new Rel.Scan(files.withFiles(rest), scan.variables(), scan.positions())
-                : node;
-    return SharedQueries.everywhere(rel, each -> Rels.rewrite(each, narrow));
-  }
-
-  /** Whether a route's query is sure to decide as the statement itself does. */
-  private static boolean isRepeatable(Query query) {
-    return SharedQueries.relations(query.rel()).stream()
-        .noneMatch(
-            rel ->
-                Rels.draws(rel) || Rels.allNodes(rel).stream().anyMatch(AdmittedFiles::isReadAnew));
-  }
-
-  private static boolean isReadAnew(Rel node) {
-    return node instanceof Rel.Scan scan
-        && (scan.source() instanceof ScanSource.Remote
-            || scan.source() instanceof ScanSource.Coordinator);
-  }
-
-  private List<Route> routes(Rel rel) {
-    Rels.subqueries(rel).forEach(subquery -> inSubqueries.put(subquery, routes(subquery.query())));
-    return switch (rel) {
-      case Rel.Scan scan -> scan.source().equals(source) ? List.of(start(scan)) : List.of();
-      case Rel.Filter filter ->
-          through(filter.input(), route -> require(route, filter.condition()));
-      case Rel.Compute compute ->
-          through(compute.input(), route -> route.define(compute.assignments()));
-      case Rel.Aggregate aggregate -> through(aggregate.input(), route -> group(route, aggregate));
-      case Rel.Join join -> join(join);
-      case Rel.Shared reader -> read(reader);
-      case Rel.SetOperation set ->
-          set.branches().stream()
-              .flatMap(
-                  branch ->
-                      through(
-                          branch.rel(),
-                          route -> route.define(Assignment.zip(set.variables(), branch.outputs())))
-                          .stream())
-              .toList();
-      default -> Rels.inputs(rel).stream().flatMap(input -> routes(input).stream()).toList();
-    };
-  }
-
-  private List<Route> through(Rel input, Consumer<Route> step) {
-    List<Route> routes = routes(input);
-    routes.forEach(step);
-    return routes;
-  }
-
-  private Route start(Rel.Scan scan) {
-    if (++count > MAX_ROUTES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a call with only_new is read more than " + MAX_ROUTES + " times");
-    }
-    List<Variable> variables = new ArrayList<>();
-    List<Integer> positions = new ArrayList<>();
-    for (int i = 0; i < scan.positions().size(); i++) {
-      if (pathColumns.contains(scan.positions().get(i))) {
-        variables.add(scan.variables().get(i));
-        positions.add(scan.positions().get(i));
+  /** The files that a load would let in, if only these were new. */
+  private Set<String> admittedAmong(Set<String> some) {
+    Set<String> admitted = new HashSet<>();
+    for (Route route : readings.giving()) {
+      Trial byPaths = new Trial(route, files, Trial.Kind.PATHS);
+      Trial whole = new Trial(route, files, Trial.Kind.ALL);
+      Set<String> passed = new HashSet<>(passing(byPaths, some));
+      if (!passed.isEmpty() && !whole.hasSameTests(byPaths)) {
+        Set<String> withoutRows = Sets.difference(passed, passing(whole, some)).immutableCopy();
+        passed.removeAll(passing(new Trial(route, files, Trial.Kind.CONTENT), withoutRows));
       }
+      admitted.addAll(passed);
     }
-    variables.add(new Variable("uri", SqlType.TEXT));
-    positions.add(source.columns().size());
-    return new Route(
-        new Rel.Scan(listing, variables, positions),
-        node ->
-            !keepsComparisons && node instanceof Rel.Scan other && other.source().equals(source));
+    return admitted;
   }
 
-  private void require(Route route, Term condition) {
-    route.require(condition);
-    Logic.conjuncts(condition).stream()
-        .filter(route::isOfPaths)
-        .forEach(
-            conjunct -> choosing.addAll(Rels.subqueries(new Rel.Filter(Rel.ONE_ROW, conjunct))));
+  private Set<String> passing(Trial trial, Set<String> some) {
+    return trial.passesAll() || some.isEmpty()
+        ? some
+        : run.apply(files.narrow(trial.query(), some)).stream()
+            .map(row -> (String) requireNonNull(row.getFirst()))
+            .collect(toSet());
   }
 
-  private static void group(Route route, Rel.Aggregate aggregate) {
-    route.define(aggregate.keys());
-    if (aggregate.keys().isEmpty()
-        && aggregate.calls().stream()
-            .allMatch(
-                call ->
-                    call.function().matches("min|max")
-                        && route.isOfPaths(call.arguments().getFirst()))) {
-      route.reduceToExtremes(aggregate);
-    }
+  private Set<String> passingAny(List<Route> routes, Trial.Kind kind) {
+    return routes.stream()
+        .flatMap(route -> passing(new Trial(route, files, kind), all).stream())
+        .collect(toSet());
   }
 
-  private List<Route> join(Rel.Join join) {
-    JoinKind kind = join.kind();
-    boolean keepsRight = kind == JoinKind.RIGHT || kind == JoinKind.FULL;
-    return Stream.of(
-            through(
-                join.left(), route -> meet(route, join, join.right(), kind.keepsEveryLeftRow())),
-            through(join.right(), route -> meet(route, join, join.left(), keepsRight)))
-        .flatMap(List::stream)
-        .toList();
+  /** The files that only lost to later ones. A repeat would go back to them. */
+  private Set<String> supersededBy(Set<String> admitted) {
+    List<Influence> comparisons =
+        readings.giving().stream()
+            .flatMap(route -> new Trial(route, files, Trial.Kind.ALL).influences())
+            .filter(test -> test.has(Trait.OTHER_FILES))
+            .toList();
+    Set<String> left = Sets.difference(all, admitted).immutableCopy();
+    Set<String> next = comparisons.isEmpty() || admitted.isEmpty() ? Set.of() : admittedAmong(left);
+    if (next.isEmpty()) {
+      return Set.of();
+    }
+    Comparator<String> age = order(comparisons);
+    String first = Collections.min(next, age.thenComparing(Comparator.naturalOrder()));
+    Set<String> later = Sets.filter(admitted, tag -> age.compare(tag, first) >= 0);
+    if (later.isEmpty() || admittedAmong(Sets.union(left, later).immutableCopy()).contains(first)) {
+      // It waits only for earlier files: the loads work through a backlog.
+      return Set.of();
+    }
+    String last = Collections.max(next, age);
+    Set<String> superseded = new HashSet<>(passingAny(readings.giving(), Trial.Kind.OWN_PATH));
+    superseded.removeIf(tag -> age.compare(tag, last) > 0);
+    if (!readings.consulted().isEmpty()) {
+      superseded.retainAll(passingAny(readings.consulted(), Trial.Kind.PATHS));
+    }
+    return Sets.union(superseded, next);
   }
 
-  private static void meet(Route route, Rel.Join join, Rel other, boolean keepsOwnRows) {
-    verify(join.kind().putsOutPairs(), "only the planner makes a %s join", join.kind());
-    if (keepsOwnRows) {
-      route.extend(other, join.condition());
-    } else {
-      route.match(other, join.condition());
+  /** Orders the files by what the tests take from their paths: dates and numbers before names. */
+  private Comparator<String> order(List<Influence> tests) {
+    Map<Integer, Variable> paths = new TreeMap<>(files.pathColumns());
+    List<Variable> columns = List.copyOf(paths.values());
+    List<Ordering> keys =
+        tests.stream()
+            .flatMap(test -> test.keys().stream())
+            .distinct()
+            .sorted(
+                Comparator.comparing((Term key) -> Equality.isText(key.type()))
+                    .thenComparing(key -> Iterables.indexOf(columns, Terms.variables(key)::contains)))
+            .map(key -> Ordering.ascending(Terms.orNull(key)))
+            .toList();
+    if (keys.isEmpty()) {
+      return (_, _) -> 0;
     }
-  }
-
-  private List<Route> read(Rel.Shared reader) {
-    if (withoutRoutes.contains(reader.query())) {
-      return List.of();
+    Variable tag = new Variable("tag", SqlType.TEXT);
+    paths.put(files.source().columns().size(), tag);
+    Rel listing =
+        new Rel.Scan(files.listing(), List.copyOf(paths.values()), List.copyOf(paths.keySet()));
+    Variable rank = new Variable("rank", SqlType.BIGINT);
+    var ranking = new Rel.WindowValue(rank, "dense_rank", List.of(), null, Rel.Frame.DEFAULT);
+    Rel ranked =
+        new Rel.Aggregate(
+            new Rel.Window(listing, List.of(), keys, List.of(ranking)),
+            List.of(Assignment.of("tag", tag), Assignment.of("rank", rank)),
+            List.of());
+    Map<String, Long> ranks = new HashMap<>();
+    for (var row : run.apply(new Query(ranked, List.copyOf(Rels.defined(ranked))))) {
+      ranks.merge(
+          (String) requireNonNull(row.getFirst()), (Long) requireNonNull(row.getLast()), Math::max);
     }
-    List<Route> routes =
-        through(
-            reader.query().rel(),
-            route -> route.define(Assignment.zip(reader.variables(), reader.columns())));
-    if (routes.isEmpty()) {
-      withoutRoutes.add(reader.query());
-    }
-    return routes;
+    return Comparator.comparing(each -> ranks.getOrDefault(each, Long.MAX_VALUE));
   }
 }

@@ -1,10 +1,9 @@
 package dev.lanternfish.planner.load;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
-
-import com.google.common.collect.Sets;
-import dev.lanternfish.core.expr.Expr.Form;
+import com.google.common.base.VerifyException;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
@@ -14,229 +13,281 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import dev.lanternfish.planner.load.Influence.Trait;
 
 /**
- * One way from a scan of files up to a statement's result, with only what their paths decide: the
- * values computed from them, the other relations that they meet, and the conditions on those. A
- * file that fails these gives the result no row on this way.
+ * What happens to the rows of one scan of the new files on their {@link Trail}: the values that are
+ * computed, the other relations that they meet, and the conditions that they must pass.
  */
 final class Route {
-  /**
-   * @param needs the relations on which it depends, by number. The files are 0.
-   */
-  private record Step(UnaryOperator<Rel> apply, Set<Integer> needs, boolean isCondition) {}
-
-  private static final int FILES = 0;
-
-  private final Rel.Scan listing;
-  private final Predicate<Rel> isUnknown;
-  private final List<Step> steps = new ArrayList<>();
-
-  /** The variables that the steps have, each with the relations on which it depends. */
-  private final Map<Variable, Set<Integer>> known = new HashMap<>();
-
-  /** The other variables that choose among values, as the action of a MERGE does. */
-  private final Map<Variable, Term> choices = new HashMap<>();
-
-  /** The variables that hold what the paths give, unchanged. */
-  private final Set<Term> unchanged = new HashSet<>();
-
-  private boolean givesOnlyExtremes;
-  private boolean givesOnlyOldest;
+  /** Computes a value, or joins another relation. */
+  record Step(int level, UnaryOperator<Rel> apply, Influence needs, boolean joins) {}
 
   /**
-   * @param listing has the variables that the paths give, and then each file's URI
-   * @param isUnknown the nodes that no step may read
+   * @param tests in the form of {@link Tests}. Just true where a node drops the rows by itself.
    */
-  Route(Rel.Scan listing, Predicate<Rel> isUnknown) {
-    this.listing = listing;
-    this.isUnknown = isUnknown;
-    unchanged.addAll(listing.variables());
-    listing.variables().forEach(variable -> known.put(variable, Set.of(FILES)));
+  record Condition(int level, Term tests, Map<Term, Influence> byTest) {
+    Stream<Influence> influences() {
+      return Tests.in(tests).map(this::of);
+    }
+
+    Influence of(Term test) {
+      return requireNonNull(byTest.get(test));
+    }
+
+    Influence influence() {
+      return influences().reduce(Influence.NONE, Influence::and);
+    }
   }
 
-  void define(List<Assignment> assignments) {
+  /** How far the rows are still told apart. */
+  enum Grain {
+    FOLDERS,
+    GROUPS,
+    ROWS
+  }
+
+  private final Trail trail;
+  private final Influences influences;
+  private final List<Step> steps = new ArrayList<>();
+  private final List<Condition> conditions = new ArrayList<>();
+
+  /** The variables that choose among values, as the action of a MERGE does. */
+  private final Map<Variable, Term> choices = new HashMap<>();
+
+  /** The grain from each level on. */
+  private final NavigableMap<Integer, Grain> grains = new TreeMap<>(Map.of(0, Grain.ROWS));
+
+  private int level;
+
+  Route(Trail trail, NewFiles files) {
+    this.trail = trail;
+    influences = new Influences(files);
+    influences.defineColumns(
+        (Rel.Scan) trail.leaf(),
+        Influence.of(Trait.OWN_ROWS, Trait.OWN_PATH),
+        Influence.of(Trait.OWN_ROWS, Trait.CONTENT));
+    for (level = trail.top(); level > 0; level--) {
+      noteOuterValues(trail.link(level));
+    }
+    for (level = 1; level <= trail.top(); level++) {
+      pass(trail.node(level), trail.link(level).input());
+    }
+  }
+
+  Trail trail() {
+    return trail;
+  }
+
+  List<Step> steps() {
+    return steps;
+  }
+
+  List<Condition> conditions() {
+    return conditions;
+  }
+
+  Influence influenceOf(List<? extends Term> terms) {
+    return influences.of(terms);
+  }
+
+  Grain grainBelow(int top) {
+    return Collections.min(grains.headMap(top).values());
+  }
+
+  /** The conditions that can keep a file out whatever it holds: by a path, or with all others. */
+  List<Condition> gates() {
+    return conditions.stream()
+        .filter(
+            condition ->
+                condition.influences().anyMatch(Influence::isOfPath)
+                    || (!condition.influence().has(Trait.CONTENT)
+                        && joins(condition.influence()).isEmpty()))
+        .toList();
+  }
+
+  /** The steps by which a value depends on other relations. */
+  Set<Integer> joins(Influence value) {
+    return value.steps().stream().filter(step -> steps.get(step).joins).collect(toSet());
+  }
+
+  /** The nodes below may use the left side of a lateral join, or the last round of a recursion. */
+  private void noteOuterValues(Trail.Link link) {
+    if (link.node() instanceof Rel.Join join && link.input() == 1 && Rels.isLateral(join)) {
+      Influence rows = influences.ofRows(join.left());
+      // It has no work of its own, and ties the conditions below to those above.
+      Influence step = addStep(rel -> rel, exactlyHere(), true);
+      influences.add(Rels.variables(join.left()), rows.and(step));
+    } else if (link.node() instanceof Rel.Recursive recursive) {
+      influences.set(recursive.round(), exactlyHere());
+    }
+  }
+
+  private void pass(Rel node, int input) {
+    switch (node) {
+      case Rel.Filter filter -> require(filter.condition());
+      case Rel.Compute compute -> define(compute.assignments());
+      case Rel.Shared reader -> define(Assignment.zip(reader.variables(), reader.columns()));
+      case Rel.Join join -> meet(join, input);
+      case Rel.Aggregate aggregate -> group(aggregate);
+      case Rel.SetOperation set -> combine(set, input);
+      case Rel.Window window -> {
+        influences.defineCalls(window);
+        window.calls().forEach(call -> noteGroupValue(call.variable(), call.arguments()));
+      }
+      case Rel.Expand expand -> {
+        expand.keys().forEach(influences::define);
+        influences.set(expand.setIndex(), Influence.NONE);
+        influences.add(Rels.defined(expand), exactlyAt(level + 1));
+      }
+      case Rel.Generate generate -> {
+        Influence lists = ofTerms(generate);
+        Influence values = lists.and(addStep(rel -> Rels.withInput(generate, rel), lists, true));
+        Rels.defined(generate).forEach(variable -> influences.set(variable, values));
+        if (!generate.outer()) {
+          dropsBy(values);
+        }
+      }
+      case Rel.Recursive recursive -> {
+        choices.clear();
+        Influence other = influences.ofRows(Rels.inputs(recursive).get(1 - input));
+        Influence all = other.and(ofTerms(recursive)).and(exactlyHere());
+        recursive.variables().forEach(variable -> influences.set(variable, all));
+      }
+      // The binder allows a LIMIT only in a subquery.
+      case Rel.Sort _, Rel.Barrier _, Rel.Limit _, Rel.Cutoff _ -> {}
+      case Rel.Scan _, Rel.Rows _, Rel.LastRound _, Rel.Numbered _, Rel.FirstPassing _, Rel.Calls _ ->
+          throw new VerifyException("a bound statement has no input to " + node.getClass());
+    }
+  }
+
+  private Influence ofTerms(Rel node) {
+    return Rels.terms(node).stream().map(influences::ofWhole).reduce(Influence.NONE, Influence::and);
+  }
+
+  private void define(List<Assignment> assignments) {
     for (Assignment one : assignments) {
-      if (known.containsKey(one.variable())) {
-        continue;
-      }
-      if (unchanged.contains(one.value())) {
-        unchanged.add(one.variable());
-      }
-      if (knows(one.value())) {
-        List<Assignment> safe = List.of(new Assignment(one.variable(), orNull(one.value())));
-        Set<Integer> needs = needs(one.value());
-        known.put(one.variable(), needs);
-        steps.add(new Step(input -> new Rel.Compute(input, safe), needs, false));
-      } else if (Logic.is(one.value(), Form.CASE) || one.value().type().equals(SqlType.BOOLEAN)) {
+      influences.define(one);
+      List<Assignment> safe = List.of(new Assignment(one.variable(), orNull(one.value())));
+      influences.add(
+          List.of(one.variable()),
+          addStep(rel -> new Rel.Compute(rel, safe), influences.ofWhole(one.value()), false));
+      if (Logic.is(one.value(), Expr.Form.CASE) || one.value().type().equals(SqlType.BOOLEAN)) {
         Terms.inline(one.value(), choices).ifPresent(value -> choices.put(one.variable(), value));
       }
     }
   }
 
-  void require(Term condition) {
-    for (Term conjunct : Logic.conjuncts(mayBe(true, Terms.substitute(condition, choices)))) {
-      steps.add(new Step(input -> new Rel.Filter(input, orNull(conjunct)), needs(conjunct), true));
+  private void require(Term condition) {
+    for (Term tests : Logic.conjuncts(Tests.of(Terms.substitute(condition, choices)))) {
+      conditions.add(
+          new Condition(level, tests, Maps.toMap(Tests.in(tests).iterator(), influences::ofWhole)));
     }
   }
 
-  /** A join that drops the rows with no partner. */
-  void match(Rel other, Term condition) {
-    join(JoinKind.INNER, other, Logic.TRUE);
-    require(condition);
-  }
-
-  /** A join that keeps them. */
-  void extend(Rel other, Term condition) {
-    join(JoinKind.LEFT, other, condition);
-  }
-
-  private void join(JoinKind kind, Rel other, Term condition) {
-    Term whole = new Term.Subquery(Term.Subquery.Kind.ANY, other, condition);
-    if (knows(whole)) {
-      Set<Integer> needs = Sets.union(needs(whole), Set.of(1 + steps.size())).immutableCopy();
-      Rels.variables(other).forEach(variable -> known.put(variable, needs));
-      steps.add(new Step(input -> new Rel.Join(kind, input, other, condition), needs, false));
+  private void dropsBy(Influence cause) {
+    if (cause.isOfPath()) {
+      conditions.add(new Condition(level, Logic.TRUE, Map.of(Logic.TRUE, cause)));
     }
   }
 
-  void reduceToExtremes(Rel.Aggregate aggregate) {
-    givesOnlyExtremes = true;
-    givesOnlyOldest =
-        aggregate.calls().stream()
-                .allMatch(
-                    call ->
-                        call.function().equals("min") && unchanged.containsAll(call.arguments()))
-            && SharedQueries.nodes(aggregate).stream().noneMatch(Rel.Window.class::isInstance);
+  private void meet(Rel.Join join, int input) {
+    JoinKind kind = join.kind();
+    verify(kind.putsOutPairs(), "only the planner makes a %s join", kind);
+    if (input == 1 && Rels.isLateral(join)) {
+      require(join.condition());
+      return;
+    }
+    boolean keepsRows = trail.link(level).keepsUnmatched();
+    Rel other = Rels.inputs(join).get(1 - input);
+    Term on = keepsRows ? join.condition() : Logic.TRUE;
+    Influence rows = influences.ofWhole(new Term.Subquery(Term.Subquery.Kind.ANY, other, on));
+    JoinKind own = keepsRows ? JoinKind.LEFT : JoinKind.INNER;
+    Influence partners = rows.and(addStep(rel -> new Rel.Join(own, rel, other, on), rows, true));
+    influences.add(Rels.variables(other), partners);
+    if (!keepsRows) {
+      dropsBy(Rels.hasExactlyOneRow(other) ? Influence.NONE : partners);
+      require(join.condition());
+    }
   }
 
-  /** Whether all that is left of its rows is their first folder or name. */
-  boolean givesOnlyOldest() {
-    return givesOnlyOldest;
+  private void group(Rel.Aggregate aggregate) {
+    influences.defineCalls(aggregate);
+    aggregate.calls().forEach(call -> noteGroupValue(call.variable(), call.arguments()));
+    define(aggregate.keys());
+    choices.clear();
+    if (!influences.of(aggregate.keyValues()).has(Trait.CONTENT)) {
+      grains.put(level, Grain.FOLDERS);
+    } else if (!aggregate.calls().isEmpty()) {
+      grains.put(level, Grain.GROUPS);
+    }
   }
 
-  /** Whether all that is left of its rows is the least or greatest of what their paths give. */
-  boolean givesOnlyExtremes() {
-    return givesOnlyExtremes;
+  private void noteGroupValue(Variable value, List<Term> arguments) {
+    Influence group = exactlyHere().with(Trait.OTHER_FILES);
+    influences.add(List.of(value), arguments.isEmpty() ? group.with(Trait.OWN_ROWS) : group);
   }
 
-  /** Whether the paths, and nothing within the files, decide a term. */
-  boolean isOfPaths(Term term) {
-    return knows(term) && needs(term).contains(FILES);
+  private void combine(Rel.SetOperation set, int input) {
+    define(Assignment.zip(set.variables(), set.branches().get(input).outputs()));
+    choices.clear();
+    if (!trail.link(level).isUnion()) {
+      Query other = set.branches().get(1 - input);
+      List<Term> equal =
+          Streams.zip(
+                  set.variables().stream(),
+                  other.outputs().stream(),
+                  (own, its) -> Logic.compare(own, "=", its))
+              .toList();
+      Term hasTwin = new Term.Subquery(Term.Subquery.Kind.ANY, other.rel(), Logic.and(equal));
+      dropsBy(influences.of(hasTwin).and(exactlyHere()));
+    }
   }
 
-  /** The URIs of the files that pass. Empty if there is no condition to pass. */
-  Optional<Query> passing() {
-    // A relation counts only if some condition ties it to the paths.
-    Set<Integer> tied = Sets.newHashSet(FILES);
-    List<Step> conditions = steps.stream().filter(Step::isCondition).toList();
-    for (int size = 0; size < tied.size(); ) {
-      size = tied.size();
-      for (Step step : conditions) {
-        tied.addAll(Collections.disjoint(step.needs, tied) ? Set.of() : step.needs);
-      }
-    }
-    if (conditions.stream().noneMatch(step -> tied.containsAll(step.needs))) {
-      return Optional.empty();
-    }
-    Rel files = listing;
-    Rel partners = Rel.ONE_ROW;
-    for (Step step : steps) {
-      if (Set.of(FILES).containsAll(step.needs)) {
-        files = step.apply.apply(files);
-      } else if (tied.containsAll(step.needs)) {
-        partners = step.apply.apply(partners);
-      }
-    }
-    // One partner is enough, where a join would make every pair.
-    Rel rows =
-        tied.size() == 1
-            ? files
-            : new Rel.Filter(
-                files, new Term.Subquery(Term.Subquery.Kind.ANY, partners, Logic.TRUE));
-    // A WITH query that the route has passed may also be read in one of its steps.
-    Map<Variable, Variable> renamed = new HashMap<>();
-    Rel copy = Rels.copy(rows, renamed);
-    Assignment uri =
-        Assignment.of("uri", requireNonNull(renamed.get(listing.variables().getLast())));
-    return Optional.of(
-        new Query(new Rel.Aggregate(copy, List.of(uri), List.of()), List.of(uri.variable())));
+  /** Returns the needs of what the step gives. */
+  private Influence addStep(UnaryOperator<Rel> apply, Influence inputs, boolean joins) {
+    Influence needs = inputs.needs().and(Influence.ofStep(steps.size()));
+    steps.add(new Step(level, apply, needs, joins));
+    return needs;
   }
 
-  /** A known term that is true wherever the condition may have this value. */
-  private Term mayBe(boolean value, Term condition) {
-    if (knows(condition) && needs(condition).equals(Set.of(FILES))) {
-      return value ? condition : Logic.not(condition);
-    }
-    List<Term> parts = condition.arguments();
-    if (Logic.is(condition, Form.NOT)) {
-      return mayBe(!value, parts.getFirst());
-    }
-    if (Logic.is(condition, Form.AND) || Logic.is(condition, Form.OR)) {
-      List<Term> each = parts.stream().map(part -> mayBe(value, part)).toList();
-      return Logic.is(condition, Form.AND) == value ? Logic.and(each) : Logic.or(each);
-    }
-    if (Logic.is(condition, Form.CASE)) {
-      return mayChoose(parts, result -> mayBe(value, result));
-    }
-    if (condition instanceof Term.Call call
-        && call.function().equals("<>")
-        && parts.getLast() instanceof Term.Literal(_, Long right)) {
-      if (parts.getFirst() instanceof Term.Literal(_, Long left)) {
-        return left.equals(right) == value ? Logic.FALSE : Logic.TRUE;
-      }
-      if (Logic.is(parts.getFirst(), Form.CASE)) {
-        return mayChoose(
-            parts.getFirst().arguments(),
-            result -> mayBe(value, Logic.compare(result, "<>", parts.getLast())));
-      }
-    }
-    return !knows(condition) ? Logic.TRUE : value ? condition : Logic.not(condition);
+  private Influence exactlyHere() {
+    return exactlyAt(level);
   }
 
-  /** True wherever a CASE of these parts may give a result that passes the test. */
-  private Term mayChoose(List<Term> parts, UnaryOperator<Term> test) {
-    Term later = test.apply(parts.getLast());
-    for (int i = parts.size() - 3; i >= 0; i -= 2) {
-      Term when = parts.get(i);
-      Term passedOver = isOfPaths(when) ? Logic.not(Logic.isTrue(when)) : Logic.TRUE;
-      later =
-          Logic.or(
-              List.of(
-                  Logic.and(List.of(mayBe(true, when), test.apply(parts.get(i + 1)))),
-                  Logic.and(List.of(passedOver, later))));
+  /** A node that uses outer values can run only within the one that gives them. */
+  private Influence exactlyAt(int lowest) {
+    return IntStream.rangeClosed(lowest, trail.top())
+        .filter(each -> Rels.free(trail.node(each)).isEmpty())
+        .mapToObj(Influence::exactTo)
+        .findFirst()
+        .orElse(Influence.of(Trait.OUTER_ROW));
+  }
+
+  /** A condition that is left out may keep the statement from a row for which a term fails. */
+  static Term orNull(Term term) {
+    if (Terms.hasSubquery(term) || Terms.hasCalls(term)) {
+      return term;
     }
-    return later;
-  }
-
-  /** A model's answer, or a draw that uses no path, is a matter of each row. */
-  private boolean knows(Term term) {
-    return known.keySet().containsAll(Terms.variables(term))
-        && SharedQueries.relations(new Rel.Filter(Rel.ONE_ROW, term)).stream()
-            .noneMatch(rel -> Rels.hasCalls(rel) || Rels.allNodes(rel).stream().anyMatch(isUnknown))
-        && !(Terms.isVolatile(term) && !needs(term).contains(FILES));
-  }
-
-  private Set<Integer> needs(Term term) {
-    return Terms.variables(term).stream()
-        .flatMap(variable -> requireNonNull(known.get(variable)).stream())
-        .collect(toSet());
-  }
-
-  /** A condition on the rows may keep the statement from a path for which a term fails. */
-  private static Term orNull(Term term) {
-    return Terms.hasSubquery(term) ? term : Terms.orNull(term);
+    // An equality must stay one, to be the key of a join.
+    return term instanceof Term.Call call && call.function().equals("=")
+        ? term.mapArguments(Terms::orNull)
+        : Terms.orNull(term);
   }
 }

@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.tables.Table;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -139,41 +142,8 @@ public final class FileSources {
     loads().forEach(Load::requireRelatedFiles);
   }
 
-  /** What a write must record as loaded. Call it first, since the write may change the answer. */
-  public List<Load> loadedBy(Query write) {
-    return loads().stream()
-        .map(load -> admitted(load, write))
-        .filter(load -> !load.source().files().isEmpty())
-        .map(this::complete)
-        .toList();
-  }
-
-  private Load admitted(Load load, Query write) {
-    ScanSource.Files source = load.source();
-    return load.only(
-        AdmittedFiles.find(
-            write,
-            source,
-            FileListing.of(source),
-            FileListing.pathColumns(source),
-            query ->
-                new Queries(scope)
-                    .collectAside(query).stream()
-                        .map(row -> (String) requireNonNull(row.getFirst()))));
-  }
-
-  /** That may take long, so a job does it only once. */
-  private Load complete(Load load) {
-    load.requireRelatedFiles();
-    Supplier<byte[]> complete =
-        () -> {
-          try (var _ = scope.tracked().cancellation()) {
-            return Json.write(scope.services().storage().loads().complete(load));
-          }
-        };
-    return Json.read(
-        scope.caller().once("load " + Hashing.sha256().hashBytes(Json.write(load)), complete),
-        Load.class);
+  public WriteLoads loadsOf(BoundStatement write) {
+    return new WriteLoads(scope, write, loads());
   }
 
   /** The calls with {@code only_new} that found files. */

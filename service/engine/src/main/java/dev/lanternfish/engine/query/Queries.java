@@ -171,7 +171,12 @@ public final class Queries {
   private List<List<@Nullable Object>> runAside(Query query, @Nullable WriteTarget target) {
     PlannedQuery plan = planToRun(query, target, Long.MAX_VALUE);
     List<Page> pages = new ArrayList<>();
-    executions.start(plan, Map.of(), Purpose.BOOKKEEPING).forEach(pages::add);
+    // What it buys is counted.
+    Purpose purpose =
+        plan.plan().callSites().isEmpty()
+            ? Purpose.BOOKKEEPING
+            : new Purpose(Purpose.Kind.SAMPLE, Map.of());
+    executions.start(plan, Map.of(), purpose).forEach(pages::add);
     return rows(plan, pages);
   }
 

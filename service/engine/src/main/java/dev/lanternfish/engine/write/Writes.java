@@ -13,6 +13,7 @@ import dev.lanternfish.engine.query.LiteralRows;
 import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.Provenances;
 import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.query.WriteLoads;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
 import dev.lanternfish.engine.query.ScratchTables;
@@ -85,11 +86,10 @@ public final class Writes {
       scope.tracked().countRows(rows);
       return new Result.Command(tag(statement).formatted(rows));
     }
-    List<Load> loads = new FileSources(scope).loadedBy(write.query());
+    WriteLoads loads = new FileSources(scope).loadsOf(write);
+    BoundStatement checked = recheck == null ? write : recheck.apply(statement, write, table(target(statement, write)));
     Written written =
-        switch (recheck == null
-            ? write
-            : recheck.apply(statement, write, table(target(statement, write)))) {
+        switch (loads.mark(checked)) {
           case BoundStatement.Rows bound ->
               new Written(
                   append(
@@ -105,7 +105,7 @@ public final class Writes {
           case BoundStatement.Rewrite bound -> rewrite(bound);
         };
     QualifiedName target = target(statement, write);
-    recordLoads(target, loads, recheck);
+    recordLoads(target, loads.toRecord(), recheck);
     new ColumnRules(scope, write).passOnTo(target);
     Provenances.record(scope, target, write.query(), written.count());
     scope.tracked().countRows(written.count());

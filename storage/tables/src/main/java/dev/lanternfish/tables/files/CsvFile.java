@@ -257,7 +257,8 @@ final class CsvFile implements TextFile {
     // An export may gain or lose columns. One that does both is more likely another kind of file.
     if (!names.containsAll(withoutRepeats(first))
         && !first.containsAll(withoutRepeats(names))
-        && !settled.flag(FileColumns.UNION_BY_NAME, false)) {
+        && !settled.flag(FileColumns.UNION_BY_NAME, false)
+ && others.mustFit().getAsBoolean()) {
       throw Line.malformed(
           headerLine,
           "the header does not have the columns of the %s; if the file belongs with them, give union_by_name => true"

@@ -1,5 +1,9 @@
 package dev.lanternfish.tables.files;
 
+import com.google.common.hash.Hashing;
+import java.util.TreeSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import static java.util.stream.Collectors.toSet;
 
 import dev.lanternfish.core.type.Column;
@@ -24,21 +28,50 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A source's files as a table, for a query that asks which of them pass conditions on their paths.
- * It has the source's columns, and then each file's URI. A scan of only what the paths give opens
- * no file, and has one row for each.
- */
+/** A source's files, for queries that ask which of them a load lets in. */
 public final class FileListing {
   /** No file's column has capitals. */
-  static final Column URI = new Column("URI of the file", SqlType.TEXT);
+  static final Column TAG = new Column("Tag of the file", SqlType.TEXT);
+
+  private static final String LISTED = "one row for each file";
+  private static final String NOT_LOADED = "files that are not loaded";
+  private static final String ALL = "all";
 
   private FileListing() {}
 
-  public static ScanSource.Files of(ScanSource.Files source) {
+  /** A short name that tells a file from the others of its source. */
+  public static String tag(ScanSource.File file) {
+    return Hashing.murmur3_128().hashString(file.uri(), UTF_8).toString();
+  }
+
+  /** The source's columns, and then the tag of each row's file. */
+  public static ScanSource.Files tagged(ScanSource.Files source) {
     return source
-        .withColumns(Stream.concat(source.columns().stream(), Stream.of(URI)).toList())
-        .withOption(Note.IN_PATH.key(URI), "");
+        .withColumns(Stream.concat(source.columns().stream(), Stream.of(TAG)).toList())
+        .withOption(Note.IN_PATH.key(TAG), "");
+  }
+
+  /** The same, but a scan of only what the paths give opens no file, and has one row for each. */
+  public static ScanSource.Files of(ScanSource.Files source) {
+    return tagged(source).withOption(LISTED, "");
+  }
+
+  /** A source of which these files are read but not loaded, so their headers need not fit. */
+  public static ScanSource.Files notLoading(ScanSource.Files source, Set<String> tags) {
+    return tags.isEmpty()
+            || source.format() != ScanSource.Format.CSV
+            || Feed.before(source).isEmpty()
+        ? source
+        : source.withOption(NOT_LOADED, String.join(",", new TreeSet<>(tags)));
+  }
+
+  public static ScanSource.Files loadingNone(ScanSource.Files source) {
+    return notLoading(source, Set.of(ALL));
+  }
+
+  static boolean isLoaded(ScanSource.Files source, ScanSource.File file) {
+    String tags = source.options().getOrDefault(NOT_LOADED, "");
+    return !tags.equals(ALL) && !tags.contains(tag(file));
   }
 
   /** The positions of the columns that the paths give, even if the files repeat them. */
@@ -58,7 +91,7 @@ public final class FileListing {
   /** Empty unless the scan is of a listing, and needs nothing from within the files. */
   public static Optional<PageSource> open(Scan scan, Split split) {
     if (!(scan.source() instanceof ScanSource.Files source
-        && source.has(Note.IN_PATH, URI)
+        && source.options().containsKey(LISTED)
         && scan.columns().stream()
             .allMatch(i -> source.has(Note.IN_PATH, source.columns().get(i))))) {
       return Optional.empty();

@@ -118,8 +118,8 @@ final class PathColumns {
         continue;
       }
       Column column = columns.get(position);
-      if (column.equals(FileListing.URI)) {
-        values.put(position, new Channel.Constant(SqlType.TEXT, file.uri()));
+      if (column.equals(FileListing.TAG)) {
+        values.put(position, new Channel.Constant(SqlType.TEXT, FileListing.tag(file)));
       } else if (column.name().equals(FILENAME) && options.flag(FILENAME, false)) {
         values.put(
             position, new Channel.Constant(SqlType.TEXT, file.uri().replaceFirst("^file://", "")));

@@ -24,8 +24,9 @@ sealed interface TextFile permits CsvFile, JsonFile {
    * What a file is compared with.
    *
    * @param names those of the statement's first file, or of what earlier loads have read
+   * @param mustFit false for a file that its load keeps out
    */
-  record Others(List<String> names, boolean areEarlierLoads) {}
+  record Others(List<String> names, boolean areEarlierLoads, BooleanSupplier mustFit) {}
 
   /**
    * The rows, each with a field for each of the columns.

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.load;
 
+import java.util.function.Predicate;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -64,10 +66,10 @@ public record Load(ScanSource.Files source) {
     return columns;
   }
 
-  public Load only(Set<String> uris) {
+  public Load only(Predicate<ScanSource.File> kept) {
     return new Load(
         source.withFiles(
-            source.files().stream().filter(file -> uris.contains(file.uri())).toList()));
+            source.files().stream().filter(kept).toList()));
   }
 
   /** Files of another kind must pass neither for rows of NULLs, nor for the earlier columns. */

@@ -1,5 +1,9 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import com.google.common.base.Splitter;
+import org.junit.jupiter.params.provider.CsvSource;
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
@@ -19,12 +23,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What becomes of the files that a load passes over. In the statements, n is the new files. */
 @Timeout(300)
 class FilteredLoadsTest {
-  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1);
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1).withModels(1_000);
   @AutoClose private final Sql sql = cluster.connect();
   private final Path drop = Files.createTempDirectory(cluster.dir(), "drop");
 
   FilteredLoadsTest() throws Exception {
-    sql.run("DROP TABLE IF EXISTS t; CREATE TABLE t (id int)");
+    sql.run("DROP TABLE IF EXISTS t; CREATE TABLE t (id int); SET model_hedging = off");
   }
 
   private void arrive(String name, String content) throws IOException {
@@ -38,11 +42,17 @@ class FilteredLoadsTest {
     }
   }
 
+  private String over(String statement) {
+    return "WITH n AS (SELECT * FROM read_csv(%s, only_new => true, filename => true)) %s".formatted(Sql.literal(drop), statement);
+  }
+
+  private void run(String statement) throws SQLException {
+    sql.run(over(statement));
+  }
+
   /** Gives all that the table then has. */
   private List<Integer> load(String rest) throws SQLException {
-    sql.run(
-        "WITH n AS (SELECT * FROM read_csv(%s, only_new => true, filename => true)) INSERT INTO t SELECT id FROM n %s"
-            .formatted(Sql.literal(drop), rest));
+    run("INSERT INTO t SELECT id FROM n " + rest);
     return sql.rows("TABLE t ORDER BY id").stream()
         .map(row -> Integer.valueOf(row.getFirst()))
         .toList();
@@ -55,6 +65,9 @@ class FilteredLoadsTest {
         "WHERE filename = (SELECT max(filename) FROM n)",
         "WHERE day IN (SELECT max(day) FROM n WHERE id > 0)",
         "WHERE day >= ALL (SELECT day FROM n)",
+"WHERE id IN (SELECT id FROM n WHERE day = (SELECT max(day) FROM n))",
+"WHERE false UNION SELECT id FROM (SELECT *, max(day) OVER () m FROM n) x WHERE day = m",
+"WHERE false UNION SELECT id FROM (SELECT *, rank() OVER (ORDER BY day DESC) r FROM n) x WHERE r = 1",
         "WHERE 9 - day = (SELECT min(9 - day) FROM n)",
         "WHERE NOT EXISTS (SELECT FROM n later WHERE later.day > n.day)",
         "JOIN (SELECT max(day) AS newest FROM n) m ON day = newest"
@@ -94,7 +107,6 @@ class FilteredLoadsTest {
   }
 
   @Test
-  @KnownBug("Z3345")
   void theHeaderOfAFileThatIsKeptOutStopsNoLoad() throws Exception {
     String wanted = "WHERE filename NOT LIKE '%trial.csv'";
     arrive("1trial.csv", "id,a\n1,x");
@@ -109,7 +121,6 @@ class FilteredLoadsTest {
   }
 
   @Test
-  @KnownBug("Z3346")
   void aSecondReadingThatOnlyChecksRowsRecordsNoFile() throws Exception {
     arriveDays(1, 3);
     String before = "WHERE NOT EXISTS (SELECT FROM n undone WHERE undone.id = -n.id) AND day < ";
@@ -118,11 +129,121 @@ class FilteredLoadsTest {
   }
 
   @Test
-  @KnownBug("Z3125")
   void aBacklogIsWorkedThroughHoweverItsOldestFolderIsPicked() throws Exception {
     arriveDays(1, 3);
     String oldest = "WHERE day <= ALL (SELECT day FROM n)";
     assertThat(load(oldest)).containsExactly(1);
     assertThat(load(oldest)).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          10 11 9                          ; filename
+          9 10 11                          ; substring(filename FROM '\\d+$')::int
+          30.01.2026 31.01.2026 01.02.2026 ; to_date(right(filename, 10), 'DD.MM.YYYY')
+          y=1/m=11/a y=1/m=12/a y=2/m=1/a  ; m + 12 * y
+          """)
+  void whatIsComparedTellsWhichFileIsLater(String names, String value) throws Exception {
+    int id = 0;
+    for (String name : Splitter.on(' ').split(names)) {
+      arrive(name, "id\n" + ++id);
+    }
+    String pick = "WHERE %s = (SELECT ?(%<s) FROM n)".formatted(value);
+    assertThat(load(pick.replace("?", "min"))).containsExactly(1);
+    assertThat(load(pick.replace("?", "max"))).containsExactly(1, 3);
+    assertThat(load("")).containsExactly(1, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT id FROM n WHERE day < 9 AND v > 1",
+        "INSERT INTO t SELECT DISTINCT ON (id) id FROM n ORDER BY id, day",
+        "INSERT INTO t SELECT id FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY day) r FROM n) x WHERE r = 1",
+        "INSERT INTO t SELECT id FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY day DESC) r FROM n) x WHERE r < 2",
+        "INSERT INTO t SELECT id FROM (SELECT *, rank() OVER (ORDER BY v, day) r FROM n) x WHERE r = 1",
+        "INSERT INTO t SELECT id FROM (SELECT *, max(day) OVER () m FROM n) x WHERE day <= m AND v > 1",
+        "INSERT INTO t SELECT id FROM (SELECT *, random() r, max(day) OVER () m FROM n) x WHERE day = m AND r < 2",
+        "INSERT INTO t SELECT id FROM n WHERE (id, day) IN (SELECT id, max(day) FROM n GROUP BY id)",
+        "INSERT INTO t SELECT id FROM n GROUP BY id, day HAVING sum(v) > 1",
+        "INSERT INTO t SELECT id FROM n WHERE day < 9 AND v + random() >= 2",
+        "INSERT INTO t SELECT id + 0 * estimate_count() FILTER (WHERE ai_filter('is ' || v)) FROM n GROUP BY id HAVING max(day) < 9",
+        "MERGE INTO t USING n ON t.id = n.id WHEN MATCHED AND day < 9 THEN DELETE WHEN NOT MATCHED AND v > 1 AND day < 9 THEN INSERT VALUES (n.id)",
+        "MERGE INTO t USING n ON t.id = n.id WHEN MATCHED AND day < 8 THEN DELETE WHEN NOT MATCHED AND v > 1 AND day < 9 THEN INSERT VALUES (n.id)"
+      })
+  void aFileThatIsRejectedForItsRowsCountsAsLoaded(String statement) throws Exception {
+    arrive("day=1/a.csv", "id,v\n7,1");
+    arrive("day=2/a.csv", "id,v\n7,2");
+    run(statement);
+    assertThat(load("")).containsExactly(7);
+  }
+
+  @Test
+  void aStaleFileDoesNotBringBackADeletedRow() throws Exception {
+    sql.run("ALTER TABLE t ADD day int; INSERT INTO t VALUES (1, 5)");
+    arriveDays(1, 1);
+    run(
+        "MERGE INTO t USING n ON t.id = n.id WHEN MATCHED AND n.day > t.day THEN UPDATE SET day = n.day WHEN NOT MATCHED THEN INSERT VALUES (n.id)");
+    sql.run("DELETE FROM t");
+    assertThat(load("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT o.id + i.v FROM n o JOIN n i USING (id) WHERE o.kind = 'order' AND i.kind = 'item'",
+        "SELECT id + (SELECT sum(v) FROM n i WHERE i.id = o.id AND kind = 'item') FROM n o WHERE kind = 'order'"
+      })
+  void twoReadingsThatDivideTheFilesLoadBothKinds(String query) throws Exception {
+    arrive("kind=order/a.csv", "id,v\n1,0");
+    arrive("kind=item/a.csv", "id,v\n1,10");
+    arrive("kind=other/a.csv", "id,v\n2,0");
+    run("INSERT INTO t " + query);
+    assertThat(load("")).containsExactly(2, 11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; INSERT INTO t VALUES (0); @; COMMIT",
+        "INSERT INTO t VALUES (0); SUBMIT JOB asking AS @; WAIT FOR JOB asking; DROP JOB asking"
+      })
+  void findingWhatAModelKeptOutBuysNothing(String script) throws Exception {
+    arriveDays(1, 3);
+    String load =
+        over(
+            "INSERT INTO t SELECT id FROM (SELECT *, max(day) OVER () m FROM n WHERE id NOT IN (TABLE t) AND ai_summarize(filename || id) <> '') x WHERE day < m");
+    long before = cluster.gateway().stats().arrivals;
+    for (String statement : Splitter.on(';').split(script)) {
+      sql.run(statement.replace("@", load));
+    }
+    assertThat(cluster.gateway().stats().arrivals - before).isEqualTo(3);
+    assertThat(load("")).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void anAnswerThatIsNotStoredMayLeaveOutNoFile() throws Exception {
+    arriveDays(1, 2);
+    sql.run("SET model_cache = off");
+    assertFails(
+        sql, over("INSERT INTO t SELECT id FROM n WHERE day < 2 + 0 * length(ai_summarize(filename))"), "0A000");
+    assertThat(load("")).containsExactly(1, 2);
+  }
+
+  @Test
+  @KnownBug("Z3500")
+  void aFileThatSuchAnAnswerAboutItsRowsKeepsOutByItsPathIsNotLost() throws Exception {
+    arriveDays(1, 2);
+    sql.run("SET model_cache = off");
+    try {
+      load("WHERE day < 2 + 0 * length(ai_summarize('row ' || id))");
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).isEqualTo("0A000");
+    }
+    assertThat(load("")).containsExactly(1, 2);
   }
 }

@@ -143,9 +143,10 @@ class LaterLoadsTest {
     arrive("day=1/a.csv", "id~1");
     arrive("day=2/a.csv", "id~2~3");
     arrive("day=3/a.csv", "id~4");
-    sql.run(load("id", "csv", "") + " WHERE day < 2 OR id = 2");
+    arrive("day=3/kept out by its day.csv", "id~5");
+    sql.run(load("id", "csv", "") + " WHERE (day < 2 AND id <> 4) OR id = 2");
     sql.run(load("id", "csv", ""));
-    assertThat(stored("id")).isEqualTo("1 2");
+    assertThat(stored("id")).isEqualTo("1 2 5");
   }
 
   @Test
@@ -541,7 +542,6 @@ class LaterLoadsTest {
     assertThat(stored("id")).isEqualTo("1 ".repeat(20) + "2");
   }
 
-  @KnownBug("Z3185")
   @ParameterizedTest
   @ValueSource(
       strings = {

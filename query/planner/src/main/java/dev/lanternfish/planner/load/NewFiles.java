@@ -1,0 +1,82 @@
+package dev.lanternfish.planner.load;
+
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import static java.util.stream.Collectors.toSet;
+
+/**
+ * The files of one call with {@code only_new}, and what {@link AdmittedFiles} must know of its
+ * statement.
+ *
+ * @param tagged has the source's rows and columns, and then a tag for each row's file, without commas
+ * @param listing the same, but with one row for each file if nothing within them is read
+ * @param pathColumns by position, a variable for each column that the paths give
+ * @param target null for a new table
+ * @param storesAnswers whether the statement uses stored answers
+ */
+public record NewFiles(
+    ScanSource.Files source,
+    ScanSource.Files tagged,
+    ScanSource.Files listing,
+    Function<ScanSource.File, String> tag,
+    Map<Integer, Variable> pathColumns,
+    @Nullable ScanSource target,
+    boolean storesAnswers) {
+
+  public Set<String> tags() {
+    return source.files().stream().map(tag).collect(toSet());
+  }
+
+  boolean areReadBy(Rel node) {
+    return node instanceof Rel.Scan scan && scan.source().equals(source);
+  }
+
+  /** Whether a second query gets the answers that the statement got. */
+  boolean isStored(Term.ModelAnswer call) {
+    return storesAnswers
+        && call.model().reuseAnswers()
+        && call.agreement() == null
+        && !call.mayMissPairs();
+  }
+
+  /** A query as it would be if only the files with these tags were new. */
+  Query narrow(Query query, Set<String> tags) {
+    if (tags.size() == source.files().size()) {
+      return query;
+    }
+    var some = source.files().stream().filter(file -> tags.contains(tag.apply(file))).toList();
+    return replace(query, files -> files.withFiles(some));
+  }
+
+  /** A query with another source in each scan of the files. */
+  public Query replace(Query query, UnaryOperator<ScanSource.Files> change) {
+    UnaryOperator<Rel> rule =
+        node ->
+            node instanceof Rel.Scan scan
+                    && scan.source() instanceof ScanSource.Files files
+                    && List.of(source, tagged, listing).contains(files)
+                ? new Rel.Scan(change.apply(files), scan.variables(), scan.positions())
+                : node;
+    Rel.Compute whole =
+        (Rel.Compute) SharedQueries.everywhere(asRelation(query), each -> Rels.rewrite(each, rule));
+    return new Query(whole.input(), whole.assignments().stream().map(Assignment::value).toList());
+  }
+
+  static Rel.Compute asRelation(Query query) {
+    return new Rel.Compute(
+        query.rel(),
+        query.outputs().stream().map(output -> Assignment.of("output", output)).toList());
+  }
+}

@@ -1,0 +1,189 @@
+package dev.lanternfish.planner.load;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.planner.load.Influence.Trait;
+import dev.lanternfish.planner.load.Route.Condition;
+
+/**
+ * A query for the files that pass a route's gates, if only some of their tests are made. It finds
+ * at least those that give the statement a row, since a test that is left out counts as passed.
+ */
+final class Trial {
+  /** Which tests are made. */
+  enum Kind {
+    ALL,
+    /** All but those of content alone. */
+    PATHS,
+    /** The same, for each file as if it were the only one. */
+    OWN_PATH,
+    /** Those that reject a row wherever its file lies. */
+    CONTENT;
+
+    private boolean makes(Influence test) {
+      return switch (this) {
+        case ALL -> true;
+        case PATHS -> test.isOfPath() || !test.has(Trait.CONTENT);
+        case OWN_PATH -> PATHS.makes(test) && !test.has(Trait.OTHER_FILES);
+        case CONTENT -> !test.isOfPath() && !test.has(Trait.ANSWER) && test.exactLevel() == 0;
+      };
+    }
+  }
+
+  private final Route route;
+  private final NewFiles files;
+  private final List<Condition> conditions = new ArrayList<>();
+
+  Trial(Route route, NewFiles files, Kind kind) {
+    this.route = route;
+    this.files = files;
+    List<Condition> gates = route.gates();
+    List<Condition> others = new ArrayList<>();
+    Set<Integer> tied = new HashSet<>();
+    gates.forEach(gate -> tied.addAll(route.joins(gate.influence())));
+    for (Condition condition : route.conditions()) {
+      Predicate<Term> made = test -> kind.makes(condition.of(test)) && canMake(condition.of(test));
+      Term tests = Tests.keeping(condition.tests(), made);
+      if (!tests.equals(Logic.TRUE) || Tests.in(condition.tests()).allMatch(made)) {
+        (gates.contains(condition) ? conditions : others)
+            .add(new Condition(condition.level(), tests, condition.byTest()));
+      }
+    }
+    // A condition on another relation counts only if that is tied to a gate.
+    for (int before = -1; before < conditions.size(); ) {
+      before = conditions.size();
+      for (Iterator<Condition> rest = others.iterator(); rest.hasNext(); ) {
+        Condition other = rest.next();
+        if (!Collections.disjoint(route.joins(other.influence()), tied)) {
+          tied.addAll(route.joins(other.influence()));
+          conditions.add(other);
+          rest.remove();
+        }
+      }
+    }
+  }
+
+  /** A draw for each row cannot be made again, and is a matter of that row. */
+  private boolean canMake(Influence test) {
+    boolean isForEachRow =
+        test.has(Trait.CONTENT)
+            ? test.has(Trait.ANSWER) || !test.isOfPath()
+            : !test.isOfPath() && route.joins(test).isEmpty();
+    return !test.has(Trait.OUTER_ROW) && !(test.has(Trait.DRAW) && isForEachRow);
+  }
+
+  boolean passesAll() {
+    return conditions.isEmpty();
+  }
+
+  boolean hasSameTests(Trial other) {
+    return conditions.equals(other.conditions);
+  }
+
+  /** Those of the tests that it makes. */
+  Stream<Influence> influences() {
+    return conditions.stream().flatMap(Condition::influences);
+  }
+
+  /** What its result depends on, in the statement as it is written. */
+  Influence outcome() {
+    return passesAll() ? Influence.NONE : new Influences(files).ofRows(rows(node -> node).rel());
+  }
+
+  /** The tag of each file that passes. */
+  Query query() {
+    Trail.Traced rows = rows(this::withoutDraws);
+    // A WITH query that the route has passed may also be read in one of its steps.
+    Map<Variable, Variable> renamed = new HashMap<>();
+    Rel copy = Rels.copy(rows.rel(), renamed);
+    Assignment tags = Assignment.of("tags", requireNonNull(renamed.get(rows.tags())));
+    Variable each = new Variable("tag", SqlType.TEXT);
+    var split =
+        new Rel.Generator("string_to_table", List.of(tags.variable(), Trail.COMMA), List.of(each));
+    Rel all =
+        new Rel.Generate(new Rel.Aggregate(copy, List.of(tags), List.of()), List.of(split), null, false);
+    Assignment tag = Assignment.of("tag", each);
+    return new Query(new Rel.Aggregate(all, List.of(tag), List.of()), List.of(tag.variable()));
+  }
+
+  /** Their answers would be bought again. */
+  private Rel withoutDraws(Rel node) {
+    return node instanceof Rel.Filter filter
+        ? new Rel.Filter(
+            filter.input(),
+            Tests.keeping(filter.condition(), test -> canMake(route.influenceOf(List.of(test)))))
+        : node;
+  }
+
+  private Trail.Traced rows(UnaryOperator<Rel> adapt) {
+    Influence needs = influences().reduce(Influence.NONE, Influence::and);
+    Trail trail = route.trail();
+    // With a condition left out, a model would be asked about rows that the statement spares it.
+    int exact =
+        influences().anyMatch(test -> test.has(Trait.ANSWER) && test.has(Trait.CONTENT))
+            ? trail.top()
+            : needs.exactLevel();
+    Trail.Traced base = trail.trace(scan(exact == 0 ? files.listing() : files.tagged()), exact, adapt);
+    Stream<Route.Step> filters =
+        conditions.stream()
+            .map(
+                one ->
+                    new Route.Step(
+                        one.level(),
+                        rel -> new Rel.Filter(rel, Route.orNull(one.tests())),
+                        one.influence(),
+                        false));
+    List<Route.Step> steps =
+        Stream.concat(needs.steps().stream().sorted().map(route.steps()::get), filters)
+            .filter(step -> step.level() > exact)
+            .sorted(Comparator.comparingInt(Route.Step::level))
+            .toList();
+    Rel own = base.rel();
+    Rel partners = Rel.ONE_ROW;
+    for (Route.Step step : steps) {
+      if (route.joins(step.needs()).stream().anyMatch(i -> route.steps().get(i).level() > exact)) {
+        partners = step.apply().apply(partners);
+      } else {
+        own = step.apply().apply(own);
+      }
+    }
+    // One partner is enough, where a join would make every pair.
+    return new Trail.Traced(
+        partners.equals(Rel.ONE_ROW)
+            ? own
+            : new Rel.Filter(own, new Term.Subquery(Term.Subquery.Kind.ANY, partners, Logic.TRUE)),
+        base.tags());
+  }
+
+  private Trail.Traced scan(ScanSource.Files source) {
+    var scan = (Rel.Scan) route.trail().leaf();
+    Variable tag = new Variable("tag", SqlType.TEXT);
+    return new Trail.Traced(
+        new Rel.Scan(
+            source,
+            Trail.append(scan.variables(), tag),
+            Trail.append(scan.positions(), source.columns().size() - 1)),
+        tag);
+  }
+}

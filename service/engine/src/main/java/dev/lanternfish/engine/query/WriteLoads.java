@@ -1,0 +1,107 @@
+package dev.lanternfish.engine.query;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.tables.files.FileListing;
+import dev.lanternfish.tables.load.Load;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+import dev.lanternfish.planner.load.AdmittedFiles;
+import dev.lanternfish.planner.load.NewFiles;
+
+/** Decides what one write records of the files that its calls with {@code only_new} found. */
+public final class WriteLoads {
+  private final StatementScope scope;
+  private final List<Supplier<Optional<Load>>> decisions = new ArrayList<>();
+  private final List<UnaryOperator<Query>> marks = new ArrayList<>();
+
+  WriteLoads(StatementScope scope, BoundStatement write, List<Load> found) {
+    this.scope = scope;
+    for (Load load : found) {
+      NewFiles files = describe(load.source(), write);
+      var admitted = new AdmittedFiles(write.query(), files, query -> run(query, files));
+      if (admitted.needsAnswers()) {
+        // The write buys them, in a job's pieces and by its deadline.
+        decisions.add(() -> only(load, admitted.find()));
+      } else {
+        Set<String> tags = admitted.find();
+        Optional<Load> decided = only(load, tags);
+        decisions.add(() -> decided);
+        Set<String> others = Sets.difference(files.tags(), tags);
+        if (!others.isEmpty()) {
+          marks.add(query -> files.replace(query, all -> FileListing.notLoading(all, others)));
+        }
+      }
+    }
+  }
+
+  /** The write, whose scans know which files it keeps out. */
+  public BoundStatement mark(BoundStatement write) {
+    BoundStatement marked = write;
+    for (UnaryOperator<Query> mark : marks) {
+      marked = marked.over(mark.apply(marked.query()));
+    }
+    return marked;
+  }
+
+  /** Call it once the rows are written. */
+  public List<Load> toRecord() {
+    return decisions.stream().flatMap(decision -> decision.get().stream()).toList();
+  }
+
+  private NewFiles describe(ScanSource.Files source, BoundStatement write) {
+    List<Column> columns = source.columns();
+    return new NewFiles(
+        source,
+        FileListing.tagged(source),
+        FileListing.of(source),
+        FileListing::tag,
+        Maps.toMap(
+            FileListing.pathColumns(source),
+            i -> new Variable(columns.get(i).name(), columns.get(i).type())),
+        switch (write) {
+          case BoundStatement.Rows _ -> null;
+          case BoundStatement.Append append -> append.table().source();
+          case BoundStatement.Rewrite rewrite -> rewrite.table().source();
+        },
+        scope.caller().settings().models().cache() != ModelSettings.Cache.OFF);
+  }
+
+  private List<List<@Nullable Object>> run(Query query, NewFiles files) {
+    return new Queries(scope).collectAside(files.replace(query, FileListing::loadingNone));
+  }
+
+  private Optional<Load> only(Load load, Set<String> tags) {
+    return Optional.of(load.only(file -> tags.contains(FileListing.tag(file))))
+        .filter(some -> !some.source().files().isEmpty())
+        .map(this::complete);
+  }
+
+  /** That may take long, so a job does it only once. */
+  private Load complete(Load load) {
+    load.requireRelatedFiles();
+    Supplier<byte[]> complete =
+        () -> {
+          try (var _ = scope.tracked().cancellation()) {
+            return Json.write(scope.services().storage().loads().complete(load));
+          }
+        };
+    return Json.read(
+        scope.caller().once("load " + Hashing.sha256().hashBytes(Json.write(load)), complete),
+        Load.class);
+  }
+}
