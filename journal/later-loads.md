@@ -35,6 +35,8 @@ Judging by the operator would miss `NOT EXISTS` and `ALL`, and asking until no f
 
 **Cost.** Files that are excluded for good stay new. Each load samples them again, and they count toward the limit of 100,000. `WHERE false` no longer marks a backlog as loaded.
 
+[A later design](files-that-count-as-loaded.md) keeps that query, and replaces the rules around it.
+
 ## Text that the statement casts
 
 A column is text if its sample had no value, or if any load had words there. A cast then reads `01.02.2026` month first.

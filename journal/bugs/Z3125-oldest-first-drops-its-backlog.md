@@ -1,10 +1,8 @@
 # Z3125. Some loads of the oldest folder record the whole backlog
-Status: open
+Status: fixed
 Found by: the developer who fixed Z3340
-Test: `FilteredLoadsTest.aBacklogIsWorkedThroughHoweverItsOldestFolderIsPicked`
+Test: `FilteredLoadsTest.aBacklogIsWorkedThroughHoweverItsOldestFolderIsPicked`, `FilteredLoadsTest.whatIsComparedTellsWhichFileIsLater`, `ComposedLoadsTest.repeatedLoadsHoldEachRowOnce`
 
-Under `day <= ALL (SELECT day FROM n)`, the later days count as superseded, and never load. 0.4.0 records every matched file too.
+Under `day <= ALL (SELECT day FROM n)`, the later days counted as superseded, and never loaded. The fix of [Z3340](Z3340-newest-snapshot-walks-backwards.md) knew only a bare `min` to go forwards.
 
-The fix of Z2201 had cured this, and that of [Z3340](Z3340-newest-snapshot-walks-backwards.md) brought it back: it sees that a repeat would take other files, but not whether they are older or newer.
-It recognizes only a comparison with the `min` of a path's own column as going forwards. By the code, the `min` of an expression, or a `min` beside a `max`, is missed too.
-Where the direction is unknown, we kept what 0.4.0 does, so that no stored schedule starts to overwrite new values with old ones.
+The direction is now found by trying it on the files, and a file is superseded only if later ones keep it out: see [the design](../files-that-count-as-loaded.md). The first test was seen to fail before the fix. No tester has tried it.

@@ -1,8 +1,8 @@
 # Z3185. A folder that a window or an aggregate keeps out counts as loaded
-Status: open
+Status: fixed
 Found by: a developer (a model), reviewing the fix of Z2201
-Test: `LaterLoadsTest.aFolderThatAWindowOrAnAggregateKeepsOutLoadsLater`
+Test: `LaterLoadsTest.aFolderThatAWindowOrAnAggregateKeepsOutLoadsLater`, `ComposedLoadsTest.repeatedLoadsHoldEachRowOnce`
 
-A load that holds back the newest day by `max(day) OVER ()`, or by `HAVING max(day) < ...`, records that day's files. A model's answer about the path does the same, which was only read.
+A load that held back the newest day by `max(day) OVER ()`, by `HAVING max(day) < ...` or by a model's answer about the path recorded that day's files. Such values were taken for content.
 
-The manual says so, yet it is a bug: the paths alone decide, and since [Z2201](Z2201-skipped-files-count-as-loaded.md) the equal subquery loses nothing. Rejecting rows for their content is different, and rightly counts as loading them. No fix was tried.
+The part of the statement that gives them is now run again, with each row's file beside it: see [the design](../files-that-count-as-loaded.md). The first test was seen to fail before the fix. No tester has tried it.

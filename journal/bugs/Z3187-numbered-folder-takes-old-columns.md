@@ -1,8 +1,12 @@
 # Z3187. On an upgraded table, a new numbered folder takes other folders' columns
-Status: open
+Status: fixed
 Found by: a developer (a model), reviewing the fix of Z2202
 Test: `LoadRecordTest.aNewNumberedFolderTakesNoColumnsFromAnEarlierReleasesRecord`
 
-Since [Z2202](Z2202-patterns-forget-or-share-columns.md), a pattern without a feed falls back on the one that 0.4.0 named with its digits folded. A folder that was never loaded finds that too.
+Since [Z2202](Z2202-patterns-forget-or-share-columns.md), a pattern without a feed fell back on the one that 0.4.0 named with its digits folded, even for a folder that was never loaded.
 
-No fix was tried. The fallback could require that the record holds a file which the pattern matches.
+It now does so only if the record has files of that pattern, or of several numbers, which have then been one feed. Otherwise the old feed is judged like that of any other numbered folder, as on a new table.
+
+The first test wanted a folder that only lacks a column to start afresh. That is [Z3341](Z3341-numbered-folders-swap-columns.md) again, so it now has a renamed column, and the old case is a test of the opposite. No tester has tried the fix.
+
+Still open: [Z3501](Z3501-numbered-folder-is-misjudged.md).

@@ -1,8 +1,11 @@
 # Z3245. A numbered folder's new key takes the place of one that it lacks
-Status: open
+Status: fixed
 Found by: the developer who fixed Z3341
-Test: `LaterLoadsTest.aNumberedFoldersNewKeyDoesNotTakeThePlaceOfOneThatItLacks`
+Test: `LaterLoadsTest.aNumberedFoldersNewKeyDoesNotTakeThePlaceOfOneThatItLacks`, `LaterLoadsTest.numberedFoldersFillTheColumnsThatTheirKeysName`
 
-After `b10` with `id, body`, a load of `b11` with `id, due` by `SELECT *` puts `due` in the second column. 0.4.0 put it in the third, so this is what remains of Z3341.
+After `b10` with `id, body`, a load of `b11` with `id, due` by `SELECT *` put `due` in the second column. 0.4.0 put it in the third, so this was what remained of Z3341.
 
-Z2303 has the same paths and shapes, and wants the opposite: `shop20`'s `cost` in the place of `shop10`'s `price`. Only a refusal of such a `SELECT *`, or a name for the feed, could serve both. Neither was tried.
+Z2303 has the same paths and shapes, and wants the opposite: `shop20`'s `cost` in the place of `shop10`'s `price`. The files cannot tell the two apart, but the target can.
+If the statement fills a column of the new key's name, beyond the places of the known keys, `FeedChoice` goes on from the earlier folder. The first test was seen to fail before the fix. No tester has tried it.
+
+Still open: [Z3501](Z3501-numbered-folder-is-misjudged.md).

@@ -1,11 +1,11 @@
 # Z3345. An old file that a filter keeps out stops later loads
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the fixes of loads
 Test: `FilteredLoadsTest.theHeaderOfAFileThatIsKeptOutStopsNoLoad`
 
-Under `filename NOT LIKE '%test%'`, a CSV feed lost one column and later gained another. Every load then failed with 22P04 on the old, excluded file. 0.4.0 loaded all the others.
+Under `filename NOT LIKE '%test%'`, a CSV feed lost one column and later gained another. Every load then failed with 22P04 on the old, excluded file, which has stayed new since the fix of
+[Z2201](Z2201-skipped-files-count-as-loaded.md). `LIKE` does not prune it from the scan, so its header was compared with the feed's last one. No release did that.
 
-Since the fix of [Z2201](Z2201-skipped-files-count-as-loaded.md) the file stays new. `LIKE` does not prune it from the scan, so `CsvFile.lines` compares its header with the feed's last one.
-The load records nothing, so no row is lost. `union_by_name => true` skips the comparison.
+The write's scans are now told which files it keeps out, and do not compare those. The test was seen to fail first. No tester has tried the fix.
 
-No fix has been tried. The reader would have to know which files the statement lets in, and that is found only after their source is fixed.
+Still open: [Z3502](Z3502-file-that-a-model-keeps-out-stops-loads.md).

@@ -115,7 +115,7 @@ public final class Storage implements Scanner, AutoCloseable {
     parquetScanner = new ParquetScanner(parquet, estimator);
     textScanner = new TextScanner(locations);
     indexFiles = new IndexFiles(this.store);
-    loadedFiles = new LoadedFiles(this.store);
+    loadedFiles = new LoadedFiles(this.store, locations);
     loads = new Loads(locations, loadedFiles, textScanner, this::describe);
     externalColumns = new ExternalColumns(path -> newestIceberg(path).columns(), EXTERNAL_PATIENCE);
   }

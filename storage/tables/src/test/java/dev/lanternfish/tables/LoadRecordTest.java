@@ -70,7 +70,9 @@ class LoadRecordTest {
   private Load choose(Warehouse on, String format, String onChange, LoadRecord record) {
     var options =
         new TextOptions(Map.of("only_new", "true", "on_change", onChange), ZoneOffset.UTC);
-    return on.storage.loads().choose(new Loads.Call(format, drop.toString(), options), record);
+    return on.storage
+        .loads()
+        .choose(new Loads.Call(format, drop.toString(), options), record, List.of());
   }
 
   private void stage(Warehouse on, Transaction transaction, String onChange) {
@@ -248,6 +250,26 @@ class LoadRecordTest {
     assertThat(next.columns()).isEqualTo(columns);
   }
 
+  @Test
+  void aLoadAddsTheDigestsThatItsRecordLacks() throws IOException {
+    for (int id = 2; id <= 1_001; id++) {
+      arrive(id);
+    }
+    Path file = arrive(1);
+    FileTime written = Files.getLastModifiedTime(file);
+    node.commit(
+        work -> work.recordLoads(T, List.of(choose(node, "csv", "fail", LoadRecord.EMPTY))));
+    Files.delete(drop.resolve("2.csv"));
+    arrive(0);
+    load("fail");
+
+    moveTag(file, written);
+    assertThat(load("reload")).containsExactly(0L);
+    moveTag(Files.writeString(file, "id\n2"), written);
+    assertThat(load("reload")).containsExactly(0L, 2L);
+    assertThat(load("reload")).containsExactly(0L, 2L);
+  }
+
   @KnownBug("Z3186")
   @Test
   void aRewrittenFileIsNoticedThoughItsRecordHasNoDigest() throws IOException {
@@ -264,15 +286,23 @@ class LoadRecordTest {
     assertThat(choose(node, "csv", "reload", record).source().files()).hasSize(1);
   }
 
-  @KnownBug("Z3187")
   @Test
   void aNewNumberedFolderTakesNoColumnsFromAnEarlierReleasesRecord() throws IOException {
     drop = Files.createDirectory(drop.resolve("shop_11"));
     arrive(1);
-    LoadRecord record = recordOfAnEarlierRelease(List.of(BODY, ID));
+    LoadRecord record = recordOfAnEarlierRelease(List.of(ID, new Column("message", SqlType.TEXT)));
     drop = Files.createDirectory(drop.resolveSibling("shop_33"));
-    arrive(2);
+    Files.writeString(drop.resolve("2.csv"), "id,body\n2,a");
+    assertThat(choose(node, "csv", "fail", record).columns()).containsExactly(ID, BODY);
+  }
 
-    assertThat(choose(node, "csv", "fail", record).columns()).containsExactly(ID);
+  @Test
+  void aNewNumberedFolderThatOnlyLacksAColumnOfThatRecordKeepsItsPlace() throws IOException {
+    drop = Files.createDirectory(drop.resolve("batch_11"));
+    arrive(1);
+    LoadRecord record = recordOfAnEarlierRelease(List.of(BODY, ID));
+    drop = Files.createDirectory(drop.resolveSibling("batch_12"));
+    arrive(2);
+    assertThat(choose(node, "csv", "fail", record).columns()).containsExactly(BODY, ID);
   }
 }

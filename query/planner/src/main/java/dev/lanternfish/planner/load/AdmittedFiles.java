@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.load;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
@@ -11,8 +14,10 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.load.Influence.Trait;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,11 +28,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
-
-import dev.lanternfish.planner.load.Influence.Trait;
-import dev.lanternfish.planner.algebra.Equality;
 
 /**
  * Finds which of its new files a bound statement uses up. Where a path can keep rows out, a file
@@ -138,7 +138,8 @@ public final class AdmittedFiles {
             .distinct()
             .sorted(
                 Comparator.comparing((Term key) -> Equality.isText(key.type()))
-                    .thenComparing(key -> Iterables.indexOf(columns, Terms.variables(key)::contains)))
+                    .thenComparing(
+                        key -> Iterables.indexOf(columns, Terms.variables(key)::contains)))
             .map(key -> Ordering.ascending(Terms.orNull(key)))
             .toList();
     if (keys.isEmpty()) {

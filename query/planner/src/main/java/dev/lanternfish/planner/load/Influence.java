@@ -7,7 +7,8 @@ import java.util.Set;
 /**
  * What a value on a {@link Route} depends on.
  *
- * @param keys what it takes from paths: their columns, or the values that it reads out of their text
+ * @param keys what it takes from paths: their columns, or the values that it reads out of their
+ *     text
  * @param steps the steps of the route that it needs, by number
  * @param exactLevel up to which level the route must run as written, for the value to be right
  */

@@ -1,19 +1,22 @@
 package dev.lanternfish.planner.load;
 
-import dev.lanternfish.plan.logical.EstimateCall;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.EstimateCall;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.load.Influence.Trait;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,9 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-
-import dev.lanternfish.planner.load.Influence.Trait;
-import dev.lanternfish.planner.algebra.Equality;
 
 /** Finds the {@link Influence} of terms and relations from that of their variables. */
 final class Influences {
@@ -110,10 +110,16 @@ final class Influences {
 
   /** The others are then rejected as duplicates, even if their paths chose the one to keep. */
   private boolean keepsFirstCopy(Term.Call call) {
-    return call.function().equals("=")
+    return call.function().matches("<?=")
         && call.arguments().getFirst() instanceof Variable number
         && copyNumbers.contains(number)
-        && call.arguments().getLast().equals(Terms.bigint(1));
+        && isOne(call.arguments().getLast());
+  }
+
+  private static boolean isOne(Term term) {
+    return Logic.is(term, Expr.Form.CAST)
+        ? isOne(term.arguments().getFirst())
+        : term instanceof Term.Literal(_, Long value) && value == 1;
   }
 
   /** What is read out of a path's text takes its place as a key, since it may sort otherwise. */
@@ -163,7 +169,9 @@ final class Influences {
       case Rel.SetOperation set -> {
         for (int i = 0; i < set.variables().size(); i++) {
           int column = i;
-          set(set.variables().get(i), of(Lists.transform(set.branches(), branch -> branch.outputs().get(column))));
+          set(
+              set.variables().get(i),
+              of(Lists.transform(set.branches(), branch -> branch.outputs().get(column))));
         }
         return set.kind() == Rel.SetKind.UNION_ALL ? Influence.NONE : of(set.variables());
       }

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.load;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -14,13 +16,13 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import static java.util.stream.Collectors.toSet;
 
 /**
  * The files of one call with {@code only_new}, and what {@link AdmittedFiles} must know of its
  * statement.
  *
- * @param tagged has the source's rows and columns, and then a tag for each row's file, without commas
+ * @param tagged has the source's rows and columns, and then a tag for each row's file, without
+ *     commas
  * @param listing the same, but with one row for each file if nothing within them is read
  * @param pathColumns by position, a variable for each column that the paths give
  * @param target null for a new table

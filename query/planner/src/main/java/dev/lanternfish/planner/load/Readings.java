@@ -11,6 +11,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.load.Influence.Trait;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-
-import dev.lanternfish.planner.load.Influence.Trait;
 
 /**
  * A statement's routes from the new files, divided into those that give the target its rows, and
@@ -49,11 +48,13 @@ final class Readings {
 
   Readings(Query statement, NewFiles files) {
     this.files = files;
-    Rel whole = SharedQueries.everywhere(NewFiles.asRelation(statement), Readings::inlineCorrelated);
+    Rel whole =
+        SharedQueries.everywhere(NewFiles.asRelation(statement), Readings::inlineCorrelated);
     outputs = Rels.defined(whole);
     List<Route> joined = routes(trails(whole));
     for (Route route : joined) {
-      boolean serves = joined.stream().anyMatch(other -> !other.equals(route) && serves(route, other));
+      boolean serves =
+          joined.stream().anyMatch(other -> !other.equals(route) && serves(route, other));
       (serves ? consulted : giving).add(route);
     }
     List<Route> main = List.copyOf(giving);
@@ -170,7 +171,9 @@ final class Readings {
     return influence.has(Trait.OWN_ROWS) ? Share.PATHS_OR_COUNTS : Share.NOTHING;
   }
 
-  /** Whether each picks its files by the same part of their paths, as for orders and their items. */
+  /**
+   * Whether each picks its files by the same part of their paths, as for orders and their items.
+   */
   private static boolean divideFiles(Route route, Route other) {
     return !Collections.disjoint(picks(route, other), picks(other, route));
   }

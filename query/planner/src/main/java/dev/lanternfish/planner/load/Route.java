@@ -1,5 +1,9 @@
 package dev.lanternfish.planner.load;
 
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -14,6 +18,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.load.Influence.Trait;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,11 +30,6 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static com.google.common.base.Verify.verify;
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
-
-import dev.lanternfish.planner.load.Influence.Trait;
 
 /**
  * What happens to the rows of one scan of the new files on their {@link Trail}: the values that are
@@ -172,13 +172,20 @@ final class Route {
       }
       // The binder allows a LIMIT only in a subquery.
       case Rel.Sort _, Rel.Barrier _, Rel.Limit _, Rel.Cutoff _ -> {}
-      case Rel.Scan _, Rel.Rows _, Rel.LastRound _, Rel.Numbered _, Rel.FirstPassing _, Rel.Calls _ ->
+      case Rel.Scan _,
+          Rel.Rows _,
+          Rel.LastRound _,
+          Rel.Numbered _,
+          Rel.FirstPassing _,
+          Rel.Calls _ ->
           throw new VerifyException("a bound statement has no input to " + node.getClass());
     }
   }
 
   private Influence ofTerms(Rel node) {
-    return Rels.terms(node).stream().map(influences::ofWhole).reduce(Influence.NONE, Influence::and);
+    return Rels.terms(node).stream()
+        .map(influences::ofWhole)
+        .reduce(Influence.NONE, Influence::and);
   }
 
   private void define(List<Assignment> assignments) {

@@ -1,6 +1,7 @@
 package dev.lanternfish.planner.load;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Logic;
 import java.util.List;
@@ -9,8 +10,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-
-import dev.lanternfish.core.expr.Expr.Form;
 
 /** Takes a condition apart into tests that only AND and OR join, so that any can be left out. */
 final class Tests {
@@ -118,7 +117,8 @@ final class Tests {
   }
 
   private static Term without(List<Term> dropped, Term tests) {
-    return Logic.and(Logic.conjuncts(tests).stream().filter(one -> !dropped.contains(one)).toList());
+    return Logic.and(
+        Logic.conjuncts(tests).stream().filter(one -> !dropped.contains(one)).toList());
   }
 
   private static Term truth(boolean value) {

@@ -122,7 +122,8 @@ record Trail(Rel leaf, List<Link> links) {
   private static Traced group(Traced rows, List<Assignment> keys, List<Rel.AggregateValue> calls) {
     Variable tags = rows.tags.fresh();
     var all =
-        new Rel.AggregateValue(tags, "string_agg", List.of(rows.tags, COMMA), true, null, List.of());
+        new Rel.AggregateValue(
+            tags, "string_agg", List.of(rows.tags, COMMA), true, null, List.of());
     return new Traced(new Rel.Aggregate(rows.rel, keys, append(calls, all)), tags);
   }
 
@@ -134,13 +135,15 @@ record Trail(Rel leaf, List<Link> links) {
     List<Variable> columns = Rels.defined(groups);
     List<Term> equal =
         Streams.zip(set.variables().stream(), columns.stream(), Logic::notDistinct).toList();
-    return new Traced(new Rel.Join(JoinKind.LEFT, set, groups, Logic.and(equal)), columns.getLast());
+    return new Traced(
+        new Rel.Join(JoinKind.LEFT, set, groups, Logic.and(equal)), columns.getLast());
   }
 
   /** The files of a first round's row pass on to the rows that follow from it. */
   private static Traced throughRounds(Rel.Recursive recursive, int input, Traced rows) {
     Query step = input == 0 ? untagged(recursive.step()) : tagged(recursive.step(), rows);
-    if (input == 0 && toLastRound(step.rel(), recursive.round()).orElse(null) instanceof Trail trail) {
+    if (input == 0
+        && toLastRound(step.rel(), recursive.round()).orElse(null) instanceof Trail trail) {
       var last = (Rel.LastRound) trail.leaf;
       Variable earlier = rows.tags.fresh();
       Rel wider =

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.load;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
@@ -9,6 +11,8 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.load.Influence.Trait;
+import dev.lanternfish.planner.load.Route.Condition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,10 +25,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-
-import dev.lanternfish.planner.load.Influence.Trait;
-import dev.lanternfish.planner.load.Route.Condition;
 
 /**
  * A query for the files that pass a route's gates, if only some of their tests are made. It finds
@@ -122,7 +122,8 @@ final class Trial {
     var split =
         new Rel.Generator("string_to_table", List.of(tags.variable(), Trail.COMMA), List.of(each));
     Rel all =
-        new Rel.Generate(new Rel.Aggregate(copy, List.of(tags), List.of()), List.of(split), null, false);
+        new Rel.Generate(
+            new Rel.Aggregate(copy, List.of(tags), List.of()), List.of(split), null, false);
     Assignment tag = Assignment.of("tag", each);
     return new Query(new Rel.Aggregate(all, List.of(tag), List.of()), List.of(tag.variable()));
   }
@@ -144,7 +145,8 @@ final class Trial {
         influences().anyMatch(test -> test.has(Trait.ANSWER) && test.has(Trait.CONTENT))
             ? trail.top()
             : needs.exactLevel();
-    Trail.Traced base = trail.trace(scan(exact == 0 ? files.listing() : files.tagged()), exact, adapt);
+    Trail.Traced base =
+        trail.trace(scan(exact == 0 ? files.listing() : files.tagged()), exact, adapt);
     Stream<Route.Step> filters =
         conditions.stream()
             .map(

@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
+import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Expression.Call;
@@ -12,6 +13,7 @@ import dev.lanternfish.sql.syntax.FromItem;
 import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import dev.lanternfish.sql.syntax.With;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,14 +82,25 @@ final class NewFiles {
     };
   }
 
-  /** The table that a call with {@code only_new} loads, or null for a new one. */
+  /**
+   * The table that a call with {@code only_new} loads, or null for a new one. The columns that an
+   * INSERT lists come first.
+   */
   Relation.@Nullable Table target(Call call, Environment environment) {
     if (!source.calls.contains(call) || source.cut.contains(call)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "only_new may stand only in the FROM clause that feeds an INSERT, a CREATE TABLE AS or a MERGE without BY SOURCE, and not in a view or under a LIMIT or a sample");
     }
-    return change == null ? null : Target.of(change, environment).table();
+    if (change == null) {
+      return null;
+    }
+    Relation.Table table = Target.of(change, environment).table();
+    List<String> listed = change instanceof Change.Insert insert ? insert.columns() : List.of();
+    Comparator<ColumnDefinition> asListed =
+        Comparator.comparing(column -> listed.indexOf(column.name()), Integer::compareUnsigned);
+    return new Relation.Table(
+        table.name(), table.columns().stream().sorted(asListed).toList(), table.source());
   }
 
   /**

@@ -1,25 +1,18 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.sql.BoundStatement;
-import dev.lanternfish.tables.Table;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.google.common.hash.Hashing;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.plan.logical.Query;
-import dev.lanternfish.planner.load.AdmittedFiles;
+import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.syntax.QualifiedName;
-import dev.lanternfish.tables.files.FileListing;
 import dev.lanternfish.tables.files.Interpretation;
 import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.LoadRecord;
@@ -30,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,10 +70,7 @@ public final class FileSources {
             format,
             path,
             options,
-            zone ->
-                choose(
-                    new Loads.Call(format, path, new TextOptions(options, zone)),
-                    recordOf(target)));
+            zone -> choose(new Loads.Call(format, path, new TextOptions(options, zone)), target));
     List<ColumnDefinition> columns =
         Load.of(source).orElseThrow().columns().stream().map(ColumnDefinition::of).toList();
     if (columns.isEmpty()) {
@@ -95,8 +84,10 @@ public final class FileSources {
     return new Relation.Table(new QualifiedName(null, path), columns, source);
   }
 
-  private ScanSource choose(Loads.Call call, LoadRecord record) {
-    return scope.services().storage().loads().choose(call, record).source();
+  private ScanSource choose(Loads.Call call, Relation.@Nullable Table target) {
+    List<String> filled =
+        target == null ? List.of() : target.columns().stream().map(ColumnDefinition::name).toList();
+    return scope.services().storage().loads().choose(call, recordOf(target), filled).source();
   }
 
   /** A job's pinned sources, less the files that other writers have loaded into its target. */

@@ -9,6 +9,8 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.load.AdmittedFiles;
+import dev.lanternfish.planner.load.NewFiles;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.tables.files.FileListing;
 import dev.lanternfish.tables.load.Load;
@@ -19,9 +21,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-
-import dev.lanternfish.planner.load.AdmittedFiles;
-import dev.lanternfish.planner.load.NewFiles;
 
 /** Decides what one write records of the files that its calls with {@code only_new} found. */
 public final class WriteLoads {

@@ -13,11 +13,11 @@ import dev.lanternfish.engine.query.LiteralRows;
 import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.Provenances;
 import dev.lanternfish.engine.query.Queries;
-import dev.lanternfish.engine.query.WriteLoads;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
 import dev.lanternfish.engine.query.ScratchTables;
 import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.WriteLoads;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
@@ -87,7 +87,8 @@ public final class Writes {
       return new Result.Command(tag(statement).formatted(rows));
     }
     WriteLoads loads = new FileSources(scope).loadsOf(write);
-    BoundStatement checked = recheck == null ? write : recheck.apply(statement, write, table(target(statement, write)));
+    BoundStatement checked =
+        recheck == null ? write : recheck.apply(statement, write, table(target(statement, write)));
     Written written =
         switch (loads.mark(checked)) {
           case BoundStatement.Rows bound ->

@@ -258,7 +258,7 @@ final class CsvFile implements TextFile {
     if (!names.containsAll(withoutRepeats(first))
         && !first.containsAll(withoutRepeats(names))
         && !settled.flag(FileColumns.UNION_BY_NAME, false)
- && others.mustFit().getAsBoolean()) {
+        && others.mustFit().getAsBoolean()) {
       throw Line.malformed(
           headerLine,
           "the header does not have the columns of the %s; if the file belongs with them, give union_by_name => true"

@@ -1,11 +1,9 @@
 package dev.lanternfish.tables.files;
 
-import com.google.common.hash.Hashing;
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.hash.Hashing;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -17,13 +15,13 @@ import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.Page;
 import io.trino.spi.connector.SourcePage;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -128,7 +128,8 @@ record TextReading(Scan scan, TextOptions options) {
             columns.subList(0, own),
             new TextFile.Others(
                 earlier.isEmpty() ? Lists.transform(ofFirstFile, Column::name) : earlier,
-                !earlier.isEmpty(), () -> FileListing.isLoaded(source(), stored)),
+                !earlier.isEmpty(),
+                () -> FileListing.isLoaded(source(), stored)),
             IntStream.range(0, own).allMatch(scan.columns()::contains));
     return own == columns.size()
         ? lines

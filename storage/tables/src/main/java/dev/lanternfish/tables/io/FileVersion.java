@@ -38,8 +38,12 @@ final class FileVersion {
         && files.stream().mapToLong(ScanSource.File::bytes).sum() <= MAX_DIGESTED_BYTES;
   }
 
+  static boolean hasDigest(ScanSource.File file) {
+    return file.tag() != null && file.tag().contains(DIGEST);
+  }
+
   static ScanSource.File withDigest(Location location, ScanSource.File file) {
-    if (location.isRemote() || file.tag() == null || file.tag().contains(DIGEST)) {
+    if (location.isRemote() || file.tag() == null || hasDigest(file)) {
       return file;
     }
     try {

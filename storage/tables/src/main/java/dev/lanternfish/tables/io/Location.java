@@ -189,6 +189,13 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
     return new FileVersion(this, then).isContinuedBy(now);
   }
 
+  /**
+   * Whether a file is on a disk, and {@link #hasSameContent} has only its size and time to go by.
+   */
+  public static boolean lacksDigest(ScanSource.File file) {
+    return file.uri().startsWith("file:") && file.tag() != null && !FileVersion.hasDigest(file);
+  }
+
   /** This file with what {@link #hasSameContent} needs, for which it may read all of it. */
   public ScanSource.File withDigest(ScanSource.File file) {
     return FileVersion.withDigest(this, file);

@@ -4,6 +4,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.ScanSource.Files.Note;
 import dev.lanternfish.tables.files.Feed;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -14,9 +15,14 @@ import java.util.function.Supplier;
 record FeedChoice(Feed earlier, String name) {
   /**
    * @param alone describes the call's files as if none had come before
+   * @param filled the names of the columns that the statement fills, in order
    */
   static FeedChoice of(
-      Loads.Call call, String uri, LoadedFiles.Lookup loaded, Supplier<ScanSource.Files> alone) {
+      Loads.Call call,
+      String uri,
+      LoadedFiles.Lookup loaded,
+      Supplier<ScanSource.Files> alone,
+      List<String> filled) {
     String own = FeedNames.own(call, uri);
     Optional<Feed> apart = loaded.feed(own).filter(feed -> !feed.columns().isEmpty());
     if (apart.isPresent()) {
@@ -27,20 +33,39 @@ record FeedChoice(Feed earlier, String name) {
     if (shared.isPresent() && hasSameArray(call, shared.get())) {
       return new FeedChoice(shared.get(), name);
     }
-    List<Feed> family = loaded.family(name);
-    // Patterns that 0.4.0 took for one stay so, with the columns that they have gained since.
-    Feed earlier =
-        loaded
-            .feed(FeedNames.former(call.format(), uri))
-            .filter(former -> hasSameArray(call, former) && !call.options().has("sheet"))
-            .map(
-                former ->
-                    family.stream()
-                        .filter(feed -> continues(feed, former))
-                        .findFirst()
-                        .orElse(former))
-            .orElseGet(() -> family.isEmpty() ? Feed.NONE : closest(family, alone.get()));
+    Feed earlier = related(call, uri, loaded, alone, filled);
     return new FeedChoice(earlier, shared.isEmpty() || shared.get().equals(earlier) ? name : own);
+  }
+
+  /** What a pattern without a feed takes from those that differ from it only in numbers. */
+  private static Feed related(
+      Loads.Call call,
+      String uri,
+      LoadedFiles.Lookup loaded,
+      Supplier<ScanSource.Files> alone,
+      List<String> filled) {
+    List<Feed> family = new ArrayList<>(loaded.family(FeedNames.of(call, uri)));
+    if (loaded.feed(FeedNames.former(call.format(), uri)).orElse(null) instanceof Feed former
+        && hasSameArray(call, former)
+        && !call.options().has("sheet")) {
+      if (wasOneFeed(call, uri, loaded) || alone.get().files().isEmpty()) {
+        return family.stream().filter(feed -> continues(feed, former)).findFirst().orElse(former);
+      }
+      family.add(former);
+    }
+    return family.isEmpty() ? Feed.NONE : closest(family, alone.get(), filled);
+  }
+
+  /** Whether the feed that 0.4.0 kept for all numbers is this pattern's, or that of a series. */
+  private static boolean wasOneFeed(Loads.Call call, String uri, LoadedFiles.Lookup loaded) {
+    List<String> names =
+        FeedNames.withNumbersOf(loaded.uris(), uri)
+            .map(pattern -> FeedNames.of(call, pattern))
+            .filter(name -> loaded.feed(name).isEmpty())
+            .distinct()
+            .limit(2)
+            .toList();
+    return names.size() > 1 || names.contains(FeedNames.of(call, uri));
   }
 
   /** Whether a feed has the other's array, and its columns in their places. */
@@ -55,7 +80,8 @@ record FeedChoice(Feed earlier, String name) {
   }
 
   /** A number may count batches or name a source, so the columns have to tell. */
-  private static Feed closest(List<Feed> newestFirst, ScanSource.Files files) {
+  private static Feed closest(List<Feed> newestFirst, ScanSource.Files files, List<String> filled) {
+
     List<String> inPath =
         files.columns().stream()
             .filter(column -> files.has(Note.IN_PATH, column))
@@ -67,15 +93,36 @@ record FeedChoice(Feed earlier, String name) {
     for (Feed feed : newestFirst) {
       List<String> known = namesWithout(inPath, feed);
       List<String> common = names.stream().filter(known::contains).toList();
-      boolean isOtherSource =
+      boolean seemsRenamed =
           common.size() < Math.min(names.size(), known.size())
               && common.stream().allMatch(name -> names.indexOf(name) == known.indexOf(name));
+      boolean isOtherSource = seemsRenamed && !haveOwnPlaces(names, known, filled);
       if (!isOtherSource && common.size() > most) {
-        closest = feed;
+        // Such a header would be refused, though the target shows that it belongs.
+        closest =
+            seemsRenamed && files.format() == ScanSource.Format.CSV
+                ? feed.withHeader(List.of())
+                : feed;
         most = common.size();
       }
     }
     return closest;
+  }
+
+  /** Whether the target has a column for a new name, beyond the places of the known ones. */
+  private static boolean haveOwnPlaces(
+      List<String> names, List<String> known, List<String> filled) {
+    // The statement may put values of its own ahead of the files'.
+    int ahead =
+        known.stream()
+            .filter(filled::contains)
+            .mapToInt(name -> filled.indexOf(name) - known.indexOf(name))
+            .findFirst()
+            .orElse(0);
+    return names.stream()
+        .anyMatch(
+            name ->
+                !known.contains(name) && filled.indexOf(name) >= Math.max(0, ahead) + known.size());
   }
 
   private static List<String> namesWithout(List<String> inPath, Feed feed) {

@@ -1,6 +1,11 @@
 package dev.lanternfish.tables.load;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Patterns that differ only in a date are one feed, since a path may be made from the date. */
 final class FeedNames {
@@ -49,5 +54,21 @@ final class FeedNames {
   /** What 0.4.0 called it. A pattern that has no feed of its own yet goes on from that one. */
   static String former(String format, String uri) {
     return format + " " + ANY_NUMBER.matcher(uri).replaceAll("#");
+  }
+
+  /** The pattern as it was written for those of the files that differ from it only in numbers. */
+  static Stream<String> withNumbersOf(Stream<String> files, String uri) {
+    String fixed = uri.replaceFirst("(?s)[*?].*", "");
+    Pattern similar =
+        Pattern.compile(
+            Splitter.on(ANY_NUMBER)
+                .splitToStream(fixed)
+                .map(Pattern::quote)
+                .collect(joining(ANY_NUMBER.pattern())));
+    return files
+        .map(similar::matcher)
+        .filter(Matcher::lookingAt)
+        .map(start -> start.group() + uri.substring(fixed.length()))
+        .distinct();
   }
 }

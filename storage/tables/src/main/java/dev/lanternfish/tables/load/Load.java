@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.load;
 
-import java.util.function.Predicate;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The files that one call with {@code only_new} has chosen. All that its commit needs is among the
@@ -31,6 +30,7 @@ public record Load(ScanSource.Files source) {
   private static final String FILENAME = "filename";
   private static final String FEED = "feed of the load";
   private static final String OWN_NAME = "own name of the feed";
+  private static final String FILLED = "columns that the load fills";
   private static final String REPLACES = "reloads ";
 
   public static Optional<Load> of(ScanSource source) {
@@ -43,9 +43,14 @@ public record Load(ScanSource.Files source) {
    * @param replaced what the record says of those of the files that it has
    */
   static Load of(
-      ScanSource.Files found, Feed feed, String ownName, List<ScanSource.File> replaced) {
+      ScanSource.Files found,
+      Feed feed,
+      String ownName,
+      List<String> filled,
+      List<ScanSource.File> replaced) {
     Map<String, String> notes = new HashMap<>(found.options());
     notes.put(OWN_NAME, ownName);
+    notes.put(FILLED, new String(Json.write(filled), UTF_8));
     replaced.forEach(then -> notes.put(REPLACES + then.uri(), new String(Json.write(then), UTF_8)));
     return new Load(
             new ScanSource.Files(
@@ -67,9 +72,7 @@ public record Load(ScanSource.Files source) {
   }
 
   public Load only(Predicate<ScanSource.File> kept) {
-    return new Load(
-        source.withFiles(
-            source.files().stream().filter(kept).toList()));
+    return new Load(source.withFiles(source.files().stream().filter(kept).toList()));
   }
 
   /** Files of another kind must pass neither for rows of NULLs, nor for the earlier columns. */
@@ -87,6 +90,12 @@ public record Load(ScanSource.Files source) {
           "\"%s\" has none of the columns of the files that were loaded before; if it belongs with them, give union_by_name => true"
               .formatted(source.files().getFirst().uri()));
     }
+  }
+
+  /** The names of the columns that its statement fills. None if an earlier release chose it. */
+  List<String> filled() {
+    return List.of(
+        Json.read(source.options().getOrDefault(FILLED, "[]").getBytes(UTF_8), String[].class));
   }
 
   Feed feed() {

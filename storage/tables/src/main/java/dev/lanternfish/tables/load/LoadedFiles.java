@@ -3,6 +3,9 @@ package dev.lanternfish.tables.load;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.Keep;
@@ -10,7 +13,10 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.tables.files.Feed;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.load.LoadRecord.Segment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,29 +32,46 @@ public final class LoadedFiles {
   /** A file takes about 300 bytes of heap. */
   private static final int CACHED_FILES = 300_000;
 
-  /** A segment's file. */
-  private record Stored(List<ScanSource.File> files, List<Feed> feeds) {
+  /** One load reads about so much to add digests that 0.4.0 did not take. */
+  private static final long LATE_DIGEST_BYTES = 1L << 30;
+
+  /**
+   * A segment's file.
+   *
+   * @param digested files of earlier segments, with a digest if they could still be read for one
+   */
+  private record Stored(
+      List<ScanSource.File> files,
+      List<Feed> feeds,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          List<ScanSource.File> digested) {
     /** 0.4.0 wrote only the list. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     @Keep
     static Stored of(List<ScanSource.File> files) {
-      return new Stored(files, List.of());
+      return new Stored(files, List.of(), List.of());
     }
   }
 
   /** A segment's files by URI, and its feeds by name. */
-  private record Content(Map<String, ScanSource.File> files, Map<String, Feed> feeds) {
+  private record Content(
+      Map<String, ScanSource.File> files,
+      Map<String, Feed> feeds,
+      Map<String, ScanSource.File> digested) {
     /** Of those with one name, the last counts. */
-    static Content of(Stream<ScanSource.File> files, Stream<Feed> feeds) {
+    static Content of(
+        Stream<ScanSource.File> files, Stream<Feed> feeds, Stream<ScanSource.File> digested) {
       Map<String, Feed> oldestFirst = new LinkedHashMap<>();
       feeds.forEachOrdered(
           feed -> {
             oldestFirst.remove(feed.name());
             oldestFirst.put(feed.name(), feed);
           });
-      return new Content(
-          files.collect(toMap(ScanSource.File::uri, file -> file, (_, later) -> later)),
-          oldestFirst);
+      return new Content(byUri(files), oldestFirst, byUri(digested));
+    }
+
+    private static Map<String, ScanSource.File> byUri(Stream<ScanSource.File> files) {
+      return files.collect(toMap(ScanSource.File::uri, file -> file, (_, later) -> later));
     }
   }
 
@@ -66,6 +89,43 @@ public final class LoadedFiles {
           .map(each -> each.files.get(uri))
           .filter(Objects::nonNull)
           .findFirst();
+    }
+
+    Stream<String> uris() {
+      return newestFirst.stream().flatMap(each -> each.files.keySet().stream());
+    }
+
+    /** A recorded file, with the digest that a later load has added. */
+    ScanSource.File withDigest(ScanSource.File file) {
+      return Location.lacksDigest(file)
+          ? digested(file.uri())
+              .filter(same -> same.version() == file.version() && same.bytes() == file.bytes())
+              .orElse(file)
+          : file;
+    }
+
+    private Optional<ScanSource.File> digested(String uri) {
+      return newestFirst.stream()
+          .map(each -> each.digested.get(uri))
+          .filter(Objects::nonNull)
+          .findFirst();
+    }
+
+    /** The next files that need one, newest first. */
+    private List<ScanSource.File> dueForDigest() {
+      List<ScanSource.File> due = new ArrayList<>();
+      long bytes = 0;
+      for (Content segment : newestFirst) {
+        for (ScanSource.File file : segment.files.values()) {
+          if (bytes < LATE_DIGEST_BYTES
+              && Location.lacksDigest(file)
+              && digested(file.uri()).isEmpty()) {
+            due.add(file);
+            bytes += file.bytes();
+          }
+        }
+      }
+      return due;
     }
 
     Optional<Feed> feed(String name) {
@@ -103,23 +163,26 @@ public final class LoadedFiles {
   }
 
   private final ObjectStore store;
+  private final Locations locations;
   private final Cache<Segment, Content> segments =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_FILES)
           .<Segment, Content>weigher(
               (segment, content) ->
                   segment.files()
+                      + content.digested.size()
                       + content.feeds.values().stream()
                           .mapToInt(feed -> 1 + feed.columns().size() / 2)
                           .sum())
           .build();
 
-  public LoadedFiles(ObjectStore store) {
+  public LoadedFiles(ObjectStore store, Locations locations) {
+    this.locations = locations;
     this.store = store;
   }
 
   Lookup in(LoadRecord record) {
-    Content oldest = Content.of(Stream.empty(), record.feeds().stream());
+    Content oldest = Content.of(Stream.empty(), record.feeds().stream(), Stream.empty());
     return new Lookup(
         Stream.concat(record.segments().reversed().stream().map(this::read), Stream.of(oldest))
             .toList());
@@ -135,7 +198,8 @@ public final class LoadedFiles {
   }
 
   /**
-   * Stores the loads' files and feeds, and merges older segments if that is due.
+   * Stores the loads' files and feeds, with digests for older files that lack them, and merges
+   * older segments if that is due.
    *
    * @param keys gives an unused key among the table's files
    * @return how to add both to any version of the record, which needs no request to the store
@@ -148,7 +212,9 @@ public final class LoadedFiles {
                 loads.stream().flatMap(load -> load.source().files().stream()),
                 loads.stream()
                     .flatMap(load -> load.feedAmong(loads).stream())
-                    .sorted(Comparator.comparingInt(feed -> feed.columns().size()))),
+                    .sorted(Comparator.comparingInt(feed -> feed.columns().size())),
+                in(newest).dueForDigest().reversed().stream()
+                    .map(file -> locations.resolve(file).withDigest(file))),
             keys.get());
     List<Segment> parts = newest.dueForMerge();
     if (parts.isEmpty()) {
@@ -159,7 +225,8 @@ public final class LoadedFiles {
         write(
             Content.of(
                 older.stream().flatMap(part -> part.files.values().stream()),
-                older.stream().flatMap(part -> part.feeds.values().stream())),
+                older.stream().flatMap(part -> part.feeds.values().stream()),
+                older.stream().flatMap(part -> part.digested.values().stream())),
             keys.get());
     return record -> record.merging(parts, merged).adding(own);
   }
@@ -167,7 +234,10 @@ public final class LoadedFiles {
   private Segment write(Content content, String key) {
     byte[] bytes =
         Sealed.write(
-            new Stored(List.copyOf(content.files.values()), List.copyOf(content.feeds.values())));
+            new Stored(
+                List.copyOf(content.files.values()),
+                List.copyOf(content.feeds.values()),
+                List.copyOf(content.digested.values())));
     store.put(key, bytes);
     Segment segment = new Segment(key, content.files.size(), bytes.length);
     segments.put(segment, content);
@@ -180,7 +250,7 @@ public final class LoadedFiles {
       String key = segment.key();
       Stored stored =
           Sealed.read(store.require(key, () -> store.get(key)), Stored.class, store.uri(key));
-      content = Content.of(stored.files.stream(), stored.feeds.stream());
+      content = Content.of(stored.files.stream(), stored.feeds.stream(), stored.digested.stream());
       segments.put(segment, content);
     }
     return content;

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.load;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
@@ -48,8 +49,12 @@ public final class Loads {
     this.describer = describer;
   }
 
-  /** Chooses the files of a call that a table's record lacks. */
-  public Load choose(Call call, LoadRecord record) {
+  /**
+   * Chooses the files of a call that a table's record lacks.
+   *
+   * @param filled the names of the columns that the statement fills, in order
+   */
+  public Load choose(Call call, LoadRecord record, List<String> filled) {
     OnChange onChange = onChange(call.options);
     LoadedFiles.Lookup loaded = segments.in(record);
     List<ScanSource.File> files =
@@ -59,9 +64,9 @@ public final class Loads {
                 (at, now) ->
                     loaded
                         .file(now.uri())
-                        .map(then -> isReloaded(at, then, now, onChange))
+                        .map(then -> isReloaded(at, loaded.withDigest(then), now, onChange))
                         .orElse(true));
-    return describe(call, files, loaded);
+    return describe(call, files, loaded, filled);
   }
 
   /**
@@ -75,7 +80,10 @@ public final class Loads {
       return load;
     }
     return describe(
-        call, files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(), loaded);
+        call,
+        files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(),
+        loaded,
+        load.filled());
   }
 
   /** Adds what later loads compare their files with. It reads local files to their ends. */
@@ -94,16 +102,23 @@ public final class Loads {
         .orElse(digested);
   }
 
-  private Load describe(Call call, List<ScanSource.File> files, LoadedFiles.Lookup loaded) {
+  private Load describe(
+      Call call, List<ScanSource.File> files, LoadedFiles.Lookup loaded, List<String> filled) {
     String uri = locations.resolve(call.path).uri();
     FeedChoice choice =
-        FeedChoice.of(call, uri, loaded, () -> describer.describe(call, files, Feed.NONE));
+        FeedChoice.of(
+            call,
+            uri,
+            loaded,
+            Suppliers.memoize(() -> describer.describe(call, files, Feed.NONE)),
+            filled);
     Feed earlier = choice.earlier();
     ScanSource.Files found = describer.describe(call, files, earlier);
     return Load.of(
         found,
         earlier.after(found, choice.name()),
         FeedNames.own(call, uri),
+        filled,
         found.files().stream().flatMap(file -> loaded.file(file.uri()).stream()).toList());
   }
 

@@ -1,5 +1,8 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import java.nio.file.Files;
@@ -7,20 +10,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.StringJoiner;
-import java.util.SplittableRandom;
 
 /**
- * Generated loads that keep folders out for a while, by any operator and among any others. Repeated,
- * they must in the end hold each row exactly once.
+ * Generated loads that keep folders out for a while, by any operator and among any others.
+ * Repeated, they must in the end hold each row exactly once.
  *
  * <p>Each form gives the columns id, v and day from the relation @. The limit ? rises from load to
  * load. In a form with two readings, @ is a WITH query as often as it is written twice.
@@ -150,7 +150,8 @@ class ComposedLoadsTest {
     String relation = call;
     for (String form : forms) {
       // The call itself may not stand in an expression.
-      if (random.nextBoolean() || form.matches(".*(IN|ALL|EXISTS|WHERE|[=*]) \\(SELECT [^@]*@ b.*")) {
+      if (random.nextBoolean()
+          || form.matches(".*(IN|ALL|EXISTS|WHERE|[=*]) \\(SELECT [^@]*@ b.*")) {
         String name = "w" + with.length();
         with.add("%s AS (SELECT * FROM %s x)".formatted(name, relation));
         relation = name;

@@ -1,11 +1,9 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import com.google.common.base.Splitter;
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.knownbugs.KnownBug;
@@ -18,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of the files that a load passes over. In the statements, n is the new files. */
@@ -43,7 +42,8 @@ class FilteredLoadsTest {
   }
 
   private String over(String statement) {
-    return "WITH n AS (SELECT * FROM read_csv(%s, only_new => true, filename => true)) %s".formatted(Sql.literal(drop), statement);
+    return "WITH n AS (SELECT * FROM read_csv(%s, only_new => true, filename => true)) %s"
+        .formatted(Sql.literal(drop), statement);
   }
 
   private void run(String statement) throws SQLException {
@@ -65,9 +65,9 @@ class FilteredLoadsTest {
         "WHERE filename = (SELECT max(filename) FROM n)",
         "WHERE day IN (SELECT max(day) FROM n WHERE id > 0)",
         "WHERE day >= ALL (SELECT day FROM n)",
-"WHERE id IN (SELECT id FROM n WHERE day = (SELECT max(day) FROM n))",
-"WHERE false UNION SELECT id FROM (SELECT *, max(day) OVER () m FROM n) x WHERE day = m",
-"WHERE false UNION SELECT id FROM (SELECT *, rank() OVER (ORDER BY day DESC) r FROM n) x WHERE r = 1",
+        "WHERE id IN (SELECT id FROM n WHERE day = (SELECT max(day) FROM n))",
+        "WHERE false UNION SELECT id FROM (SELECT *, max(day) OVER () m FROM n) x WHERE day = m",
+        "WHERE false UNION SELECT id FROM (SELECT *, rank() OVER (ORDER BY day DESC) r FROM n) x WHERE r = 1",
         "WHERE 9 - day = (SELECT min(9 - day) FROM n)",
         "WHERE NOT EXISTS (SELECT FROM n later WHERE later.day > n.day)",
         "JOIN (SELECT max(day) AS newest FROM n) m ON day = newest"
@@ -108,7 +108,16 @@ class FilteredLoadsTest {
 
   @Test
   void theHeaderOfAFileThatIsKeptOutStopsNoLoad() throws Exception {
-    String wanted = "WHERE filename NOT LIKE '%trial.csv'";
+    loadBesideAnOldHeader("WHERE filename NOT LIKE '%trial.csv'");
+  }
+
+  @Test
+  @KnownBug("Z3502")
+  void theHeaderOfAFileThatAModelKeepsOutStopsNoLoad() throws Exception {
+    loadBesideAnOldHeader("WHERE ai_summarize(right(filename, 9)) <> ai_summarize('trial.csv')");
+  }
+
+  private void loadBesideAnOldHeader(String wanted) throws Exception {
     arrive("1trial.csv", "id,a\n1,x");
     arrive("2.csv", "id,a\n2,x");
     assertThat(load(wanted)).containsExactly(2);
@@ -171,7 +180,7 @@ class FilteredLoadsTest {
         "INSERT INTO t SELECT id FROM n WHERE (id, day) IN (SELECT id, max(day) FROM n GROUP BY id)",
         "INSERT INTO t SELECT id FROM n GROUP BY id, day HAVING sum(v) > 1",
         "INSERT INTO t SELECT id FROM n WHERE day < 9 AND v + random() >= 2",
-        "INSERT INTO t SELECT id + 0 * estimate_count() FILTER (WHERE ai_filter('is ' || v)) FROM n GROUP BY id HAVING max(day) < 9",
+        "INSERT INTO t SELECT id + 0 * estimate_count() FILTER (WHERE ai_filter(v::text, 'is it even?')) FROM n GROUP BY id HAVING max(day) < 9",
         "MERGE INTO t USING n ON t.id = n.id WHEN MATCHED AND day < 9 THEN DELETE WHEN NOT MATCHED AND v > 1 AND day < 9 THEN INSERT VALUES (n.id)",
         "MERGE INTO t USING n ON t.id = n.id WHEN MATCHED AND day < 8 THEN DELETE WHEN NOT MATCHED AND v > 1 AND day < 9 THEN INSERT VALUES (n.id)"
       })
@@ -230,7 +239,9 @@ class FilteredLoadsTest {
     arriveDays(1, 2);
     sql.run("SET model_cache = off");
     assertFails(
-        sql, over("INSERT INTO t SELECT id FROM n WHERE day < 2 + 0 * length(ai_summarize(filename))"), "0A000");
+        sql,
+        over("INSERT INTO t SELECT id FROM n WHERE day < 2 + 0 * length(ai_summarize(filename))"),
+        "0A000");
     assertThat(load("")).containsExactly(1, 2);
   }
 

@@ -17,7 +17,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -288,11 +290,51 @@ class LaterLoadsTest {
     assertThat(stored("concat(id, ':', body, ':', due)")).isEqualTo("1:a: 3::2026-01-02 :b:");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          json | {'id': 1, 'body': 'a'} | {'id': 2, 'due': '2026-01-02'} | SELECT *
+          csv  | id,body~1,a            | id,due~2,2026-01-02            | SELECT *
+          csv  | id,body~1,a            | id,text~2,b                    | SELECT *
+          csv  | text,id~a,1            | body,id~b,2                    | (amount, body, id) SELECT 0, *
+          """)
+  void aNumberedFoldersNewKeyDoesNotTakeThePlaceOfOneThatItLacks(
+      String format, String first, String second, String select) throws Exception {
+    arrive("b10/a", first);
+    arrive("b11/a", second);
+    for (String folder : List.of("b10", "b11")) {
+      sql.run("INSERT INTO t " + select + " FROM " + call(format, folder, ""));
+    }
+    assertThat(stored("concat(body, ':', due)"))
+        .isEqualTo(second.contains("due") ? "a: :2026-01-02" : "a: b:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void numberedFoldersFillTheColumnsThatTheirKeysName(int seed) throws Exception {
+    var random = new SplittableRandom(seed);
+    sql.run("DROP TABLE t; CREATE TABLE t (id int, k1 int, k2 int, k3 int, k4 int, k5 int)");
+    for (int id = 1; id <= 5; id++) {
+      int newest = id;
+      arrive(
+          "batch_1" + id + "/a",
+          IntStream.rangeClosed(1, id)
+              .filter(key -> key == newest || random.nextBoolean())
+              .mapToObj(key -> ", 'k%d': %<d".formatted(key))
+              .collect(joining("", "{'id': " + id, "}")));
+      loadFolders("batch_1" + id);
+    }
+    assertThat(sql.rows("SELECT * FROM t WHERE (k1, k2, k3, k4, k5) <> (1, 2, 3, 4, 5)")).isEmpty();
+  }
+
   @Test
-  @KnownBug("Z3245")
-  void aNumberedFoldersNewKeyDoesNotTakeThePlaceOfOneThatItLacks() throws Exception {
+  @KnownBug("Z3501")
+  void aNewKeyThatTheTableCallsOtherwiseTakesNoMissingKeysPlace() throws Exception {
     arrive("b10/a", "{'id': 1, 'body': 'a'}");
-    arrive("b11/a", "{'id': 2, 'due': '2026-01-02'}");
+    arrive("b11/a", "{'id': 2, 'deadline': '2026-01-02'}");
     loadFolders("b10", "b11");
     assertThat(stored("body")).isEqualTo("a");
   }
