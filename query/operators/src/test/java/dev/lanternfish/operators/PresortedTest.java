@@ -49,6 +49,18 @@ class PresortedTest {
     assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void soDoesALeftJoinOverSeveralRounds(Memory memory) {
+    PlanNode left = new Sort(tasks.input(TYPES, rows(40_000, 40_000, 0)), List.of(FIRST));
+    List<List<Object>> right =
+        rows(6000, 6000, 500).stream().map(row -> row((Long) row.getFirst() * 6, row.get(1), row.get(2))).toList();
+    Join join = new Join(JoinKind.LEFT, left, tasks.input(TYPES, right), List.of(new Join.Key(0, 0, false)), null);
+
+    assertThat(tasks.run(new Sort(join, List.of(FIRST), 1), memory, dir)).hasSize(40_000).isSortedAccordingTo(BY_FIRST);
+    assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
+  }
+
   /** Every tenth left row has two partners. */
   @ParameterizedTest
   @CsvSource({"AMPLE, 20, 91", "SCARCE, 20, 140", "SCARCE, 1000, 3000"})

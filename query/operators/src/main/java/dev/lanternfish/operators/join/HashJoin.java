@@ -26,7 +26,8 @@ public final class HashJoin {
   private final int probingDrivers;
   private final boolean paced;
   private final SharedPasses passes;
-  private volatile boolean abandoned;
+  private boolean ordered;
+ private volatile boolean abandoned;
   private volatile boolean betweenRounds;
 
   public HashJoin(Join node, int probingDrivers, Function<String, Optional<Codebook>> codebooks) {
@@ -70,9 +71,19 @@ public final class HashJoin {
     return paced;
   }
 
-  /** Whether it is paced, and can join some left rows before it has them all even if it spills. */
+  /** Says, before any driver runs, that a {@link KeptOrder} stands above its one prober. */
+  void keepOrder() {
+    ordered = true;
+  }
+
+  /** Whether the rows of a round leave out of order. Unless it spills, each left page is one. */
+  boolean mixesRounds() {
+    return hasSpilled() || (ordered && !paced && spec.padsLeft());
+  }
+
+  /** Whether it joins some left rows before it has them all, even if it spills. */
   boolean hasRounds() {
-    return paced && !spec.marksRight();
+    return (paced || ordered) && !spec.marksRight();
   }
 
   /** Whether all the rows of the {@link Rounds} so far have been put out, and none of the next. */

@@ -57,4 +57,9 @@ record JoinSpec(
       case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI -> false;
     };
   }
+
+  /** Whether it adds NULLs to left rows. They leave after the other rows of their page. */
+  boolean padsLeft() {
+    return putsOutPairs() && keepsUnmatchedLeft();
+  }
 }

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes on a join's rows, which have the order of its left side. If it spilled, it sorts those of
+ * Passes on a join's rows, which have the order of its left side. Where it mixes them, this sorts those of
  * each round.
  */
 public final class KeptOrder implements Stage {
@@ -25,7 +25,8 @@ public final class KeptOrder implements Stage {
   }
 
   public static Operator above(HashJoin join, Supplier<Stage> sorters) {
-    KeptOrder stage = new KeptOrder(join, sorters);
+    join.keepOrder();
+ KeptOrder stage = new KeptOrder(join, sorters);
     return new StageOperator(stage) {
       @Override
       public PendingFailure endGroupsBefore(PendingFailure next) {
@@ -44,7 +45,7 @@ public final class KeptOrder implements Stage {
 
   @Override
   public Iterator<Page> add(Page page) {
-    if (!join.hasSpilled()) {
+    if (!join.mixesRounds()) {
       return Pages.of(page);
     }
     sorter = sorter == null ? sorters.get() : sorter;

@@ -45,19 +45,23 @@ final class ProbeOperator implements Operator {
   public void addInput(Page page) {
     RightSide right = join.built().resultNow();
     if (right.table() != null) {
-      // Padded rows leave after the others of their page, and paced rows must keep their order.
-      boolean oneByOne = join.isPaced() && spec.putsOutPairs() && spec.keepsUnmatchedLeft();
+      // Paced rows must keep their order.
+ boolean oneByOne = join.isPaced() && spec.padsLeft();
       output =
           oneByOne
               ? Pages.inRanges(
                   page.getPositionCount(), 1, (row, _) -> probe(page.getRegion(row, 1)))
-              : probe(page);
+              : join.mixesRounds() ? asRound(probe(page)) : probe(page);
     } else if (!join.hasRounds()) {
       files().left().add(page);
     } else if (rounds().add(page)) {
-      join.setBetweenRounds(false);
-      output = Pages.after(spilledJoin().joinRound(), () -> join.setBetweenRounds(true));
+      output = asRound(spilledJoin().joinRound());
     }
+  }
+
+  private Iterator<Page> asRound(Iterator<Page> joined) {
+    join.setBetweenRounds(false);
+    return Pages.after(joined, () -> join.setBetweenRounds(true));
   }
 
   @Override
@@ -116,7 +120,7 @@ final class ProbeOperator implements Operator {
 
   private Rounds rounds() {
     if (rounds == null) {
-      rounds = new Rounds(spec, context, files());
+      rounds = new Rounds(spec, context, files(), join.isPaced());
     }
     return rounds;
   }

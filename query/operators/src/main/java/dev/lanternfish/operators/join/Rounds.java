@@ -6,11 +6,15 @@ import dev.lanternfish.operators.stage.Search;
 import io.trino.spi.Page;
 
 /**
- * The left rows of a spilled join whose calls a LIMIT paces. They are joined as soon as they may be
+ * The left rows of a spilled join that a LIMIT may stop. They are joined as soon as they may be
  * enough, at the price of reading the right rows once a round.
  */
 final class Rounds {
+  /** Where no calls are paced, each round has this many rows more than all before it. */
+  private static final long UNPACED_ROWS = 10_000;
+
   private final JoinSpec spec;
+  private final boolean paced;
   private final OperatorContext context;
   private final Search search = new Search();
   private RightSide.Spilled files;
@@ -18,7 +22,8 @@ final class Rounds {
   private long heldRows;
   private long joinedRows;
 
-  Rounds(JoinSpec spec, OperatorContext context, RightSide.Spilled files) {
+  Rounds(JoinSpec spec, OperatorContext context, RightSide.Spilled files, boolean paced) {
+ this.paced = paced;
     this.spec = spec;
     this.context = context;
     this.files = files;
@@ -34,7 +39,7 @@ final class Rounds {
   boolean add(Page page) {
     files.left().add(page);
     heldRows += page.getPositionCount();
-    return heldRows >= wantedRows;
+    return heldRows >= (paced ? wantedRows : UNPACED_ROWS + joinedRows);
   }
 
   /** This round's files. The next starts empty. */

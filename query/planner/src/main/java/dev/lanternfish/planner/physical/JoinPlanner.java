@@ -52,7 +52,11 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
     }
   }
 
-  Flow join(Rel.Join join, Flow leftFlow, Flow rightFlow, Set<Variable> needed) {
+  Flow join(Rel.Join join, Flow left, Flow right, Set<Variable> needed) {
+    return join(join, left, right, needed, left.node().isPaced());
+  }
+
+  private Flow join(Rel.Join join, Flow leftFlow, Flow rightFlow, Set<Variable> needed, boolean leftStays) {
     Set<Variable> leftColumns = Set.copyOf(leftFlow.columns());
     Set<Variable> rightColumns = Set.copyOf(rightFlow.columns());
     List<Term> conjuncts = Logic.conjuncts(join.condition());
@@ -78,7 +82,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
             && holdsLeftForIndex(residual, left, right).orElse(left.bytes < right.bytes)
             && (kind == JoinKind.INNER || (!keys.isEmpty() && right.bytes > trivialBytes));
     List<Boolean> nullsEqual = keys.stream().map(Equality::nullsEqual).toList();
-    if (leftFlow.node().isPaced()) {
+    if (leftStays) {
       return build(kind, inOneTask(left, right), nullsEqual, residual, join);
     }
     return swap
@@ -89,6 +93,11 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
             residual,
             join)
         : build(kind, meet(kind, left, right, nullsEqual), nullsEqual, residual, join);
+  }
+
+  /** The left rows stream past the right ones, in the one task that has them. */
+  Flow inOrder(Rel.Join join, Flow left, Flow right, Set<Variable> needed) {
+    return join(join, left, right, needed, true);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.rewrite;
 
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.plan.Limit;
@@ -11,9 +12,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Tells rows whose order stems from a sort or a list from those of a table, which have none. */
-final class ListedRows {
+public final class ListedRows {
   /** A longer series may be meant as an endless one. */
-  private static final double MOST_SORTED_ROWS = 10_000_000;
+  public static final double MOST_SORTED_ROWS = 10_000_000;
 
   private static final double SHORT_LIST_ROWS = 10;
 
@@ -27,7 +28,7 @@ final class ListedRows {
         : source instanceof Rel.Sort;
   }
 
-  /** Whether a LIMIT reads a list that ends, and whose rows would not reach it in their order. */
+  /** Whether a LIMIT reads a list whose rows would not reach it in their order. */
   static boolean needSorting(Rel.Limit limit) {
     Rel rows = limit.input();
     while (rows instanceof Rel.Compute compute) {
@@ -41,7 +42,48 @@ final class ListedRows {
     return !inOrder
         && !limit.keepsAll()
         && Rels.order(rows).isEmpty()
-        && length(rows) <= MOST_SORTED_ROWS;
+        && (isShort(rows) || canStream(rows));
+  }
+
+  /** Whether a LIMIT above a join takes the rows in the order of its left side. */
+  static boolean followsLeftSide(Rel.Join join) {
+    return startsWithList(join.left())
+        && (join.kind() == JoinKind.LEFT || isShort(join.right()));
+  }
+
+  /** Whether it makes a series whose end may be out of reach. */
+  public static boolean mayBeEndless(Rel.Generate generate) {
+    return generate.functions().stream()
+                .filter(ListedRows::isSeries)
+                .anyMatch(
+                    series ->
+                        length(series) > MOST_SORTED_ROWS
+                            || !series.arguments().stream().allMatch(Term.Literal.class::isInstance));
+  }
+
+  private static boolean isShort(Rel rel) {
+    return length(rel) <= MOST_SORTED_ROWS;
+  }
+
+  /** Whether only the leading list may be long, so that its sort need not wait for its end. */
+  private static boolean canStream(Rel rel) {
+    return switch (rel) {
+      case Rel.Rows _, Rel.Recursive _ -> true;
+      case Rel _ when Rels.hasAtMostOneRow(rel) -> true;
+      case Rel.Join join when join.kind() == JoinKind.LEFT && !startsWithList(join.right()) ->
+          isShort(join.left()) || canStream(join.left());
+      case Rel.Join join ->
+          canStream(join.left())
+              && (isShort(join.right())
+                  || (Rels.isLateral(join) && join.right() instanceof Rel.Generate));
+      case Rel.Unary unary when Rels.keepsOrder(unary) || unary instanceof Rel.Window ->
+          canStream(unary.input());
+      default -> false;
+    };
+  }
+
+  private static boolean isSeries(Rel.Generator generator) {
+    return generator.function().equals("generate_series");
   }
 
   /** About how many rows a sort would wait for. It is infinite unless they are a list's. */
@@ -70,7 +112,7 @@ final class ListedRows {
    */
   private static double length(Rel.Generator generator) {
     List<Term> arguments = generator.arguments();
-    if (!generator.function().equals("generate_series")
+    if (!isSeries(generator)
         || !(arguments.get(1) instanceof Term.Literal last)) {
       return SHORT_LIST_ROWS;
     }
@@ -92,7 +134,9 @@ final class ListedRows {
   private static boolean startsWithList(Rel rel) {
     return switch (rel) {
       case Rel.Rows _, Rel.Recursive _ -> true;
-      case Rel.Shared reader -> startsWithList(reader.query().rel());
+      case Rel.Generate generate when Rels.hasAtMostOneRow(generate.input()) -> true;
+case Rel.Join join when Rels.hasAtMostOneRow(join.left()) && startsWithList(join.right()) -> true;
+case Rel.Shared reader -> startsWithList(reader.query().rel());
       default -> Rels.inputs(rel).stream().limit(1).anyMatch(ListedRows::startsWithList);
     };
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.rewrite;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.aggregate.AggregateFunction;
@@ -77,6 +78,8 @@ public final class SpellOutOrder {
 
   /** The shared queries that put out the keys of their order. */
   private final Map<SharedQuery, Ordered> sharedOrders = new HashMap<>();
+
+  private final Set<Rel> belowLimit = Sets.newIdentityHashSet();
 
   private SpellOutOrder(Function<Rel, Optional<RowOrigins.Traced>> origins) {
     this.origins = origins;
@@ -208,9 +211,10 @@ public final class SpellOutOrder {
                 .toList());
       }
       case Rel.Window window when window.orderBy().isEmpty() -> ofWindow(window);
-      // Any other LIMIT takes its rows as they stream, which an endless series needs.
-      case Rel.Limit limit when !Rels.free(limit).isEmpty() || ListedRows.needSorting(limit) ->
-          Rels.withInput(limit, ordered(limit.input()).sorted());
+      case Rel.Limit limit when !Rels.free(limit).isEmpty() || ListedRows.needSorting(limit) -> {
+        belowLimit.addAll(Rels.nodes(limit));
+        yield Rels.withInput(limit, ordered(limit.input()).sorted());
+      }
       default -> node;
     };
   }
@@ -361,17 +365,17 @@ public final class SpellOutOrder {
 
   /**
    * A join that lists something for each left row, as one with a function or a lateral subquery
-   * does.
+   * does. Below a LIMIT, so does one that looks up the rows of a list.
    */
   private Optional<Ordered> ofJoin(Rel.Join join) {
-    if (!join.condition().equals(Logic.TRUE) && !Rels.isLateral(join)) {
+    boolean looksUp = belowLimit.contains(join) && ListedRows.followsLeftSide(join);
+ if (!looksUp && !join.condition().equals(Logic.TRUE) && !Rels.isLateral(join)) {
       return Optional.empty();
     }
     Ordered left = ordered(join.left());
     Ordered right = ordered(join.right());
     if (right.keys.isEmpty()) {
-      return right.total
-          ? Optional.of(left.then(Rels.rejoin(join, left.rel, right.rel), List.of(), left.total))
+      return right.total || looksUp ? Optional.of(left.then(Rels.rejoin(join, left.rel, right.rel), List.of(), left.total && right.total))
           : Optional.empty();
     }
     left = withoutTies(left);

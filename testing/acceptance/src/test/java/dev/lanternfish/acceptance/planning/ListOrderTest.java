@@ -112,7 +112,7 @@ class ListOrderTest {
   }
 
   @Test
-  @KnownBug(value = "Z3222", intermittent = true)
+  
   void soItDoesForARecursionBehindASubquery() throws Exception {
     assertGives(
         "WITH RECURSIVE list (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM list WHERE n < 50) %s",
@@ -155,7 +155,8 @@ class ListOrderTest {
   @ValueSource(
       strings = {
         "(SELECT max(id) + 1 FROM ids), 9000000000000000",
-        "1, 9000000000000000, 2",
+        "1, (SELECT max(id) * 9000000000 FROM ids)",
+"1, 9000000000000000, 2",
         "-1, -9000000000000000, -1",
         "0.5, 1e15",
         "timestamp '2027-01-01', '9999-12-31', interval '1 second'",
@@ -165,13 +166,36 @@ class ListOrderTest {
     assertThat(sql.rows(unusedOf(bounds))).hasSize(3);
   }
 
-  @Test
-  @KnownBug("Z3199")
-  void aLimitStopsALongSeriesWhoseEndIsComputed() throws Exception {
-    try (Sql session = CLUSTER.connect()) {
-      session.run("SET statement_timeout = '5s'");
-      assertThat(session.rows(unusedOf("1, (SELECT max(id) * 9000000000 FROM ids)"))).hasSize(3);
-    }
+  /** Each keeps the numbers from 3 on, of a list that has those from 1. */
+  private static final List<String> LOOK_UPS =
+      List.of(
+          "WHERE n IN (SELECT id + 2 FROM ids)",
+          "WHERE n NOT IN (SELECT id FROM ids WHERE id < 3)",
+          "WHERE NOT EXISTS (SELECT FROM ids WHERE 3 - id = n)",
+          "WHERE n = 4 OR EXISTS (SELECT FROM ids WHERE id + 2 = n AND id <> 2)",
+          "WHERE EXISTS (SELECT FROM ids WHERE id + 2 = n OR id + 7 = n)",
+          "WHERE n > (SELECT min(id) + 1 FROM ids)",
+          "WHERE coalesce((SELECT id FROM ids WHERE id = n AND id % 2 = 0), n) > 2",
+          "WHERE n IN (SELECT id FROM ids) AND " + PASSES,
+          "LEFT JOIN ids ON id = n AND id < 3 WHERE id IS NULL",
+          "LEFT JOIN ids ON id * 2 = n WHERE n > 2",
+          "JOIN (VALUES (1), (0)) v (odd) ON odd = n % 2 WHERE " + PASSES,
+          "CROSS JOIN generate_series(1, 4) k WHERE k = n % 4 + 1 AND n > 2");
+
+  static Stream<String> lookUpsOfLists() {
+    return Stream.of(
+            "SELECT generate_series(1, 200)",
+            "SELECT generate_series(1, 9000000000000000)",
+            "SELECT * FROM generate_series(1, (SELECT max(id) * 9000000000 FROM ids))",
+            "SELECT g FROM (SELECT max(id) FROM ids) m, generate_series(1, max * 9000000000) g",
+            "SELECT 1 UNION ALL SELECT n + 1 FROM list")
+        .flatMap(list -> LOOK_UPS.stream().map(rest -> "WITH RECURSIVE list (n) AS (%s) SELECT n FROM list %s LIMIT 3".formatted(list, rest)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("lookUpsOfLists")
+  void aLimitKeepsTheFirstRowsOfAListOfAnyLength(String query) throws Exception {
+    assertGives("SELECT array_agg(n ORDER BY n) FROM (%s) s", query, 3, 5);
   }
 
   private static String unusedOf(String bounds) {

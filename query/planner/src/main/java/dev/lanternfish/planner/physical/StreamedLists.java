@@ -1,0 +1,143 @@
+package dev.lanternfish.planner.physical;
+
+import com.google.common.collect.Iterables;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.cost.Estimate;
+import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.rewrite.ListedRows;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a sort by the positions in a list that may be endless. The list streams past the other
+ * side of each join instead, so a LIMIT gets its first rows without waiting for its last.
+ *
+ * <pre>
+ * Sort by n                        Sort by n, in order already
+ *   Join                             Join
+ *     Scan                             Generate WITH ORDINALITY n
+ *     Generate WITH ORDINALITY n       Scan
+ * </pre>
+ */
+final class StreamedLists {
+  /** The joins that can hold either side. */
+  private static final Set<JoinKind> REVERSIBLE =
+      Set.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI);
+
+  /**
+   * @param keys by how many of the sort's keys the rows are in order
+   * @param unique whether no two rows tie on those
+   */
+  private record Streamed(Rel rel, int keys, boolean unique, boolean mayBeEndless) {
+    Streamed under(Rel node) {
+      return new Streamed(Rels.withInput(node, rel), keys, unique, mayBeEndless);
+    }
+  }
+
+  private final List<Ordering> order;
+  private final Estimator estimator;
+
+  private StreamedLists(List<Ordering> order, Estimator estimator) {
+    this.order = order;
+    this.estimator = estimator;
+  }
+
+  /** The sort's rows, which one driver then gives in its order. Empty if it has to stay. */
+  static Optional<Rel> inPlaceOf(Rel.Sort sort, Estimator estimator) {
+    if (sort.presorted() > 0) {
+      return Optional.empty();
+    }
+    return new StreamedLists(sort.orderBy(), estimator)
+        .streamed(sort.input())
+        .filter(rows -> rows.keys > 0 && Rels.free(sort).isEmpty())
+        .filter(rows -> rows.mayBeEndless || estimator.of(sort).rows() > ListedRows.MOST_SORTED_ROWS)
+        .map(rows -> rows.keys == sort.orderBy().size() ? rows.rel : new Rel.Sort(rows.rel, sort.orderBy(), rows.keys));
+  }
+
+  private Optional<Streamed> streamed(Rel rel) {
+    if (Rels.hasAtMostOneRow(rel)) {
+      // The LIMIT brings the row into one driver.
+      return Optional.of(new Streamed(rel instanceof Rel.Rows ? rel : new Rel.Limit(rel, 0, 1), 0, true, false));
+    }
+    return switch (rel) {
+      case Rel.Rows rows when risesByFirstKey(rows) -> Optional.of(new Streamed(rel, 1, true, false));
+      case Rel.Numbered(Rel rows, Variable id) when isKey(0, id) ->
+          Optional.of(new Streamed(rel, 1, true, true)).filter(_ -> isRecursion(rows));
+      case Rel.Generate generate -> streamed(generate.input()).map(rows -> generated(generate, rows));
+      case Rel.Join join when join.kind() == JoinKind.INNER ->
+          joined(join).or(() -> joined(Rels.rejoin(join, join.right(), join.left())));
+      case Rel.Join join when join.kind() != JoinKind.FULL -> joined(join);
+      case Rel.Filter _, Rel.Compute _, Rel.Barrier _, Rel.Limit _ ->
+          streamed(((Rel.Unary) rel).input()).map(rows -> rows.under(rel));
+      case Rel.Window window when window.partitionBy().isEmpty() && window.orderBy().isEmpty() ->
+          streamed(window.input()).map(rows -> rows.under(rel));
+      case Rel.Sort sort ->
+          streamed(sort.input()).filter(rows -> order.subList(0, rows.keys).equals(sort.orderBy()));
+      default -> Optional.empty();
+    };
+  }
+
+  private Streamed generated(Rel.Generate generate, Streamed rows) {
+    boolean numbers = rows.unique && isKey(rows.keys, generate.ordinal());
+    return new Streamed(
+        Rels.withInput(generate, rows.rel),
+        numbers ? rows.keys + 1 : rows.keys,
+        numbers,
+        rows.mayBeEndless || ListedRows.mayBeEndless(generate));
+  }
+
+  private Optional<Streamed> joined(Rel.Join join) {
+    return streamed(join.left())
+        .filter(rows -> rows.keys > 0 && !holdsLeft(join))
+        .map(
+            rows ->
+                new Streamed(
+                    new Rel.Sort(Rels.rejoin(join, rows.rel, join.right()), order.subList(0, rows.keys), rows.keys),
+                    rows.keys,
+                    rows.unique && (!join.kind().putsOutPairs() || Rels.hasAtMostOneRow(join.right())),
+                    rows.mayBeEndless));
+  }
+
+  /** Most lists of unknown length are short, and not worth bringing a large table to one node. */
+  private boolean holdsLeft(Rel.Join join) {
+    return REVERSIBLE.contains(join.kind())
+        && bytes(join.right()) > Math.max(Estimate.MAX_HELD_BYTES, bytes(join.left()));
+  }
+
+  private double bytes(Rel rel) {
+    return estimator.of(rel).bytes(Rels.variables(rel));
+  }
+
+  private boolean isKey(int index, @Nullable Variable position) {
+    return position != null && index < order.size() && order.get(index).equals(Ordering.ascending(position));
+  }
+
+  private boolean risesByFirstKey(Rel.Rows rows) {
+    int column = Iterables.indexOf(rows.variables(), variable -> isKey(0, variable));
+    if (column < 0) {
+      return false;
+    }
+    long last = Long.MIN_VALUE;
+    for (List<Term> row : rows.rows()) {
+      if (!(row.get(column) instanceof Term.Literal(_, Long position)) || position <= last) {
+        return false;
+      }
+      last = position;
+    }
+    return true;
+  }
+
+  private static boolean isRecursion(Rel rel) {
+    return switch (rel) {
+      case Rel.Filter _, Rel.Compute _ -> isRecursion(((Rel.Unary) rel).input());
+      default -> rel instanceof Rel.Recursive;
+    };
+  }
+}
