@@ -10,4 +10,4 @@ The same report noted that refuting a proxy deleted all others for its question,
 
 The tests above were not run without the fix, and no tester has tried to break it yet.
 
-Still open: [Z3195](Z3195-three-gateways-take-all-turns.md). Agreement statements that wait for three gateways hang one on a fourth.
+Fixed later: [Z3195](Z3195-three-gateways-take-all-turns.md). Agreement statements that wait for three gateways hang one on a fourth.

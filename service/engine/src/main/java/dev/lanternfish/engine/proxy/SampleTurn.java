@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The right to hold a sample. One takes a large share of the heap, so a coordinator holds one at a
- * time. While all that it holds wait long for their gateways, a few smaller ones may pass them. The
- * last of those are kept for gateways that have none, so that one which is down cannot take all.
+ * time. While all that it holds wait long for their gateways, a few smaller ones may pass them. Past
+ * those, a gateway that has none still gets one, so no number of others that are down holds it up.
  */
 final class SampleTurn implements AutoCloseable {
   static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  private static final int MOST_SMALLER = 4;
+  
+  /** Each turn beyond so many has half the memory of the one before, down to a sixteenth. */
+  private static final int MOST_OF_USUAL_SIZE = 5;
+
+  private static final int MOST_HALVINGS = 4;
   private static final int MOST_FOR_ANY_GATEWAY = 3;
   private static final long SMALLER_BYTES = MEMORY_BYTES / 8;
   private static final long STALLED_AFTER = Duration.ofSeconds(3).toNanos();
@@ -38,7 +42,7 @@ final class SampleTurn implements AutoCloseable {
   private record Ticket(Object id, Set<String> gateways) {
     boolean isPassedOver() {
       return HELD.size() >= MOST_FOR_ANY_GATEWAY
-          && HELD.stream().anyMatch(turn -> !Collections.disjoint(turn.ticket.gateways, gateways));
+          && gateways.stream().allMatch(gateway -> HELD.stream().anyMatch(turn -> turn.ticket.gateways.contains(gateway)));
     }
   }
 
@@ -85,10 +89,11 @@ final class SampleTurn implements AutoCloseable {
       boolean largeIsHeld = HELD.stream().anyMatch(turn -> turn.bytes == MEMORY_BYTES);
       if (!ticket.equals(Iterables.find(QUEUE, next -> !next.isPassedOver(), null))
           || (largeIsHeld
-              && (HELD.size() > MOST_SMALLER || !HELD.stream().allMatch(SampleTurn::isStalled)))) {
+              && !HELD.stream().allMatch(SampleTurn::isStalled))) {
         return null;
       }
-      HELD.add(new SampleTurn(ticket, largeIsHeld ? SMALLER_BYTES : MEMORY_BYTES));
+      int halvings = Math.clamp(HELD.size() + 1L - MOST_OF_USUAL_SIZE, 0, MOST_HALVINGS);
+ HELD.add(new SampleTurn(ticket, largeIsHeld ? SMALLER_BYTES >> halvings : MEMORY_BYTES));
       return HELD.getLast();
     }
   }

@@ -19,17 +19,20 @@ import org.junit.jupiter.api.Timeout;
 class SampleTurnTest {
   @Test
   void learnersThatWaitForOneGatewayLeaveATurnForAnother() throws Exception {
-    takeTurnBeside(Collections.nCopies(6, "down"), _ -> {});
+    takeTurnBeside(Collections.nCopies(6, "down"), List.of("healthy"), _ -> {});
   }
 
-  @KnownBug("Z3195")
+  @Test
+  void soTheyDoForAPoolThatAlsoHasTheirGateway() throws Exception {
+    takeTurnBeside(Collections.nCopies(3, "down"), List.of("down", "healthy"), _ -> {});
+  }
+
+  
   @Test
   void learnersThatWaitForThreeGatewaysLeaveATurnForAFourth() throws Exception {
     List<String> down = List.of("a", "a", "a", "b", "c");
     var refusals = new AtomicInteger();
-    takeTurnBeside(
-        down,
-        waiting -> {
+    takeTurnBeside(down, List.of("healthy"), waiting -> {
           if (waiting == down.size()) {
             // So many polls outlast the time after which a learner counts as stalled.
             assertThat(refusals.incrementAndGet()).as("refusals of a turn").isLessThan(100);
@@ -40,7 +43,7 @@ class SampleTurnTest {
   /**
    * @param refused is told, at each refusal, how many learners wait for their gateways
    */
-  private static void takeTurnBeside(List<String> down, IntConsumer refused) throws Exception {
+  private static void takeTurnBeside(List<String> down, List<String> pool, IntConsumer refused) throws Exception {
     var waiting = new AtomicInteger();
     var gatewayIsBack = new CountDownLatch(1);
     var stalled =
@@ -67,7 +70,7 @@ class SampleTurnTest {
         hasAsked.await();
       }
       try (SampleTurn turn =
-          SampleTurn.take(List.of("healthy"), () -> refused.accept(waiting.get()))) {
+          SampleTurn.take(pool, () -> refused.accept(waiting.get()))) {
         assertThat(turn.bytes).isLessThan(SampleTurn.MEMORY_BYTES);
       } finally {
         gatewayIsBack.countDown();
