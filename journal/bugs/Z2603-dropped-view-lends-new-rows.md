@@ -11,4 +11,4 @@ So a job that was stopped before its copy, or that reads a location's files, can
 
 No tester has tried to break the fix yet.
 
-Still open: [Z3192](Z3192-job-reads-through-a-dropped-view.md). A resumed job reads later content through a dropped view.
+Fixed later: [Z3192](Z3192-job-reads-through-a-dropped-view.md). A resumed job reads later content through a dropped view.

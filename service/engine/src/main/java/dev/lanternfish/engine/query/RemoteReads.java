@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.catalog.RequiredPrivilege;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multimaps;
@@ -50,6 +51,7 @@ record RemoteReads(StatementScope scope) {
 
   /** Call it before any other decision about the plan, since it plans again. */
   PlannedQuery pin(PlannedQuery plan) {
+ StaleViews.refuseInJob(scope, RequiredPrivilege.OnLocation.class::isInstance);
     List<PostgresRead> reads =
         PostgresRead.in(plan.plan()).stream()
             .filter(read -> read.source().snapshot() == null)

@@ -1,5 +1,10 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.catalog.CatalogView;
+import java.util.function.Predicate;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
@@ -9,7 +14,8 @@ import java.util.Optional;
 
 /**
  * A transaction takes its views from its snapshot, but reads catalogs and files as they are now. A
- * view that has since been dropped or replaced must not lend it those.
+ * view that has since been dropped or replaced must not lend it those. Nor must it lend a job
+ * what the job has not kept from its start.
  */
 final class StaleViews {
   private StaleViews() {}
@@ -33,6 +39,53 @@ final class StaleViews {
             "another transaction dropped or replaced view \"" + view.name() + "\"");
       }
     }
+  }
+
+  /**
+   * Fails a job that is about to read something as it is now. A view that was made again counts if
+   * it has the same text and still lends as much, so that a night's work outlasts a deployment.
+   *
+   * @param isReadNow picks the needs for that
+   */
+  static void refuseInJob(StatementScope scope, Predicate<RequiredPrivilege> isReadNow) {
+    if (scope.caller().keepsWhatItReads()) {
+      for (RequiredPrivilege need : List.copyOf(scope.tracked().needs())) {
+        if (need instanceof RequiredPrivilege.InView lent && isReadNow.test(lent.need())) {
+          requireStillLent(scope, lent.view(), lent.need());
+        }
+      }
+    }
+  }
+
+  private static void requireStillLent(StatementScope scope, RelationEntry view, RequiredPrivilege need) {
+    CatalogView newest = scope.caller().definitions();
+    if (need.isMet(newest, scope.holder())) {
+      return;
+    }
+    RelationEntry now =
+        newest.list(Keyspace.RELATIONS).stream()
+            .filter(found -> found.oid() == view.oid() || found.key().equals(view.key()))
+            .filter(found -> textOf(found).equals(textOf(view)))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "view \"%s\" was dropped or replaced since the job was submitted: create it as it was and resume the job, or submit the job again".formatted(view.name())));
+    new RequiredPrivilege.InView(now, need).check(newest, scope.holder());
+
+    var reading = new RequiredPrivilege.OnRelation(now, Privilege.SELECT);
+    for (RequiredPrivilege other : List.copyOf(scope.tracked().needs())) {
+      if (isOn(view, other)) {
+        scope.require(reading);
+      } else if (other instanceof RequiredPrivilege.InView outer && isOn(view, outer.need())) {
+        requireStillLent(scope, outer.view(), reading);
+      }
+    }
+  }
+
+  private static boolean isOn(RelationEntry view, RequiredPrivilege need) {
+    return need instanceof RequiredPrivilege.OnRelation on && on.relation().oid() == view.oid();
   }
 
   private static boolean isOutsideSnapshots(RequiredPrivilege need) {

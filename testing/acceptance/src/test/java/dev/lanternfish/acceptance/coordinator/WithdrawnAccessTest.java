@@ -1,5 +1,7 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -130,7 +132,7 @@ class WithdrawnAccessTest {
     }
   }
 
-  @KnownBug("Z3192")
+  
   @Test
   void aResumedJobReadsNoLaterContentThroughAViewThatIsGone() throws Exception {
     admin.run(
@@ -150,5 +152,34 @@ class WithdrawnAccessTest {
               "the resumed job")
           .isInstanceOf(SQLException.class);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inner_memo", "outer_memo"})
+  void aJobGoesOnOnlyOnceItsViewsLendAsMuchAgain(String read) throws Exception {
+    String views =
+        "CREATE VIEW inner_memo AS SELECT read_file('around', '%s') AS content; CREATE VIEW outer_memo AS TABLE inner_memo".formatted(read);
+    String grant = "GRANT SELECT ON " + read + " TO bo";
+    admin.run(views + ";" + grant);
+    try (Sql bo = login("bo")) {
+      bo.run("SUBMIT JOB memo AS CREATE TABLE memo AS TABLE " + read);
+      assertThatThrownBy(() -> bo.run("WAIT FOR JOB memo")).hasMessageContaining("does not exist");
+      Files.writeString(cluster.dir().resolve(read), "later");
+      ThrowingCallable resume =
+          () -> {
+            bo.run("RESUME JOB memo");
+            bo.run("WAIT FOR JOB memo");
+          };
+
+      admin.run("CREATE OR REPLACE VIEW %s AS SELECT NULL::bytea AS content".formatted(read));
+      assertThatThrownBy(resume).hasMessageContaining("dropped or replaced");
+      admin.run("DROP VIEW inner_memo, outer_memo;" + views);
+      assertThatThrownBy(resume).hasMessageContaining("permission denied");
+      admin.run(grant);
+      assertThatCode(resume).doesNotThrowAnyException();
+      assertThat(bo.number("SELECT length(content) FROM memo")).isEqualTo(5);
+      bo.run("DROP JOB memo");
+    }
+    admin.run("DROP VIEW inner_memo, outer_memo; DROP TABLE memo");
   }
 }
