@@ -1,8 +1,9 @@
 # Z3220. Some negative counts are still no error if there are no rows
-Status: open
+Status: fixed
 Found by: a developer (a model), fixing Z1320
 Test: `MovedCallsTest.aNegativeCountThatIsLookedUpFailsThoughThereAreNoRows`
 
-`LIMIT (SELECT -1)` over no rows returns none, where PostgreSQL fails with 2201W. So does a count from outer rows that call a model, or that a later join, condition or LIMIT may still drop.
+`LIMIT (SELECT -1)` over no rows returned none, where PostgreSQL fails with 2201W. The count was tested only on the rows that it limits.
+`CheckRowCounts` now also tests it inside its subquery, which runs whether or not there are rows. The test was seen to fail first. No tester has tried the fix.
 
-Testing those outer rows early would fail a query for a row that the model, or the condition, leaves out. That is worse than the missing error. The first version of the fix did that in two of six test queries. A fix would test the count above all that drops rows.
+The rest of this bug is still open, as [Z3561](Z3561-negative-count-behind-a-condition.md).

@@ -148,7 +148,8 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
     return List.of(
         whole("LowerEstimates", EstimateSite::lowerAll),
         each("ComputeKeysOutside", ComputeKeysOutside::apply),
-        each("SubqueriesToJoins", SubqueriesToJoins::apply),
+        whole("CheckRowCounts.inSubqueries", CheckRowCounts::inSubqueries),
+ each("SubqueriesToJoins", SubqueriesToJoins::apply),
         each("MatchTestedRandomAnswers", MatchTestedRandomAnswers::apply),
         each("NameTestedRandomAnswers", NameTestedRandomAnswers::apply),
         withOutputs("SortQuestionLists", SortQuestionLists::apply),

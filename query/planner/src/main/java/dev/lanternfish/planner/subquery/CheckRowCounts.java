@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.subquery;
 
+import dev.lanternfish.plan.logical.Assignment;
+import java.util.function.UnaryOperator;
+import java.util.Map;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -27,12 +30,44 @@ public final class CheckRowCounts {
   private CheckRowCounts() {}
 
   public static Rel apply(Rel rel) {
+    return whereSureToRun(rel, node -> node instanceof Rel.Join join ? ofJoin(join) : node);
+  }
+
+  /** Tests a count that needs no outer row inside its own subquery, which runs in any case. */
+  public static Rel inSubqueries(Rel rel) {
+    return whereSureToRun(rel, CheckRowCounts::ofLookUps);
+  }
+
+  private static Rel whereSureToRun(Rel rel, UnaryOperator<Rel> rule) {
     return switch (rel) {
-      case Rel.Join join -> ofJoin(join);
       case Rel.Compute _, Rel.Sort _, Rel.Aggregate _, Rel.Window _, Rel.SetOperation _ ->
-          Rels.mapInputs(rel, CheckRowCounts::apply);
-      default -> rel;
+          Rels.mapInputs(rel, input -> whereSureToRun(input, rule));
+      default -> rule.apply(rel);
     };
+  }
+
+  private static Rel ofLookUps(Rel node) {
+    if (!(node instanceof Rel.Filter(Rel.Cutoff cutoff, Term within)) || !(cutoff.input() instanceof Rel.Compute counts)) {
+      return node;
+    }
+    List<Assignment> tested = counts.assignments().stream().map(count -> tested(count, within)).toList();
+    return Rels.withInput(node, Rels.withInput(cutoff, new Rel.Compute(counts.input(), tested)));
+  }
+
+  private static Assignment tested(Assignment count, Term within) {
+    if (!Terms.hasSubquery(count.value()) || Terms.hasCalls(count.value())) {
+      return count;
+    }
+    Assignment found = Assignment.of(count.variable().name(), count.value());
+    List<Term> tests =
+        checks(within)
+            .distinct()
+            .filter(check -> Terms.uses(check, Set.of(count.variable())))
+            .map(check -> Terms.substitute(check, Map.of(count.variable(), found.variable())))
+            .map(check -> Logic.not(Logic.isNull(check)))
+            .toList();
+    Rel row = Rels.filter(new Rel.Compute(Rel.ONE_ROW, List.of(found)), tests);
+    return new Assignment(count.variable(), new Term.Subquery(Term.Subquery.Kind.SCALAR, row, found.variable()));
   }
 
   private static Rel ofJoin(Rel.Join join) {

@@ -574,8 +574,19 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z3220")
+  @KnownBug("Z3561")
+  void aNegativeCountOfARowThatAModelAcceptsFailsThoughItsSubqueryHasNoRows() throws Exception {
+    CLUSTER.gateway().configure(Map.of("true_percent", 100));
+    String query =
+        "SELECT n FROM (VALUES (-1)) c (n), LATERAL (SELECT FROM many WHERE id = n LIMIT n) s WHERE ai_filter('row ' || n, 'Is it?')";
+
+    assertThatThrownBy(() -> sql.rows(query)).hasFieldOrPropertyWithValue("SQLState", "2201W");
+  }
+
+  @Test
   void aNegativeCountThatIsLookedUpFailsThoughThereAreNoRows() {
+    assertThatThrownBy(() -> sql.rows("SELECT count(*) FROM (SELECT FROM many WHERE id < 0 OFFSET (SELECT -1)) s"))
+        .hasFieldOrPropertyWithValue("SQLState", "2201X");
     assertThatThrownBy(
             () -> sql.rows("SELECT FROM many WHERE id < 0 LIMIT (SELECT -min(id) FROM teams)"))
         .hasFieldOrPropertyWithValue("SQLState", "2201W");
