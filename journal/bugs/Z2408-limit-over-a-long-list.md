@@ -11,4 +11,4 @@ With 101 `VALUES` under a model predicate, `LIMIT 3` left out a first row whose 
 
 **Not covered.** A recursion, or a series of over ten million rows, may be endless. So it is not sorted behind a subquery or a join: see [Z3222](Z3222-limit-over-a-joined-recursion.md). An independent tester (a model) then found [Z3380](Z3380-limit-sorts-a-long-series.md).
 
-Still open: [Z3199](Z3199-series-with-a-computed-end.md). Behind a subquery, a LIMIT does not stop a long series whose end is computed.
+Fixed later: [Z3199](Z3199-series-with-a-computed-end.md). Behind a subquery, a LIMIT does not stop a long series whose end is computed.

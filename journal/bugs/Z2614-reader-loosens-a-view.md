@@ -13,4 +13,4 @@ the view, and marks it unless that surely only drops rows, or gives NULLs and co
 
 An independent tester (a model) then found Z3381 and [Z3382](Z3382-null-policy-fails-safe-views.md).
 
-Still open: [Z3381](Z3381-view-chooses-rows-by-an-answer.md). A view that chooses among rows by an answer shows withheld texts.
+Fixed later: [Z3381](Z3381-view-chooses-rows-by-an-answer.md). A view that chooses among rows by an answer shows withheld texts.

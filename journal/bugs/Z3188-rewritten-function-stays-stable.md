@@ -5,4 +5,12 @@ Test: `OldEntriesTest.aFunctionOfUnknownVolatilityBecomesVolatileThoughAGrantRew
 
 A grant or a rename added the field by whose absence [Z2010](Z2010-old-functions-count-as-stable.md) knows an old function. The test's entry is written by hand, and no old release was run.
 
-No fix was tried. The entry equals that of a declared `STABLE` function, so a fix would have to judge by the body, and have some rightly stable functions declared again.
+The entry equals that of a declared `STABLE` function. Each other field was checked against the history: `unused` is older than functions, `types` is empty for tables, and the upgrade fills `calls`.
+The oid is no help, since `CREATE OR REPLACE` keeps it. So one entry and one statement have two right outcomes: `max(id) + 1` is a duplicate id for one user, and the number of a batch for another.
+
+| option | verdict |
+|---|---|
+| Make every old function that reads a table volatile | Fails the loads of all who declared theirs `STABLE`, as the error told them to |
+| Only those whose body adds to a maximum or a count | Fails the numbers of batches, and misses a function such as `is_new(x)` |
+
+Either would also fail unfinished jobs for good, since their snapshots are upgraded too. Neither was built.

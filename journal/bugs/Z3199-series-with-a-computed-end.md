@@ -1,7 +1,9 @@
 # Z3199. Behind a subquery, a LIMIT does not stop a long series whose end is computed
-Status: open
+Status: fixed
 Found by: a developer (a model), fixing Z3380
-Test: `ListOrderTest.aLimitStopsALongSeriesWhoseEndIsComputed`
+Test: `ListOrderTest.aLimitStopsALongSeriesBehindASubquery`, `ListOrderTest.aLimitKeepsTheFirstRowsOfAListOfAnyLength`
 
-The fix of [Z2408](Z2408-limit-over-a-long-list.md) sorts such a series, whose length the planner cannot know. Not sorting would give any gap for the first one up to `(SELECT max(id) ...)`, and a wrong answer is worse than a wait.
-A fix needs a join that streams one side in order.
+The fix of [Z2408](Z2408-limit-over-a-long-list.md) sorted such a series, whose length the planner cannot know. It now [streams past its joins](../streamed-lists.md).
+The first test's query was seen to time out before. No tester has tried the fix.
+
+Still open: [Z3564](Z3564-endless-list-beside-a-large-table.md).

@@ -54,10 +54,20 @@ class PresortedTest {
   void soDoesALeftJoinOverSeveralRounds(Memory memory) {
     PlanNode left = new Sort(tasks.input(TYPES, rows(40_000, 40_000, 0)), List.of(FIRST));
     List<List<Object>> right =
-        rows(6000, 6000, 500).stream().map(row -> row((Long) row.getFirst() * 6, row.get(1), row.get(2))).toList();
-    Join join = new Join(JoinKind.LEFT, left, tasks.input(TYPES, right), List.of(new Join.Key(0, 0, false)), null);
+        rows(6000, 6000, 500).stream()
+            .map(row -> row((Long) row.getFirst() * 6, row.get(1), row.get(2)))
+            .toList();
+    Join join =
+        new Join(
+            JoinKind.LEFT,
+            left,
+            tasks.input(TYPES, right),
+            List.of(new Join.Key(0, 0, false)),
+            null);
 
-    assertThat(tasks.run(new Sort(join, List.of(FIRST), 1), memory, dir)).hasSize(40_000).isSortedAccordingTo(BY_FIRST);
+    assertThat(tasks.run(new Sort(join, List.of(FIRST), 1), memory, dir))
+        .hasSize(40_000)
+        .isSortedAccordingTo(BY_FIRST);
     assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
   }
 

@@ -149,7 +149,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         whole("LowerEstimates", EstimateSite::lowerAll),
         each("ComputeKeysOutside", ComputeKeysOutside::apply),
         whole("CheckRowCounts.inSubqueries", CheckRowCounts::inSubqueries),
- each("SubqueriesToJoins", SubqueriesToJoins::apply),
+        each("SubqueriesToJoins", SubqueriesToJoins::apply),
         each("MatchTestedRandomAnswers", MatchTestedRandomAnswers::apply),
         each("NameTestedRandomAnswers", NameTestedRandomAnswers::apply),
         withOutputs("SortQuestionLists", SortQuestionLists::apply),

@@ -97,6 +97,20 @@ public final class PlannedQuery {
         : resume(Phase.PACE, KeyRandomAnswers::apply);
   }
 
+  /** The same plan, which prints the tree of another, whatever is decided about it later. */
+  PlannedQuery shownAs(PlannedQuery other) {
+    return new PlannedQuery(
+        plan,
+        other.text,
+        sites,
+        report,
+        proxySites,
+        logical,
+        parts,
+        sampling,
+        resume.andThen(decided -> decided.shownAs(other)));
+  }
+
   /** False if a view hides rows from the user. */
   public boolean showsRows() {
     return text.showsRows();

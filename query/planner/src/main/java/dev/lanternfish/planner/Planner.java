@@ -18,6 +18,7 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.Demand;
 import dev.lanternfish.planner.cost.BlindStatistics;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.cost.NominalStatistics;
 import dev.lanternfish.planner.cost.SampledStatistics;
 import dev.lanternfish.planner.cost.StatisticsSource;
 import dev.lanternfish.planner.estimate.EstimateAdvice;
@@ -95,12 +96,17 @@ public final class Planner {
       Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
     Demand demand = target == null ? Demand.ofClient(rowLimit) : Demand.ALL;
     Query named = RankEnums.apply(withNamedOutputs(query, target));
-    StatisticsSource statistics =
-        SecretViews.areIn(named) ? new BlindStatistics(environment) : environment;
-    return planFrom(
-        List.of(named),
-        target,
-        new Pipeline(context, new Estimator(statistics), demand, smallRows));
+    Function<StatisticsSource, PlannedQuery> planWith =
+        statistics ->
+            planFrom(
+                List.of(named),
+                target,
+                new Pipeline(context, new Estimator(statistics), demand, smallRows));
+    return SecretViews.areIn(named)
+        ? planWith
+            .apply(new BlindStatistics(environment))
+            .shownAs(planWith.apply(new NominalStatistics()))
+        : planWith.apply(environment);
   }
 
   /** The same query, with a variable for each output, as the passes take it. */

@@ -27,7 +27,7 @@ public final class HashJoin {
   private final boolean paced;
   private final SharedPasses passes;
   private boolean ordered;
- private volatile boolean abandoned;
+  private volatile boolean abandoned;
   private volatile boolean betweenRounds;
 
   public HashJoin(Join node, int probingDrivers, Function<String, Optional<Codebook>> codebooks) {

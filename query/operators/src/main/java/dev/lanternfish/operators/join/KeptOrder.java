@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes on a join's rows, which have the order of its left side. Where it mixes them, this sorts those of
- * each round.
+ * Passes on a join's rows, which have the order of its left side. Where it mixes them, this sorts
+ * those of each round.
  */
 public final class KeptOrder implements Stage {
   private final HashJoin join;
@@ -26,7 +26,7 @@ public final class KeptOrder implements Stage {
 
   public static Operator above(HashJoin join, Supplier<Stage> sorters) {
     join.keepOrder();
- KeptOrder stage = new KeptOrder(join, sorters);
+    KeptOrder stage = new KeptOrder(join, sorters);
     return new StageOperator(stage) {
       @Override
       public PendingFailure endGroupsBefore(PendingFailure next) {

@@ -46,7 +46,7 @@ final class ProbeOperator implements Operator {
     RightSide right = join.built().resultNow();
     if (right.table() != null) {
       // Paced rows must keep their order.
- boolean oneByOne = join.isPaced() && spec.padsLeft();
+      boolean oneByOne = join.isPaced() && spec.padsLeft();
       output =
           oneByOne
               ? Pages.inRanges(

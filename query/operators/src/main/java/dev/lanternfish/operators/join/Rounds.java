@@ -23,7 +23,7 @@ final class Rounds {
   private long joinedRows;
 
   Rounds(JoinSpec spec, OperatorContext context, RightSide.Spilled files, boolean paced) {
- this.paced = paced;
+    this.paced = paced;
     this.spec = spec;
     this.context = context;
     this.files = files;

@@ -112,7 +112,7 @@ public final class Sharing {
     return keys.stream().noneMatch(key -> key.type().hasSpellings());
   }
 
-  static boolean ignoresOrder(String aggregate, List<Term> arguments) {
+  public static boolean ignoresOrder(String aggregate, List<Term> arguments) {
     return Functions.aggregate(aggregate, Terms.types(arguments)).order()
         == AggregateFunction.RowOrder.IGNORED;
   }

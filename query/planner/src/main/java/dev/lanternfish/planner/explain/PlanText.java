@@ -39,7 +39,7 @@ public final class PlanText {
    */
   public List<String> lines(List<List<Long>> rowsByNode) {
     IdentityHashMap<PlanNode, Long> actual = new IdentityHashMap<>();
-    for (int fragment = 0; fragment < rowsByNode.size(); fragment++) {
+    for (int fragment = 0; showsRows && fragment < rowsByNode.size(); fragment++) {
       List<PlanNode> inOrder = plan.fragments().get(fragment).root().descendants().toList();
       for (int i = 0; i < rowsByNode.get(fragment).size(); i++) {
         actual.put(inOrder.get(i), rowsByNode.get(fragment).get(i));
@@ -48,7 +48,8 @@ public final class PlanText {
     List<String> lines = new ArrayList<>();
     print(plan.root().root(), "", actual, new ArrayList<>(), lines);
     if (!showsRows) {
-      lines.add("No row counts are shown, since a view hides rows from you.");
+      lines.add(
+          "No row counts are shown, and this is the plan for tables of a nominal size, since a view hides rows from you.");
     }
     return lines;
   }

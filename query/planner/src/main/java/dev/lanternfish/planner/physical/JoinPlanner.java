@@ -56,7 +56,8 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
     return join(join, left, right, needed, left.node().isPaced());
   }
 
-  private Flow join(Rel.Join join, Flow leftFlow, Flow rightFlow, Set<Variable> needed, boolean leftStays) {
+  private Flow join(
+      Rel.Join join, Flow leftFlow, Flow rightFlow, Set<Variable> needed, boolean leftStays) {
     Set<Variable> leftColumns = Set.copyOf(leftFlow.columns());
     Set<Variable> rightColumns = Set.copyOf(rightFlow.columns());
     List<Term> conjuncts = Logic.conjuncts(join.condition());

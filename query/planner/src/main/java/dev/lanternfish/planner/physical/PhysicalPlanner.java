@@ -122,7 +122,9 @@ public final class PhysicalPlanner {
               flows.filter(scan(scan, filter.condition()), filter.condition());
           case Rel.Limit limit when limit.keepsAll() -> plan(limit.input(), below, readInPart);
           case Rel.Limit limit
-              when limit.input() instanceof Rel.Sort sort && sort.presorted() == 0 && StreamedLists.inPlaceOf(sort, estimator).isEmpty() ->
+              when limit.input() instanceof Rel.Sort sort
+                  && sort.presorted() == 0
+                  && StreamedLists.inPlaceOf(sort, estimator).isEmpty() ->
               limit(
                   sort(
                       sort,
@@ -142,9 +144,10 @@ public final class PhysicalPlanner {
           case Rel.Join join ->
               joins.join(
                   join, plan(join.left(), below, false), plan(join.right(), below, false), needed);
-          case Rel.Sort sort when StreamedLists.inPlaceOf(sort, estimator).orElse(null) instanceof Rel rows ->
- plan(rows, needed, false).withOrder(true);
- case Rel.Sort sort when sort.presorted() > 0 && sort.input() instanceof Rel.Join join ->
+          case Rel.Sort sort
+              when StreamedLists.inPlaceOf(sort, estimator).orElse(null) instanceof Rel rows ->
+              plan(rows, needed, false).withOrder(true);
+          case Rel.Sort sort when sort.presorted() > 0 && sort.input() instanceof Rel.Join join ->
               sortJoined(sort, join, below);
           case Rel.Unary _ when GatedCalls.of(rel).orElse(null) instanceof GatedCalls gated ->
               gated(gated, needed);
@@ -300,7 +303,8 @@ public final class PhysicalPlanner {
   private Flow sortJoined(Rel.Sort sort, Rel.Join join, Set<Variable> needed) {
     Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(join.condition())));
     Operands left = flows.operands(plan(join.left(), below, false), below, Rels.terms(sort));
-    Flow joined = joins.inOrder(
+    Flow joined =
+        joins.inOrder(
             join,
             left.flow(),
             plan(join.right(), below, false),

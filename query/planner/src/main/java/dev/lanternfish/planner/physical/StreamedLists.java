@@ -57,20 +57,28 @@ final class StreamedLists {
     return new StreamedLists(sort.orderBy(), estimator)
         .streamed(sort.input())
         .filter(rows -> rows.keys > 0 && Rels.free(sort).isEmpty())
-        .filter(rows -> rows.mayBeEndless || estimator.of(sort).rows() > ListedRows.MOST_SORTED_ROWS)
-        .map(rows -> rows.keys == sort.orderBy().size() ? rows.rel : new Rel.Sort(rows.rel, sort.orderBy(), rows.keys));
+        .filter(
+            rows -> rows.mayBeEndless || estimator.of(sort).rows() > ListedRows.MOST_SORTED_ROWS)
+        .map(
+            rows ->
+                rows.keys == sort.orderBy().size()
+                    ? rows.rel
+                    : new Rel.Sort(rows.rel, sort.orderBy(), rows.keys));
   }
 
   private Optional<Streamed> streamed(Rel rel) {
     if (Rels.hasAtMostOneRow(rel)) {
       // The LIMIT brings the row into one driver.
-      return Optional.of(new Streamed(rel instanceof Rel.Rows ? rel : new Rel.Limit(rel, 0, 1), 0, true, false));
+      return Optional.of(
+          new Streamed(rel instanceof Rel.Rows ? rel : new Rel.Limit(rel, 0, 1), 0, true, false));
     }
     return switch (rel) {
-      case Rel.Rows rows when risesByFirstKey(rows) -> Optional.of(new Streamed(rel, 1, true, false));
+      case Rel.Rows rows when risesByFirstKey(rows) ->
+          Optional.of(new Streamed(rel, 1, true, false));
       case Rel.Numbered(Rel rows, Variable id) when isKey(0, id) ->
           Optional.of(new Streamed(rel, 1, true, true)).filter(_ -> isRecursion(rows));
-      case Rel.Generate generate -> streamed(generate.input()).map(rows -> generated(generate, rows));
+      case Rel.Generate generate ->
+          streamed(generate.input()).map(rows -> generated(generate, rows));
       case Rel.Join join when join.kind() == JoinKind.INNER ->
           joined(join).or(() -> joined(Rels.rejoin(join, join.right(), join.left())));
       case Rel.Join join when join.kind() != JoinKind.FULL -> joined(join);
@@ -99,9 +107,13 @@ final class StreamedLists {
         .map(
             rows ->
                 new Streamed(
-                    new Rel.Sort(Rels.rejoin(join, rows.rel, join.right()), order.subList(0, rows.keys), rows.keys),
+                    new Rel.Sort(
+                        Rels.rejoin(join, rows.rel, join.right()),
+                        order.subList(0, rows.keys),
+                        rows.keys),
                     rows.keys,
-                    rows.unique && (!join.kind().putsOutPairs() || Rels.hasAtMostOneRow(join.right())),
+                    rows.unique
+                        && (!join.kind().putsOutPairs() || Rels.hasAtMostOneRow(join.right())),
                     rows.mayBeEndless));
   }
 
@@ -116,7 +128,9 @@ final class StreamedLists {
   }
 
   private boolean isKey(int index, @Nullable Variable position) {
-    return position != null && index < order.size() && order.get(index).equals(Ordering.ascending(position));
+    return position != null
+        && index < order.size()
+        && order.get(index).equals(Ordering.ascending(position));
   }
 
   private boolean risesByFirstKey(Rel.Rows rows) {

@@ -1,8 +1,8 @@
 package dev.lanternfish.planner.rewrite;
 
-import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.expr.value.Intervals;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -47,18 +47,17 @@ public final class ListedRows {
 
   /** Whether a LIMIT above a join takes the rows in the order of its left side. */
   static boolean followsLeftSide(Rel.Join join) {
-    return startsWithList(join.left())
-        && (join.kind() == JoinKind.LEFT || isShort(join.right()));
+    return startsWithList(join.left()) && (join.kind() == JoinKind.LEFT || isShort(join.right()));
   }
 
   /** Whether it makes a series whose end may be out of reach. */
   public static boolean mayBeEndless(Rel.Generate generate) {
     return generate.functions().stream()
-                .filter(ListedRows::isSeries)
-                .anyMatch(
-                    series ->
-                        length(series) > MOST_SORTED_ROWS
-                            || !series.arguments().stream().allMatch(Term.Literal.class::isInstance));
+        .filter(ListedRows::isSeries)
+        .anyMatch(
+            series ->
+                length(series) > MOST_SORTED_ROWS
+                    || !series.arguments().stream().allMatch(Term.Literal.class::isInstance));
   }
 
   private static boolean isShort(Rel rel) {
@@ -112,8 +111,7 @@ public final class ListedRows {
    */
   private static double length(Rel.Generator generator) {
     List<Term> arguments = generator.arguments();
-    if (!isSeries(generator)
-        || !(arguments.get(1) instanceof Term.Literal last)) {
+    if (!isSeries(generator) || !(arguments.get(1) instanceof Term.Literal last)) {
       return SHORT_LIST_ROWS;
     }
     double span = numberOr(last, 0) - numberOr(arguments.getFirst(), 0);
@@ -135,8 +133,9 @@ public final class ListedRows {
     return switch (rel) {
       case Rel.Rows _, Rel.Recursive _ -> true;
       case Rel.Generate generate when Rels.hasAtMostOneRow(generate.input()) -> true;
-case Rel.Join join when Rels.hasAtMostOneRow(join.left()) && startsWithList(join.right()) -> true;
-case Rel.Shared reader -> startsWithList(reader.query().rel());
+      case Rel.Join join when Rels.hasAtMostOneRow(join.left()) && startsWithList(join.right()) ->
+          true;
+      case Rel.Shared reader -> startsWithList(reader.query().rel());
       default -> Rels.inputs(rel).stream().limit(1).anyMatch(ListedRows::startsWithList);
     };
   }

@@ -3,25 +3,32 @@ package dev.lanternfish.planner.rewrite;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.rewrite.ShownContent.Content;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Follows what a view would give if one of its calls were NULL for lack of an answer. */
 final class MissingAnswers {
@@ -41,8 +48,21 @@ final class MissingAnswers {
   private static final Set<String> JOIN_TEXTS =
       Set.of("||", "concat", "concat_ws", "json_build_object", "jsonb_build_object");
 
+  private static final Set<String> KEEP_TEXTS = Set.of("upper", "lower", "to_json", "to_jsonb");
+  private static final Set<String> COMBINE_TOTALS = Set.of("+", "-", "/");
+  private static final Pattern TOTALS =
+      Pattern.compile("sum|avg|every|corr|(bool_|stddev|var|covar_|regr_|estimate_).*");
+
+  private final ShownContent contents = new ShownContent();
   private final Map<Variable, Effect> effects = new HashMap<>();
   private final Map<SharedQuery, Boolean> shared = new HashMap<>();
+
+  /** Whether, so far, a row or value that needs an answer may have a stand-in that does not. */
+  private boolean hasStandIns;
+
+  /** Whether some rows have been sorted by an answer. */
+  private boolean reordered;
+
   private boolean showsMore;
 
   private MissingAnswers() {}
@@ -60,7 +80,12 @@ final class MissingAnswers {
     List<Boolean> inputs = Rels.inputs(node).stream().map(this::losesRows).toList();
     boolean loses = inputs.contains(true);
     return switch (node) {
-      case Rel.Scan _, Rel.LastRound _, Rel.Barrier _, Rel.Numbered _, Rel.Sort _ -> loses;
+      case Rel.Scan _, Rel.LastRound _, Rel.Barrier _, Rel.Numbered _ -> loses;
+      case Rel.Sort _ -> {
+        boolean byAnswers = ofTerms(node) != Effect.NONE;
+        reordered |= byAnswers;
+        yield loses;
+      }
       case Rel.Compute compute -> {
         assign(compute.assignments());
         yield loses;
@@ -76,24 +101,54 @@ final class MissingAnswers {
         yield decides(ofTerms(node)) || loses;
       }
       case Rel.Join join -> ofJoin(join, inputs.getFirst(), inputs.getLast());
-      case Rel.Limit _ -> {
-        showsMoreIf(of(Lists.transform(Rels.order(node), Ordering::value)) != Effect.NONE);
+      case Rel.Limit limit -> {
+        showsMoreIf(
+            followsAnswers(Rels.order(node))
+                || (loses && hasStandIns && limit.count() != Limit.ALL));
         yield loses;
       }
-      case Rel.Aggregate _, Rel.Window _ -> {
-        boolean differs = ofTerms(node) != Effect.NONE || loses;
-        define(Rels.defined(node), differs ? Effect.DIFFERS : Effect.NONE);
-        if (node instanceof Rel.Aggregate groups) {
-          assign(groups.keys());
+      case Rel.Aggregate groups -> {
+        assign(groups.keys());
+        boolean regroups = of(groups.keyValues()) != Effect.NONE || loses;
+        for (Rel.AggregateValue call : groups.calls()) {
+          boolean steered =
+              followsAnswers(call.orderBy())
+                  && (call.orderBy().isEmpty()
+                      ? !Sharing.ignoresOrder(call.function(), call.arguments())
+                          && !TOTALS.matcher(call.function()).matches()
+                      : !Lists.transform(call.orderBy(), Ordering::value)
+                          .equals(call.arguments().stream().limit(1).toList()));
+          overRows(
+              call.variable(), call.function(), call.arguments(), call.filter(), regroups, steered);
         }
-        yield differs;
+        yield regroups;
+      }
+      case Rel.Window window -> {
+        Effect parts = of(window.partitionBy());
+        boolean steered = followsAnswers(window.orderBy()) || parts == Effect.DIFFERS;
+        boolean regroups = ofTerms(window) != Effect.NONE || loses;
+        for (Rel.WindowValue call : window.calls()) {
+          List<Term> offsets =
+              Stream.of(call.frame().start(), call.frame().end())
+                  .flatMap(bound -> Stream.ofNullable(bound.offset()))
+                  .toList();
+          overRows(
+              call.variable(),
+              call.function(),
+              call.arguments(),
+              call.filter(),
+              regroups,
+              steered || of(offsets) != Effect.NONE);
+        }
+        reordered |= steered || parts != Effect.NONE;
+        yield loses;
       }
       case Rel.SetOperation set -> {
-        set.branches()
-            .forEach(
-                branch ->
-                    set.columnsOf(branch)
-                        .forEach((column, value) -> define(List.of(column), of(value))));
+        for (Query branch : set.branches()) {
+          assign(Assignment.zip(set.variables(), branch.outputs()));
+        }
+        boolean needsAnswers = ofTerms(set) != Effect.NONE || loses;
+        hasStandIns |= needsAnswers;
         boolean isUnion = set.kind() == Rel.SetKind.UNION_ALL || set.kind() == Rel.SetKind.UNION;
         showsMoreIf(!isUnion && (loses || ofTerms(set) != Effect.NONE));
         yield loses;
@@ -103,6 +158,40 @@ final class MissingAnswers {
         yield loses;
       }
     };
+  }
+
+  /** Rows with no order of their own have that of an earlier sort. */
+  private boolean followsAnswers(List<Ordering> order) {
+    return order.isEmpty() ? reordered : of(Lists.transform(order, Ordering::value)) != Effect.NONE;
+  }
+
+  /**
+   * Defines the result of an aggregate or a window function. One that picks among its rows is safe
+   * only if each of them has passed the same test.
+   *
+   * @param regroups whether it may get other rows
+   * @param steered whether answers decide which of them comes first
+   */
+  private void overRows(
+      Variable result,
+      String function,
+      List<Term> arguments,
+      @Nullable Term filter,
+      boolean regroups,
+      boolean steered) {
+    List<Effect> each = arguments.stream().map(this::of).toList();
+    Effect filtered = filter == null ? Effect.NONE : ofCondition(filter);
+    Content content = function.contains("count") ? Content.NOTHING : contents.of(arguments);
+    boolean picks = !TOTALS.matcher(function).matches();
+    boolean differs =
+        regroups || steered || each.stream().reduce(filtered, Effect::or) != Effect.NONE;
+    if (content != Content.NOTHING) {
+      showsMoreIf(steered || filtered == Effect.DIFFERS || (picks && differs && hasStandIns));
+      showsMoreIf(picks && !function.endsWith("object_agg") && isSteered(arguments, each, true));
+    }
+    effects.put(result, differs ? Effect.DIFFERS : Effect.NONE);
+    contents.define(
+        result, picks && !differs ? content : Comparators.min(content, Content.DERIVED));
   }
 
   private boolean ofReader(Rel.Shared reader) {
@@ -136,7 +225,9 @@ final class MissingAnswers {
   private Effect ofCondition(Term condition) {
     List<Term> parts = condition.arguments();
     if (Logic.is(condition, Expr.Form.AND) || Logic.is(condition, Expr.Form.OR)) {
-      return ofConditions(parts);
+      Effect effect = ofConditions(parts);
+      hasStandIns |= effect != Effect.NONE && Logic.is(condition, Expr.Form.OR);
+      return effect;
     }
     return Logic.is(condition, Expr.Form.NOT) && isTrueOfNull(parts.getFirst())
         ? of(parts.getFirst().arguments())
@@ -161,7 +252,10 @@ final class MissingAnswers {
   }
 
   private void assign(List<Assignment> values) {
-    values.forEach(one -> effects.put(one.variable(), of(one.value())));
+    for (Assignment one : values) {
+      define(List.of(one.variable()), of(one.value()));
+      contents.define(one.variable(), contents.of(one.value()));
+    }
   }
 
   private void define(Collection<Variable> variables, Effect effect) {
@@ -183,11 +277,13 @@ final class MissingAnswers {
       case Term.ModelAnswer _ -> of(term.arguments()).or(Effect.NULL);
       case Term.ModelError _ -> of(term.arguments()).or(Effect.DIFFERS);
       case Term.Let let -> {
-        effects.put(let.variable(), of(let.value()));
+        assign(List.of(new Assignment(let.variable(), let.value())));
         yield of(let.body());
       }
       case Term.Subquery subquery ->
           losesRows(subquery.query())
+                  || (subquery.kind() == Term.Subquery.Kind.ARRAY
+                      && followsAnswers(Rels.order(subquery.query())))
               ? of(subquery.value()).or(Effect.DIFFERS)
               : of(subquery.value());
       case Term.Call _, Term.Special _ -> ofFunction(term);
@@ -198,6 +294,7 @@ final class MissingAnswers {
     List<Term> parts = term.arguments();
     List<Effect> each = parts.stream().map(this::of).toList();
     Effect worst = each.stream().reduce(Effect.NONE, Effect::or);
+    hasStandIns |= worst != Effect.NONE && hasAlternatives(term);
     if (worst == Effect.NONE || (worst == Effect.NULL && treatsNullAsUnknown(term))) {
       return worst;
     }
@@ -209,10 +306,55 @@ final class MissingAnswers {
       }
       showsMoreIf(IntStream.range(0, parts.size()).anyMatch(isResult.and(isData)));
     } else if (!joinsTexts(term)) {
+      boolean combines = isCallOf(COMBINE_TOTALS, term) || term.type().equals(SqlType.BOOLEAN);
+      showsMoreIf(isSteered(parts, each, !combines));
+      // A part that is cut from a text or a list may now be another.
       showsMoreIf(
-          IntStream.range(0, parts.size()).anyMatch(isData.and(i -> each.get(i) == Effect.NONE)));
+          term instanceof Term.Call
+              && !isCallOf(KEEP_TEXTS, term)
+              && IntStream.range(0, parts.size())
+                  .anyMatch(
+                      i ->
+                          each.get(i) == Effect.DIFFERS
+                              && contents.of(parts.get(i)) == Content.ROW));
     }
     return Effect.DIFFERS;
+  }
+
+  /**
+   * Whether one argument may decide how much of another is shown.
+   *
+   * @param mayChoose false if the function only combines totals
+   */
+  private boolean isSteered(List<Term> parts, List<Effect> each, boolean mayChoose) {
+    return IntStream.range(0, parts.size())
+        .anyMatch(
+            i -> {
+              Effect others =
+                  IntStream.range(0, parts.size())
+                      .filter(j -> j != i)
+                      .mapToObj(each::get)
+                      .reduce(Effect.NONE, Effect::or);
+              return others != Effect.NONE
+                  && switch (contents.of(parts.get(i))) {
+                    case NOTHING -> false;
+                    case DERIVED ->
+                        mayChoose && (others == Effect.DIFFERS || each.get(i) != Effect.NULL);
+                    case ROW -> true;
+                  };
+            });
+  }
+
+  /** Whether a term can have its value in some rows without one of its arguments. */
+  private static boolean hasAlternatives(Term term) {
+    return Stream.of(Expr.Form.AND, Expr.Form.OR, Expr.Form.CASE)
+            .anyMatch(form -> Logic.is(term, form))
+        || (Logic.is(term, Expr.Form.IN)
+            && !term.arguments().stream().skip(1).allMatch(MissingAnswers::isConstant));
+  }
+
+  private static boolean isCallOf(Set<String> functions, Term term) {
+    return term instanceof Term.Call call && functions.contains(call.function());
   }
 
   private static boolean joinsTexts(Term term) {

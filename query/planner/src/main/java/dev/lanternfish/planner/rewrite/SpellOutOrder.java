@@ -369,13 +369,16 @@ public final class SpellOutOrder {
    */
   private Optional<Ordered> ofJoin(Rel.Join join) {
     boolean looksUp = belowLimit.contains(join) && ListedRows.followsLeftSide(join);
- if (!looksUp && !join.condition().equals(Logic.TRUE) && !Rels.isLateral(join)) {
+    if (!looksUp && !join.condition().equals(Logic.TRUE) && !Rels.isLateral(join)) {
       return Optional.empty();
     }
     Ordered left = ordered(join.left());
     Ordered right = ordered(join.right());
     if (right.keys.isEmpty()) {
-      return right.total || looksUp ? Optional.of(left.then(Rels.rejoin(join, left.rel, right.rel), List.of(), left.total && right.total))
+      return right.total || looksUp
+          ? Optional.of(
+              left.then(
+                  Rels.rejoin(join, left.rel, right.rel), List.of(), left.total && right.total))
           : Optional.empty();
     }
     left = withoutTies(left);

@@ -1,8 +1,6 @@
 package dev.lanternfish.planner.subquery;
 
 import dev.lanternfish.plan.logical.Assignment;
-import java.util.function.UnaryOperator;
-import java.util.Map;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -10,7 +8,9 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -47,10 +47,12 @@ public final class CheckRowCounts {
   }
 
   private static Rel ofLookUps(Rel node) {
-    if (!(node instanceof Rel.Filter(Rel.Cutoff cutoff, Term within)) || !(cutoff.input() instanceof Rel.Compute counts)) {
+    if (!(node instanceof Rel.Filter(Rel.Cutoff cutoff, Term within))
+        || !(cutoff.input() instanceof Rel.Compute counts)) {
       return node;
     }
-    List<Assignment> tested = counts.assignments().stream().map(count -> tested(count, within)).toList();
+    List<Assignment> tested =
+        counts.assignments().stream().map(count -> tested(count, within)).toList();
     return Rels.withInput(node, Rels.withInput(cutoff, new Rel.Compute(counts.input(), tested)));
   }
 
@@ -67,7 +69,8 @@ public final class CheckRowCounts {
             .map(check -> Logic.not(Logic.isNull(check)))
             .toList();
     Rel row = Rels.filter(new Rel.Compute(Rel.ONE_ROW, List.of(found)), tests);
-    return new Assignment(count.variable(), new Term.Subquery(Term.Subquery.Kind.SCALAR, row, found.variable()));
+    return new Assignment(
+        count.variable(), new Term.Subquery(Term.Subquery.Kind.SCALAR, row, found.variable()));
   }
 
   private static Rel ofJoin(Rel.Join join) {

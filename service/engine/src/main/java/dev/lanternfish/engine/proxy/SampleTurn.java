@@ -7,7 +7,6 @@ import io.airlift.slice.Slice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The right to hold a sample. One takes a large share of the heap, so a coordinator holds one at a
- * time. While all that it holds wait long for their gateways, a few smaller ones may pass them. Past
- * those, a gateway that has none still gets one, so no number of others that are down holds it up.
+ * time. While all that it holds wait long for their gateways, a few smaller ones may pass them.
+ * Past those, a gateway that has none still gets one, so no number of others that are down holds it
+ * up.
  */
 final class SampleTurn implements AutoCloseable {
   static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  
   /** Each turn beyond so many has half the memory of the one before, down to a sixteenth. */
   private static final int MOST_OF_USUAL_SIZE = 5;
 
@@ -42,7 +41,10 @@ final class SampleTurn implements AutoCloseable {
   private record Ticket(Object id, Set<String> gateways) {
     boolean isPassedOver() {
       return HELD.size() >= MOST_FOR_ANY_GATEWAY
-          && gateways.stream().allMatch(gateway -> HELD.stream().anyMatch(turn -> turn.ticket.gateways.contains(gateway)));
+          && gateways.stream()
+              .allMatch(
+                  gateway ->
+                      HELD.stream().anyMatch(turn -> turn.ticket.gateways.contains(gateway)));
     }
   }
 
@@ -88,12 +90,11 @@ final class SampleTurn implements AutoCloseable {
     synchronized (HELD) {
       boolean largeIsHeld = HELD.stream().anyMatch(turn -> turn.bytes == MEMORY_BYTES);
       if (!ticket.equals(Iterables.find(QUEUE, next -> !next.isPassedOver(), null))
-          || (largeIsHeld
-              && !HELD.stream().allMatch(SampleTurn::isStalled))) {
+          || (largeIsHeld && !HELD.stream().allMatch(SampleTurn::isStalled))) {
         return null;
       }
       int halvings = Math.clamp(HELD.size() + 1L - MOST_OF_USUAL_SIZE, 0, MOST_HALVINGS);
- HELD.add(new SampleTurn(ticket, largeIsHeld ? SMALLER_BYTES >> halvings : MEMORY_BYTES));
+      HELD.add(new SampleTurn(ticket, largeIsHeld ? SMALLER_BYTES >> halvings : MEMORY_BYTES));
       return HELD.getLast();
     }
   }

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.catalog.RequiredPrivilege;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
@@ -51,7 +51,7 @@ record RemoteReads(StatementScope scope) {
 
   /** Call it before any other decision about the plan, since it plans again. */
   PlannedQuery pin(PlannedQuery plan) {
- StaleViews.refuseInJob(scope, RequiredPrivilege.OnLocation.class::isInstance);
+    StaleViews.refuseInJob(scope, RequiredPrivilege.OnLocation.class::isInstance);
     List<PostgresRead> reads =
         PostgresRead.in(plan.plan()).stream()
             .filter(read -> read.source().snapshot() == null)

@@ -1,21 +1,21 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.sql.statement.AccessStatement.Privilege;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.catalog.CatalogView;
-import java.util.function.Predicate;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.tables.ConflictException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A transaction takes its views from its snapshot, but reads catalogs and files as they are now. A
- * view that has since been dropped or replaced must not lend it those. Nor must it lend a job
- * what the job has not kept from its start.
+ * view that has since been dropped or replaced must not lend it those. Nor must it lend a job what
+ * the job has not kept from its start.
  */
 final class StaleViews {
   private StaleViews() {}
@@ -57,7 +57,8 @@ final class StaleViews {
     }
   }
 
-  private static void requireStillLent(StatementScope scope, RelationEntry view, RequiredPrivilege need) {
+  private static void requireStillLent(
+      StatementScope scope, RelationEntry view, RequiredPrivilege need) {
     CatalogView newest = scope.caller().definitions();
     if (need.isMet(newest, scope.holder())) {
       return;
@@ -71,7 +72,8 @@ final class StaleViews {
                 () ->
                     new SqlException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "view \"%s\" was dropped or replaced since the job was submitted: create it as it was and resume the job, or submit the job again".formatted(view.name())));
+                        "view \"%s\" was dropped or replaced since the job was submitted: create it as it was and resume the job, or submit the job again"
+                            .formatted(view.name())));
     new RequiredPrivilege.InView(now, need).check(newest, scope.holder());
 
     var reading = new RequiredPrivilege.OnRelation(now, Privilege.SELECT);

@@ -3,7 +3,6 @@ package dev.lanternfish.engine.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.proxy.Learner;
 import io.airlift.slice.Slice;
 import java.util.Collections;
@@ -27,12 +26,14 @@ class SampleTurnTest {
     takeTurnBeside(Collections.nCopies(3, "down"), List.of("down", "healthy"), _ -> {});
   }
 
-  
   @Test
   void learnersThatWaitForThreeGatewaysLeaveATurnForAFourth() throws Exception {
     List<String> down = List.of("a", "a", "a", "b", "c");
     var refusals = new AtomicInteger();
-    takeTurnBeside(down, List.of("healthy"), waiting -> {
+    takeTurnBeside(
+        down,
+        List.of("healthy"),
+        waiting -> {
           if (waiting == down.size()) {
             // So many polls outlast the time after which a learner counts as stalled.
             assertThat(refusals.incrementAndGet()).as("refusals of a turn").isLessThan(100);
@@ -43,7 +44,8 @@ class SampleTurnTest {
   /**
    * @param refused is told, at each refusal, how many learners wait for their gateways
    */
-  private static void takeTurnBeside(List<String> down, List<String> pool, IntConsumer refused) throws Exception {
+  private static void takeTurnBeside(List<String> down, List<String> pool, IntConsumer refused)
+      throws Exception {
     var waiting = new AtomicInteger();
     var gatewayIsBack = new CountDownLatch(1);
     var stalled =
@@ -69,8 +71,7 @@ class SampleTurnTest {
             });
         hasAsked.await();
       }
-      try (SampleTurn turn =
-          SampleTurn.take(pool, () -> refused.accept(waiting.get()))) {
+      try (SampleTurn turn = SampleTurn.take(pool, () -> refused.accept(waiting.get()))) {
         assertThat(turn.bytes).isLessThan(SampleTurn.MEMORY_BYTES);
       } finally {
         gatewayIsBack.countDown();

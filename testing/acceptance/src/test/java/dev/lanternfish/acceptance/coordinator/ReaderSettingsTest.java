@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -141,7 +140,6 @@ class ReaderSettingsTest {
     assertThat(plans).hasSize(1);
   }
 
-  @KnownBug("Z3381")
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -1,14 +1,12 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +14,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,7 +131,6 @@ class WithdrawnAccessTest {
     }
   }
 
-  
   @Test
   void aResumedJobReadsNoLaterContentThroughAViewThatIsGone() throws Exception {
     admin.run(
@@ -158,7 +156,8 @@ class WithdrawnAccessTest {
   @ValueSource(strings = {"inner_memo", "outer_memo"})
   void aJobGoesOnOnlyOnceItsViewsLendAsMuchAgain(String read) throws Exception {
     String views =
-        "CREATE VIEW inner_memo AS SELECT read_file('around', '%s') AS content; CREATE VIEW outer_memo AS TABLE inner_memo".formatted(read);
+        "CREATE VIEW inner_memo AS SELECT read_file('around', '%s') AS content; CREATE VIEW outer_memo AS TABLE inner_memo"
+            .formatted(read);
     String grant = "GRANT SELECT ON " + read + " TO bo";
     admin.run(views + ";" + grant);
     try (Sql bo = login("bo")) {

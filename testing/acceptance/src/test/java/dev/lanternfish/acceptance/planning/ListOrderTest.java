@@ -112,7 +112,6 @@ class ListOrderTest {
   }
 
   @Test
-  
   void soItDoesForARecursionBehindASubquery() throws Exception {
     assertGives(
         "WITH RECURSIVE list (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM list WHERE n < 50) %s",
@@ -120,6 +119,27 @@ class ListOrderTest {
             .formatted(TEXT),
         1,
         3);
+  }
+
+  @Test
+  @KnownBug("Z3563")
+  void soItDoesForARecursionInAUnion() throws Exception {
+    assertGives(
+        "WITH RECURSIVE list (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM list WHERE n < 9 AND ai_filter('SLOWROW' || n, 'Is it?')) %s",
+        "SELECT array_agg(n ORDER BY n) FROM (TABLE list UNION ALL SELECT 99 LIMIT 9) s", 1, 9);
+  }
+
+  @Test
+  @KnownBug("Z3564")
+  void aLimitStopsAnEndlessListBesideALargeTable() throws Exception {
+    try (Sql session = CLUSTER.connect()) {
+      session.run("CREATE TEMP TABLE wide AS SELECT repeat(hash, 9) AS key FROM ids");
+      assertThat(
+              session.rows(
+                  "EXPLAIN SELECT n FROM generate_series(1, (SELECT max(id) * 9000000000 FROM ids)) n WHERE NOT EXISTS (SELECT FROM wide WHERE key = n::text) LIMIT 3"))
+          .asString()
+          .doesNotContain("Top 3");
+    }
   }
 
   @Test
@@ -156,7 +176,7 @@ class ListOrderTest {
       strings = {
         "(SELECT max(id) + 1 FROM ids), 9000000000000000",
         "1, (SELECT max(id) * 9000000000 FROM ids)",
-"1, 9000000000000000, 2",
+        "1, 9000000000000000, 2",
         "-1, -9000000000000000, -1",
         "0.5, 1e15",
         "timestamp '2027-01-01', '9999-12-31', interval '1 second'",
@@ -189,7 +209,13 @@ class ListOrderTest {
             "SELECT * FROM generate_series(1, (SELECT max(id) * 9000000000 FROM ids))",
             "SELECT g FROM (SELECT max(id) FROM ids) m, generate_series(1, max * 9000000000) g",
             "SELECT 1 UNION ALL SELECT n + 1 FROM list")
-        .flatMap(list -> LOOK_UPS.stream().map(rest -> "WITH RECURSIVE list (n) AS (%s) SELECT n FROM list %s LIMIT 3".formatted(list, rest)));
+        .flatMap(
+            list ->
+                LOOK_UPS.stream()
+                    .map(
+                        rest ->
+                            "WITH RECURSIVE list (n) AS (%s) SELECT n FROM list %s LIMIT 3"
+                                .formatted(list, rest)));
   }
 
   @ParameterizedTest

@@ -585,7 +585,10 @@ class MovedCallsTest {
 
   @Test
   void aNegativeCountThatIsLookedUpFailsThoughThereAreNoRows() {
-    assertThatThrownBy(() -> sql.rows("SELECT count(*) FROM (SELECT FROM many WHERE id < 0 OFFSET (SELECT -1)) s"))
+    assertThatThrownBy(
+            () ->
+                sql.rows(
+                    "SELECT count(*) FROM (SELECT FROM many WHERE id < 0 OFFSET (SELECT -1)) s"))
         .hasFieldOrPropertyWithValue("SQLState", "2201X");
     assertThatThrownBy(
             () -> sql.rows("SELECT FROM many WHERE id < 0 LIMIT (SELECT -min(id) FROM teams)"))

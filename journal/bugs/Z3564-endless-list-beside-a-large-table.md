@@ -1,0 +1,8 @@
+# Z3564. A LIMIT does not stop an endless list that is looked up in a large table
+Status: open
+Found by: a developer (a model), fixing Z3199
+Test: `ListOrderTest.aLimitStopsAnEndlessListBesideALargeTable`
+
+A list [streams](../streamed-lists.md) only past a side that is expected to be under 64 MB, or smaller than the list. Otherwise all of it is read first.
+
+Always streaming is one line, in `StreamedLists.holdsLeft`. It was rejected, since every short recursion under a LIMIT would then bring a table of any size to one node. A fix would run the list for a while, and choose the plan by whether it ended.
