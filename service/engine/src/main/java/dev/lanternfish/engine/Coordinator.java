@@ -103,7 +103,6 @@ public final class Coordinator implements Backend, AutoCloseable {
   private final Sessions sessions;
   private final Revocations revocations;
   private final Logins logins;
-  private final LostCommits lostCommits;
   private final List<Periodic> tasks = new CopyOnWriteArrayList<>();
 
   /** Registers its handlers with {@code rpc}, so make it before the node joins the cluster. */
@@ -130,6 +129,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             runner,
             calls,
             coordinators,
+            new LostCommits(catalog, coordinators),
             new StatementTracker(coordinators, limits, catalog, audit),
             audit,
             usage,
@@ -137,7 +137,6 @@ public final class Coordinator implements Backend, AutoCloseable {
             new Admission(catalog, coordinators),
             new BuiltInCatalog());
     calls.reportTo(limits);
-    lostCommits = new LostCommits(catalog, coordinators);
     CommitNotices.exchange(catalog.writePriority(), coordinators);
     jobs = new Jobs(services);
     schedules = new Schedules(services, jobs);
@@ -196,6 +195,8 @@ public final class Coordinator implements Backend, AutoCloseable {
     }
     var upgrade = new LastSteps(services);
     upgrade.pinWhatJobsRead();
+    LostCommits lostCommits = services.lostCommits();
+    lostCommits.introduce();
     lostCommits.settle();
     tasks.add(new Periodic("settle-lost-commits", LIMIT_INTERVAL, lostCommits::settle));
     tasks.add(new Periodic("run-jobs", Jobs.INTERVAL, jobs::reconcile));

@@ -1,5 +1,14 @@
 package dev.lanternfish.engine.coordination;
 
+import java.time.Duration;
+import java.util.Map;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import com.google.common.collect.Sets;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.catalog.Catalog;
@@ -14,20 +23,28 @@ public final class LostCommits {
   private static final Method<Long, Boolean> UNDECIDED =
       new Method<>("commits.undecided", Long.class, Boolean.class, Coordinators.TIMEOUT);
 
+  private static final Method<Peer, Boolean> ALIVE =
+      new Method<>("commits.alive", Peer.class, Boolean.class, Duration.ofMillis(500));
+
   private final Catalog catalog;
   private final Coordinators coordinators;
 
-  /** Those that have been members since the log was last settled. */
-  private final Set<Peer> seen;
+  /** The others that have been members, or been heard from, since the log was last settled. */
+  private final Map<Peer, Writer> seen = new ConcurrentHashMap<>();
 
   public LostCommits(Catalog catalog, Coordinators coordinators) {
     this.catalog = catalog;
     this.coordinators = coordinators;
-    seen = new HashSet<>(Set.of(coordinators.self()));
     coordinators.answer(
         UNDECIDED,
         number -> {
           catalog.settleBeforeReading(number);
+          return true;
+        });
+    coordinators.answer(
+        ALIVE,
+        asker -> {
+          see(asker);
           return true;
         });
   }
@@ -35,17 +52,83 @@ public final class LostCommits {
   /**
    * Comes before a client is told 08007, since it may look for its write through any coordinator.
    */
-  public static void announce(Catalog catalog, Coordinators coordinators) {
+  public void announce() {
     coordinators.askAll(UNDECIDED, catalog.lastUndecided());
+  }
+
+  /** Comes before this coordinator serves, since the others may learn only later that it joined. */
+  public void introduce() {
+    coordinators.askAll(ALIVE, coordinators.self());
+  }
+
+  /**
+   * The newest catalog, for a client that may be looking for a write whose coordinator has died.
+   * That write is in it, or never will be. Blocks.
+   */
+  public CatalogSnapshot settledSnapshot() {
+    coordinators.peers().forEach(this::see);
+    List<CompletableFuture<Boolean>> answers = seen.values().stream().map(Writer::isAlive).toList();
+    CatalogSnapshot read = catalog.snapshot();
+    if (answers.stream().allMatch(CompletableFuture::join)) {
+      return read;
+    }
+    try {
+      return catalog.settleAfter(read);
+    } catch (StoreException e) {
+      if (e.isUnclear()) {
+        throw e;
+      }
+      // A store that is full or read-only refuses the lost write too, and must stay readable.
+      return read;
+    }
   }
 
   /** Call it several times a second, from one thread at a time. */
   public void settle() {
     Set<Peer> members = coordinators.peers();
-    seen.addAll(members);
-    if (!members.containsAll(seen)) {
+    members.forEach(this::see);
+    Set<Peer> lost = Set.copyOf(Sets.difference(seen.keySet(), members));
+    if (!lost.isEmpty()) {
       catalog.settle();
-      seen.retainAll(members);
+      seen.keySet().removeAll(lost);
+    }
+  }
+
+  private void see(Peer peer) {
+    if (!peer.equals(coordinators.self())) {
+      seen.computeIfAbsent(peer, Writer::new);
+    }
+  }
+
+  /** Another coordinator. While it answers, the clients of its open commits are still waiting. */
+  private final class Writer {
+    private final Peer peer;
+    private final AtomicBoolean probing = new AtomicBoolean();
+    private volatile boolean silent;
+
+    Writer(Peer peer) {
+      this.peer = peer;
+    }
+
+    /** Only the first statements wait for one that has fallen silent. */
+    CompletableFuture<Boolean> isAlive() {
+      if (!silent) {
+        return ask();
+      }
+      if (probing.compareAndSet(false, true)) {
+        var _ = ask().thenRun(() -> probing.set(false));
+      }
+      return CompletableFuture.completedFuture(false);
+    }
+
+    private CompletableFuture<Boolean> ask() {
+      return coordinators
+          .ask(peer, ALIVE, coordinators.self())
+          .thenApply(
+              answer -> {
+                silent = answer.isEmpty();
+                return answer.isPresent();
+              });
     }
   }
 }

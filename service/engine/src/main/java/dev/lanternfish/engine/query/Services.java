@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.catalog.SqlTransaction;
@@ -28,6 +29,7 @@ public record Services(
     StatementRunner runner,
     ModelCalls calls,
     Coordinators coordinators,
+    LostCommits lostCommits,
     StatementTracker tracker,
     AuditLog audit,
     UsageLedger usage,

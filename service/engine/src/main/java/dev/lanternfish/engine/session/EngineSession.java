@@ -400,7 +400,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public CatalogSnapshot newestCatalog() {
-    CatalogSnapshot newest = unlessCancelled(services.catalog()::snapshot);
+    CatalogSnapshot newest = unlessCancelled(services.lostCommits()::settledSnapshot);
     // All the statements that shared this read wake together.
     turns.awaitTurn();
     return newest;

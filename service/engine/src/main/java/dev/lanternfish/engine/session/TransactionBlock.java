@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -366,18 +367,30 @@ final class TransactionBlock {
                 this::checkMayCommit)
             .commit(keepRecords);
       }
-      return staged.commit(
-          catalog -> {
-            checkMayCommit();
-            keepRecords.apply(catalog);
-          });
+      return new StoppableCommit(host::checkNotStopped, this::leaveRunning)
+          .run(
+              propose ->
+                  staged.commit(
+                      catalog -> {
+                        checkMayCommit();
+                        keepRecords.apply(catalog);
+                        propose.run();
+                      }));
     } catch (SqlException e) {
       if (e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         writes.settleAll(QueryInfo.State.IN_DOUBT);
-        LostCommits.announce(services.catalog(), services.coordinators());
+        services.lostCommits().announce();
       }
       throw e;
     }
+  }
+
+  private void leaveRunning(CompletableFuture<?> commit, SqlException told) {
+    if (told.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+      // Any entry that it has sent follows a version that this coordinator has read.
+      services.catalog().settleBeforeReading(services.catalog().cached().version() + 1);
+    }
+    snapshot.closeAfter(commit);
   }
 
   private void pause(Duration time) {

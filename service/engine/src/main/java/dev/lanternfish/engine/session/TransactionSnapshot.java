@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import java.util.concurrent.CompletableFuture;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Setting;
@@ -161,6 +162,14 @@ final class TransactionSnapshot {
   void releaseIfUnneeded() {
     if (!keepsSnapshot() && work != null && !work.hasChanges()) {
       close();
+    }
+  }
+
+  /** Gives up what is staged to a commit that is still running. */
+  void closeAfter(CompletableFuture<?> commit) {
+    if (work instanceof SqlTransaction staged) {
+      var _ = commit.whenComplete((_, _) -> staged.close());
+      work = null;
     }
   }
 

@@ -73,6 +73,7 @@ class JobEndingsTest {
           null,
           null,
           null,
+          null,
           null);
 
   private ScriptedCoordinator.Plan plan;

@@ -55,6 +55,24 @@ class LostCoordinatorTest {
     assertThat(store.putIfAbsent(entry.getKey(), entry.getValue())).isFalse();
   }
 
+  /** No periodic task runs, so nothing but the statement can settle the commit. */
+  @Test
+  void itsCommitCannotLandOnceAStatementHasMissedIt() throws Exception {
+    first.join(second);
+    first.run("DROP SCHEMA IF EXISTS absent");
+    var _ =
+        CompletableFuture.runAsync(
+            () -> second.catalog.commit(_ -> Change.NONE.put("late", "write")),
+            Thread.ofVirtual().name("doomed")::start);
+    Map.Entry<String, byte[]> entry = onItsWay.get();
+    second.stopAnswering();
+
+    first.run("DROP SCHEMA IF EXISTS absent");
+
+    assertThat(store.putIfAbsent(entry.getKey(), entry.getValue())).isFalse();
+    assertThat(first.catalog.snapshot().contains("late")).isFalse();
+  }
+
   @Test
   void anUnknownOutcomeIsSettledByTheOthersThoughItsWriterHasLostTheStore() {
     var armed = new AtomicBoolean();

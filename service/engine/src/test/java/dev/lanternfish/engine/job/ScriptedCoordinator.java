@@ -146,10 +146,18 @@ public final class ScriptedCoordinator implements AutoCloseable {
 
   /** Forms a cluster with another, and from then on does run its periodic tasks. */
   public void joinAndStart(ScriptedCoordinator other) {
+    join(other);
+    coordinator.start("password");
+  }
+
+  void stopAnswering() {
+    rpc.close();
+  }
+
+  void join(ScriptedCoordinator other) {
     cluster.start();
     other.cluster.start();
     await().atMost(Duration.ofMinutes(1)).until(() -> cluster.membership().members().size() == 2);
-    coordinator.start("password");
   }
 
   boolean seesAnother() {

@@ -167,7 +167,6 @@ class SilentCatalogTest {
   }
 
   @Test
-  @KnownBug("Z2032")
   void aTimeoutEndsAStatementWhoseCommitMeetsASilentStore() throws Exception {
     var silent =
         new InMemoryStore() {
@@ -191,6 +190,46 @@ class SilentCatalogTest {
       } finally {
         catalogAnswers.complete(null);
       }
+    }
+  }
+
+  @Test
+  void aCommitThatWasLeftIsSettledAndOneThatWaitedBehindItIsNeverMade() throws Exception {
+    var landed = new CompletableFuture<Boolean>();
+    var silent =
+        new InMemoryStore() {
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) {
+            if (!new String(content, UTF_8).contains("/sent\"") || landed.isDone()) {
+              return super.putIfAbsent(key, content);
+            }
+            catalogAnswers.join();
+            landed.complete(super.putIfAbsent(key, content));
+            return landed.join();
+          }
+        };
+    try (var node = new ScriptedCoordinator("node", silent);
+        LocalSession session = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+      session.query("SET statement_timeout = '1s'");
+      catalogAnswers = new CompletableFuture<>();
+      try {
+        SqlException error = null;
+        while (catalogAnswers.getNumberOfDependents() == 0) {
+          error = session.run("CREATE SCHEMA sent", 1).join().error();
+        }
+        assertThat(error).hasMessageContaining("may or may not");
+        assertThat(session.run("CREATE SCHEMA queued", 1).join().error().state())
+            .isEqualTo(SqlState.QUERY_CANCELED);
+        var _ = node.catalog.snapshot();
+      } finally {
+        catalogAnswers.complete(null);
+      }
+
+      assertThat(landed.join()).isFalse();
+      session.query("SET statement_timeout = 0");
+      session.query("CREATE SCHEMA last");
+      assertThatCode(() -> session.query("CREATE SCHEMA sent")).doesNotThrowAnyException();
+      assertThatCode(() -> session.query("CREATE SCHEMA queued")).doesNotThrowAnyException();
     }
   }
 

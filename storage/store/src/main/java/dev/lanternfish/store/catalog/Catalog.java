@@ -141,7 +141,7 @@ public final class Catalog {
       return current;
     }
     // The lost entry could still land after this read had missed it. Take its number first.
-    return takeNextNumber(current);
+    return settleAfter(current);
   }
 
   /** The number of the last entry whose outcome was unknown, for other processes to settle. */
@@ -158,11 +158,11 @@ public final class Catalog {
 
   /** Makes sure that any commit which is now on its way has either landed, or lost its number. */
   public void settle() {
-    takeNextNumber(snapshot());
+    var _ = settleAfter(snapshot());
   }
 
   /** Writes an empty entry, unless another comes first, and returns the newest catalog. */
-  private CatalogSnapshot takeNextNumber(CatalogSnapshot current) {
+  public CatalogSnapshot settleAfter(CatalogSnapshot current) {
     Entry empty = reader.entryAfter(current, Change.NONE);
     long number = current.version() + 1;
     boolean won =

@@ -130,12 +130,6 @@ class CatalogTest {
   }
 
   @Test
-  @KnownBug("K28")
-  void anUnknownOutcomeIsSettledThoughItsWriterNeverReadsAgain() {
-    assertSettledAfter(() -> {});
-  }
-
-  @Test
   @KnownBug("Z2028")
   void aCommitSucceedsThoughADeadNodeOfTheStoreHoldsTheHeadsLock() {
     catalog.commit(CatalogTest::increment);
