@@ -11,6 +11,7 @@ import dev.lanternfish.store.Sealed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
@@ -80,8 +81,20 @@ public final class KeptFiles {
   private Map<String, byte[]> contents(List<KeptFile> files) {
     Map<String, byte[]> contents = new ConcurrentSkipListMap<>();
     Requests.forEach(
-        files, file -> store.get(file.key()).ifPresent(bytes -> contents.put(file.key(), bytes)));
+        files,
+        file -> unlessDeleted(file.key()).ifPresent(bytes -> contents.put(file.key(), bytes)));
     return contents;
+  }
+
+  /** A store can deny an object for a while, and still lists it then. */
+  private Optional<byte[]> unlessDeleted(String key) {
+    return store.require(
+        key,
+        () -> Optional.of(store.get(key)).filter(content -> content.isPresent() || !isListed(key)));
+  }
+
+  private boolean isListed(String key) {
+    return store.list(FOLDER).stream().anyMatch(file -> file.key().equals(key));
   }
 
   void delete(List<String> keys) {

@@ -1,19 +1,18 @@
 package dev.lanternfish.engine.coordination;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.collect.Sets;
-import dev.lanternfish.store.StoreException;
-import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalog;
-import java.util.HashSet;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Settles the commits of coordinators that are lost, or have lost the store. One may still be on

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.catalog.SqlTransaction;
@@ -11,6 +10,7 @@ import dev.lanternfish.engine.activity.StatementTracker;
 import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.coordination.Coordinators;
+import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
 import dev.lanternfish.store.catalog.Catalog;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -13,7 +12,6 @@ import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.activity.QueryInfo;
-import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.Session.Status;
@@ -24,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

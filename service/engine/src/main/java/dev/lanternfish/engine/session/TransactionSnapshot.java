@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import java.util.concurrent.CompletableFuture;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Setting;
@@ -15,6 +14,7 @@ import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

@@ -8,27 +8,18 @@ import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
-import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A map from key to JSON that any number of processes share through a store. A commit is a
@@ -102,6 +93,11 @@ public final class Catalog {
       unansweredSince = sleeper.nanoTime();
     }
     return reads.get();
+  }
+
+  /** For opening, before any other thread has this. A later read may miss its last commit. */
+  CatalogSnapshot peek() {
+    return reader.trustingRaises(this::snapshot);
   }
 
   private CatalogSnapshot readAndSettle() {
@@ -317,5 +313,4 @@ public final class Catalog {
               .formatted(Patience.LIMIT.toSeconds()));
     }
   }
-
 }

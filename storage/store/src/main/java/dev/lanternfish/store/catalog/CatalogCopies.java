@@ -34,7 +34,7 @@ public final class CatalogCopies {
   /** Opens the catalog of a store or of a copy, for reading. It writes nothing there. */
   public static Catalog read(ObjectStore store, Migration migration) {
     Catalog catalog = new Catalog(new CopyView(store), Sleeper.SYSTEM, migration);
-    if (StoreIdentity.of(catalog.snapshot()).isEmpty()) {
+    if (StoreIdentity.of(catalog.peek()).isEmpty()) {
       Catalogs.requireNoHole(catalog, store);
     }
     return catalog;

@@ -26,7 +26,7 @@ public final class Catalogs {
   public static boolean init(ObjectStore place) {
     ObjectStore store = Patience.untilAnswered(() -> RestoredStore.orPlace(place));
     Catalog catalog = Patience.untilAnswered(() -> new Catalog(store));
-    if (Patience.untilAnswered(catalog::snapshot).version() != CatalogSnapshot.ABSENT) {
+    if (Patience.untilAnswered(catalog::peek).version() != CatalogSnapshot.ABSENT) {
       return false;
     }
     // An init that was interrupted, or runs at the same time, may have written these.
@@ -91,7 +91,7 @@ public final class Catalogs {
   static void requireNoHole(Catalog catalog, ObjectStore store) {
     CatalogLog log = new CatalogLog(store);
     long last = log.lastListed();
-    long reached = catalog.snapshot().version();
+    long reached = catalog.peek().version();
     if (reached < last) {
       throw log.missing(reached + 1);
     }
@@ -114,7 +114,7 @@ public final class Catalogs {
     if (StoreFormat.isOld(catalog.cached())) {
       LOG.info(
           "The store has an older format; waiting for a coordinator of this release to upgrade it");
-      while (StoreFormat.isOld(Patience.untilAnswered(catalog::snapshot))) {
+      while (StoreFormat.isOld(Patience.untilAnswered(catalog::peek))) {
         Sleeper.SYSTEM.sleep(UPGRADE_POLL);
       }
     }
@@ -123,7 +123,7 @@ public final class Catalogs {
 
   private static Catalog openExisting(ObjectStore store, Migration migration) {
     Catalog catalog = Patience.untilAnswered(() -> new Catalog(store, Sleeper.SYSTEM, migration));
-    if (Patience.untilAnswered(catalog::snapshot).version() == CatalogSnapshot.ABSENT) {
+    if (Patience.untilAnswered(catalog::peek).version() == CatalogSnapshot.ABSENT) {
       throw refusal(
           "there is no store at \"%s\": check the name, or make one with 'lanternfish init'",
           store.uri(""));
@@ -141,7 +141,7 @@ public final class Catalogs {
     if (store instanceof DirectoryStore directory) {
       directory.fenceBy("catalog/id-" + catalog.identity().id());
       // The mark may have been made in the next store.
-      var _ = Patience.untilAnswered(catalog::snapshot);
+      var _ = Patience.untilAnswered(catalog::peek);
     }
     return catalog;
   }

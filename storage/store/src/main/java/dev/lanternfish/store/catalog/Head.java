@@ -26,14 +26,36 @@ import org.jspecify.annotations.Nullable;
  *     head was made at this version, and from an earlier release
  */
 record Head(long version, long floor, @Nullable UUID entry, @Nullable Instant raisedAt) {
+  private static final Instant BEFORE_ANY_COMMIT = Instant.parse("2000-01-01T00:00:00Z");
   private static final Pattern FORM =
       Pattern.compile(
           "(\\d{1,18})-(\\d{1,18})-(?:(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})-"
               + "(?:(\\d{1,18})-)?)?\\w+");
 
-  /** The higher of each end. At equal versions, the entry and its time are this one's. */
+  /**
+   * The higher of each end. At equal versions, the entry and its time are this one's, unless the
+   * other renews it.
+   */
   Head max(Head other) {
-    return other.version > version ? other.withFloorAtLeast(floor) : withFloorAtLeast(other.floor);
+    return other.version > version || other.renews(this)
+        ? other.withFloorAtLeast(floor)
+        : withFloorAtLeast(other.floor);
+  }
+
+  /** The same, a microsecond earlier, since a cell never takes a value twice. */
+  Head renewed(@Nullable UUID entryIfUnknown) {
+    return new Head(
+        version,
+        floor,
+        entry == null ? entryIfUnknown : entry,
+        (raisedAt == null ? BEFORE_ANY_COMMIT : raisedAt).minus(1, MICROS));
+  }
+
+  private boolean renews(Head other) {
+    return version == other.version
+        && raisedAt != null
+        && (other.entry == null || other.entry.equals(entry))
+        && (other.raisedAt == null || raisedAt.isBefore(other.raisedAt));
   }
 
   Head withFloorAtLeast(long least) {

@@ -5,6 +5,8 @@ import dev.lanternfish.store.catalog.Heads.Copy;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,11 +15,16 @@ final class HeadWriter {
   private static final Logger LOG = LoggerFactory.getLogger(HeadWriter.class);
 
   private final ObjectStore store;
+  private final LongConsumer durable;
 
-  /** For each key, the highest floor in a write that the store acknowledged to this process. */
-  private final Map<String, Long> floors = new ConcurrentHashMap<>();
+  /** For each key, the highest ends in the writes that the store acknowledged to this process. */
+  private final Map<String, Head> acknowledged = new ConcurrentHashMap<>();
 
-  HeadWriter(ObjectStore store) {
+  /**
+   * @param durable takes each version that neither copy can fall below
+   */
+  HeadWriter(ObjectStore store, LongConsumer durable) {
+    this.durable = durable;
     this.store = store;
   }
 
@@ -44,14 +51,22 @@ final class HeadWriter {
    * was cut off, and the store may yet undo it.
    */
   long durableFloor() {
-    return Math.min(floors.getOrDefault(Heads.MAIN, 0L), floors.getOrDefault(Heads.TWIN, 0L));
+    return inBoth(Head::floor);
+  }
+
+  private long inBoth(ToLongFunction<Head> end) {
+    return acknowledged.get(Heads.MAIN) instanceof Head main
+            && acknowledged.get(Heads.TWIN) instanceof Head twin
+        ? Math.min(end.applyAsLong(main), end.applyAsLong(twin))
+        : 0;
   }
 
   /** False if the copy has changed since it was read. */
   boolean write(Copy copy, Head value) {
     boolean written = store.swap(copy.key(), copy.cell(), value.text());
     if (written) {
-      floors.merge(copy.key(), value.floor(), Math::max);
+      acknowledged.merge(copy.key(), value, Head::max);
+      durable.accept(inBoth(Head::version));
     }
     return written;
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,12 +51,14 @@ final class LogReader {
 
   private final CompletableFuture<SqlException> successor = new CompletableFuture<>();
 
+  private volatile boolean trusting;
+
   private record Raise(long version, @Nullable Instant at) {}
 
   LogReader(ObjectStore store, CatalogLog log, WritePriority writes, RoundTrips roundTrips) {
     this.store = store;
     this.log = log;
-    writer = new HeadWriter(store);
+    writer = new HeadWriter(store, writes::noteDurable);
     this.writes = writes;
     this.roundTrips = roundTrips;
     newest = new AtomicReference<>(log.newestCheckpoint().orElse(CatalogSnapshot.EMPTY));
@@ -153,7 +156,7 @@ final class LogReader {
           }
           return writes.write(() -> stepTowards(end, heads));
         };
-    return seen.cover(end.version())
+    return lasts(end, seen)
         ? confirm(firstRead, end, seen, step)
         : writes.repair(waited -> confirm(firstRead, end, waited ? headsBefore(end) : seen, step));
   }
@@ -244,7 +247,7 @@ final class LogReader {
       if (heads.cover(end.version())) {
         requireLinked(heads.head(), end);
       }
-      if (heads.cover(end.version()) || step.test(heads)) {
+      if (lasts(end, heads) || step.test(heads)) {
         confirmedFloor.accumulateAndGet(heads.head().floor(), Math::max);
         advance(end);
         return true;
@@ -253,13 +256,34 @@ final class LogReader {
     return false;
   }
 
+  /**
+   * A raise that is only read may have been cut off, and may yet be undone. So it counts once its
+   * writer has said that the store acknowledged it, or this process has written it again.
+   */
+  private boolean lasts(CatalogSnapshot version, Heads heads) {
+    return heads.cover(version.version())
+        && (trusting || !store.canTear() || writes.durableVersion() >= version.version());
+  }
+
+  /** Runs a read that writes no raise again. */
+  CatalogSnapshot trustingRaises(Supplier<CatalogSnapshot> read) {
+    trusting = true;
+    try {
+      return read.get();
+    } finally {
+      trusting = false;
+    }
+  }
+
   /** True if it raised both copies to the snapshot. Otherwise they must be read again. */
   private boolean stepTowards(CatalogSnapshot to, Heads heads) {
     Raise last = requireNonNull(lastRaise.get());
     Instant at =
         last.version() == to.version() ? last.at() : Instant.now().truncatedTo(ChronoUnit.MICROS);
     Head next = new Head(to.version(), confirmedFloor.get(), to.lastEntry(), at);
-    boolean raised = levelOrRaise(heads, to, heads.head().max(next));
+    Head value =
+        heads.cover(to.version()) ? heads.head().renewed(to.lastEntry()) : heads.head().max(next);
+    boolean raised = levelOrRaise(heads, to, value);
     if (raised) {
       note(next);
     }

@@ -1,30 +1,21 @@
 package dev.lanternfish.store.catalog;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Patience;
-import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
 import io.micrometer.core.instrument.Metrics;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,7 +50,13 @@ final class LogWriter {
   /** Whether the thread that holds the writing lock is owed an interrupt. */
   private boolean interrupted;
 
-  LogWriter(ObjectStore store, CatalogLog log, LogReader reader, WritePriority writes, Sleeper sleeper, Supplier<CatalogSnapshot> read) {
+  LogWriter(
+      ObjectStore store,
+      CatalogLog log,
+      LogReader reader,
+      WritePriority writes,
+      Sleeper sleeper,
+      Supplier<CatalogSnapshot> read) {
     this.store = store;
     this.log = log;
     this.reader = reader;
@@ -87,7 +84,10 @@ final class LogWriter {
     long number = current.version() + 1;
     boolean won =
         writes.repair(
-            _ -> settled < number && reader.cached().version() < number && settleWith(number, empty));
+            _ ->
+                settled < number
+                    && reader.cached().version() < number
+                    && settleWith(number, empty));
     CatalogSnapshot newest = reader.catchUp();
     if (won && newest.version() > current.version()) {
       checkpointIfDue(log.apply(empty, current));

@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,8 +26,12 @@ public final class WritePriority {
   private static final Duration SHORTEST_HOLD = Duration.ofSeconds(1);
   private static final int ROUND_TRIPS_PER_HOLD = 12;
 
-  /** Says that a hold begins or has ended. The two may arrive in either order. */
-  public record Notice(UUID hold, boolean ended) {}
+  /**
+   * Says that a hold begins or has ended. The two may arrive in either order.
+   *
+   * @param durable a version that the store has acknowledged in both copies of the head
+   */
+  public record Notice(UUID hold, boolean ended, long durable) {}
 
   /** A write that finishes another's commit. */
   interface Repair<T> {
@@ -38,6 +43,7 @@ public final class WritePriority {
   private final RoundTrips roundTrips;
   private final Map<UUID, CompletableFuture<Void>> holds = new ConcurrentHashMap<>();
   private final ReentrantLock repairing = new ReentrantLock();
+  private final AtomicLong durable = new AtomicLong();
   private volatile Consumer<Notice> others = _ -> {};
 
   WritePriority(boolean remote, RoundTrips roundTrips) {
@@ -50,7 +56,17 @@ public final class WritePriority {
     this.others = others;
   }
 
+  /** The highest {@link Notice#durable} that this process has reached or heard of. */
+  long durableVersion() {
+    return durable.get();
+  }
+
+  void noteDurable(long version) {
+    durable.accumulateAndGet(version, Math::max);
+  }
+
   public void hear(Notice notice) {
+    noteDurable(notice.durable());
     var fresh = new CompletableFuture<Void>();
     CompletableFuture<Void> hold = holds.computeIfAbsent(notice.hold(), _ -> fresh);
     if (hold.equals(fresh)) {
@@ -117,8 +133,8 @@ public final class WritePriority {
   private void holdUntil(CompletableFuture<Void> done) {
     if (!done.isDone()) {
       UUID hold = UUID.randomUUID();
-      announce(new Notice(hold, false));
-      var _ = done.thenRun(() -> announce(new Notice(hold, true)));
+      announce(new Notice(hold, false, durableVersion()));
+      var _ = done.thenRun(() -> announce(new Notice(hold, true, durableVersion())));
       after(longestHold().multipliedBy(2), () -> holdUntil(done));
     }
   }

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +28,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogSafetyTest {
   private final Set<String> denied = new HashSet<>();
   private Runnable beforePut = () -> {};
+  private int swapsToCut;
+
+  /** What a key held before its last write, if that was cut off. */
+  private final Map<String, byte[]> undoable = new HashMap<>();
 
   private final ObjectStore store =
       new InMemoryStore() {
         @Override
         public Optional<byte[]> get(String key) {
           return denied.remove(key) ? Optional.empty() : super.get(key);
+        }
+
+        @Override
+        public boolean swap(String key, Cell expected, String value) {
+          Optional<byte[]> old = super.get(key);
+          if (!super.swap(key, expected, value)) {
+            return false;
+          } else if (swapsToCut == 0) {
+            undoable.remove(key);
+            return true;
+          }
+          swapsToCut--;
+          undoable.put(key, old.orElseThrow());
+          return false;
         }
 
         @Override
@@ -201,14 +219,28 @@ class LogSafetyTest {
   }
 
   @Test
-  @KnownBug("Z3200")
-  void aCommitIsSeenThoughBothHeadsLoseItAndItsEntryIsDenied() {
+  void anAcknowledgedCommitIsSeenThoughEveryCutWriteIsUndoneAndItsEntryIsDenied() {
     increment(catalog, 1);
-    byte[] older = store.get(Heads.MAIN).orElseThrow();
+    swapsToCut = 2;
     increment(new Catalog(store), 1);
-    writeHeads(older);
+    undoable.forEach(store::replace);
     denied.add(CatalogLog.entryKey(2));
 
+    assertThat(swapsToCut).isZero();
+    assertThat(count(catalog.snapshot())).isEqualTo(2);
+  }
+
+  @Test
+  void aCommitThatWasOnlyReadIsSeenThenToo() {
+    increment(catalog, 1);
+    // Its writer died before it raised the head.
+    new CatalogLog(store).putIfAbsent(2, Entry.of(catalog.cached(), Change.NONE.put("n", 2)));
+    swapsToCut = 2;
+    assertThat(countOnANewNode()).isEqualTo(2);
+    undoable.forEach(store::replace);
+    denied.add(CatalogLog.entryKey(2));
+
+    assertThat(swapsToCut).isZero();
     assertThat(count(catalog.snapshot())).isEqualTo(2);
   }
 
@@ -395,7 +427,7 @@ class LogSafetyTest {
   @Test
   void theEntryThatBeganAFormatIsNeverFreeAgain() {
     increment(catalog, 4);
-    catalog.commit(_ -> new StoreIdentity(UUID.randomUUID(), "").put());
+    catalog.commit(_ -> new StoreIdentity(UUID.randomUUID(), store.uri("")).put());
 
     runAndPrune(500);
 
@@ -462,7 +494,7 @@ class LogSafetyTest {
 
   @Test
   void aNodeThatWasLeftRunningDoesNotTakeUpAnotherStoresCheckpoint() {
-    catalog.commit(_ -> new StoreIdentity(UUID.randomUUID(), "").put());
+    catalog.commit(_ -> new StoreIdentity(UUID.randomUUID(), store.uri("")).put());
     CatalogSnapshot backup = catalog.cached();
     store.list("").forEach(file -> store.delete(file.key()));
     new Installation(store, backup).finish(_ -> Change.NONE);

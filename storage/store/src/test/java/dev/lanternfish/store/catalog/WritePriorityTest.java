@@ -130,7 +130,7 @@ class WritePriorityTest {
     var catalog = new Catalog(store);
     increment(catalog);
     new CatalogLog(store).putIfAbsent(2, Entry.of(catalog.cached(), Change.NONE.put("n", 2)));
-    catalog.writePriority().hear(new Notice(UUID.randomUUID(), false));
+    catalog.writePriority().hear(new Notice(UUID.randomUUID(), false, 0));
 
     assertThat(catalog.snapshot().version()).isEqualTo(2);
     assertThat(Heads.read(store).orElseThrow().head().version()).isEqualTo(2);
@@ -141,8 +141,8 @@ class WritePriorityTest {
     WritePriority priority = new Catalog(store).writePriority();
     UUID hold = UUID.randomUUID();
 
-    priority.hear(new Notice(hold, true));
-    priority.hear(new Notice(hold, false));
+    priority.hear(new Notice(hold, true, 0));
+    priority.hear(new Notice(hold, false, 0));
 
     assertThat(priority.whenClear()).isDone();
   }

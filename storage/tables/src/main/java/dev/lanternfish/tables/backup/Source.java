@@ -84,6 +84,7 @@ final class Source {
   private final List<String> tables;
 
   private final Optional<Map<String, Inventory.File>> inventory;
+  private final Runnable verifyHead;
   private final MetadataFiles metadata;
   private final ParquetFiles parquet;
 
@@ -108,6 +109,7 @@ final class Source {
               StoreFormat.upgraded(
                   backup.get().pinnedVersion(store, catalog(), version), layout.upgrade());
       verifyVersion = _ -> {};
+      verifyHead = () -> {};
       pending = backup.get().pending();
     } else {
       pending = layout.readPending(store);
@@ -122,6 +124,7 @@ final class Source {
       var pinned = new PinnedVersions(log, catalog);
       versions = version -> StoreFormat.upgraded(pinned.read(version), layout.upgrade());
       verifyVersion = pinned::verify;
+      verifyHead = () -> CatalogCopies.verifyHead(store, newest);
     }
     Set<String> held = new LinkedHashSet<>();
     TableEntry.all(catalog).forEach(table -> held.add(table.metadataLocation()));
@@ -151,6 +154,10 @@ final class Source {
 
   private static boolean isLoss(SqlException failure) {
     return failure.state() == SqlState.DATA_CORRUPTED || failure.state() == SqlState.UNDEFINED_FILE;
+  }
+
+  void verifyHead() {
+    verifyHead.run();
   }
 
   ObjectStore store() {

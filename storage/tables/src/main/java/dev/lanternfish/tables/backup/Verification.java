@@ -26,7 +26,7 @@ public record Verification(Totals sound, List<String> problems) {
     Source.attempt(
         () -> {
           Source source = new Source(store, layout, problems);
-          Source.attempt(() -> CatalogCopies.verifyHead(store, source.catalog()), problems);
+          Source.attempt(source::verifyHead, problems);
           source.checkRecords(problems);
           List<Source.File> files =
               Stream.concat(source.tableFiles(problems).stream(), source.otherFiles().stream())

@@ -6,7 +6,6 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.FakeModelClient;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,13 +27,21 @@ class LastReleaseUpgradeTest extends LateFormat2UpgradeTest {
   /** The cluster starts ten days after the store was written, well before its job's deadline. */
   @Override
   void startCluster(String archive, Path directory, Map<String, String> variables)
-      throws IOException {
+      throws Exception {
     provider = new RecordedBatches("format-3-batches.zip", gateway.url().getHost(), 9830);
     Duration offset = Duration.between(Instant.now(), provider.created()).plusDays(10);
     Map<String, String> environment = new HashMap<>(variables);
     environment.putAll(new JumpingClock(directory, offset).environment());
     super.startCluster(archive, directory, environment);
     OldStore.upload("format-3-drop.zip", minio, "s3://lanternfish/drop");
+  }
+
+  @Override
+  void beforeUpgrade() throws Exception {
+    assertThat(
+            Cli.succeed(
+                "verify", "--store=" + OldStore.LOCATION, "--s3-endpoint=" + minio.endpoint()))
+        .contains("0 missing or damaged");
   }
 
   @Test

@@ -10,7 +10,6 @@ import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.Behavior;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.store.Minio;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.time.Duration;
@@ -46,11 +45,15 @@ abstract class UpgradeContract {
   }
 
   void startCluster(String archive, Path directory, Map<String, String> variables)
-      throws IOException {
+      throws Exception {
     minio = new Minio(directory);
     OldStore.upload(archive, minio, OldStore.LOCATION);
+    beforeUpgrade();
     cluster = OldStore.clusterOn(minio, OldStore.LOCATION, variables);
   }
+
+  /** Checks the store as the older release left it. */
+  void beforeUpgrade() throws Exception {}
 
   Sql connect(String user) throws Exception {
     return connect(cluster, user);

@@ -1,0 +1,46 @@
+package dev.lanternfish.engine.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class KeptFilesTest {
+  private static final String KEY = KeptFiles.key(7, 1);
+  private boolean deletedMeanwhile;
+
+  private final ObjectStore store =
+      new InMemoryStore() {
+        @Override
+        public Optional<byte[]> get(String key) {
+          if (deletedMeanwhile) {
+            delete(key);
+          }
+          return Optional.empty();
+        }
+      };
+
+  private final KeptFiles files = new KeptFiles(store);
+
+  /** Whoever reads a lost coordinator's files deletes them next. */
+  @Test
+  void aFileThatIsListedButDeniedIsNotTakenForSaved() {
+    files.write(KEY, List.of());
+
+    assertThatThrownBy(() -> files.read(files.of(_ -> true))).hasMessageContaining(KEY);
+    assertThatThrownBy(() -> KeptFiles.readAll(store)).hasMessageContaining(KEY);
+  }
+
+  @Test
+  void oneThatWasDeletedAfterTheListingIs() {
+    files.write(KEY, List.of());
+    files.write(KeptFiles.key(7, 10), List.of());
+    deletedMeanwhile = true;
+
+    assertThat(files.read(files.of(_ -> true).subList(0, 1))).isEmpty();
+  }
+}
