@@ -24,6 +24,7 @@ public sealed interface PlanNode
           Project,
           RowIds,
           TableWrite,
+          TrialNode,
           Window,
           SameColumns {
     PlanNode input();
@@ -52,6 +53,8 @@ public sealed interface PlanNode
     return switch (this) {
       case FirstMatch match -> match.pace() != Pace.NONE;
       case FirstRows first -> first.pace() != Pace.NONE;
+      case KeepCandidates kept -> kept.pace() != Pace.NONE;
+      case TrialNode _ -> true;
       case Limit limit -> limit.passesDemand();
       case ModelCall call -> call.pace() != Pace.NONE || call.input().isPaced();
       case Filter _, Project _, RowIds _, Generate _, Join _, Sort _, Aggregate _, Window _ ->

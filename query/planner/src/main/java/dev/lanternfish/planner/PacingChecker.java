@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import dev.lanternfish.plan.Cutoff;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.GroupingSets;
+import dev.lanternfish.plan.KeepCandidates;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
@@ -36,7 +37,7 @@ final class PacingChecker {
     }
     boolean streams =
         switch (node) {
-          case Limit _, Cutoff _ -> true;
+          case Limit _, Cutoff _, KeepCandidates _ -> true;
           case Sort sort -> limitAbove && sort.presorted() > 0;
           case TopK _, GroupingSets _, Recursion _, TableWrite _ -> false;
           default -> limitAbove;

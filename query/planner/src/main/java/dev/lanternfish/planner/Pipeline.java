@@ -25,6 +25,7 @@ import dev.lanternfish.planner.calls.StreamLargeGroups;
 import dev.lanternfish.planner.calls.StreamSharedGroups;
 import dev.lanternfish.planner.calls.SubqueryByRow;
 import dev.lanternfish.planner.calls.UnmatchedToAnti;
+import dev.lanternfish.planner.candidates.CandidatesFirst;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.estimate.DropUnreadEstimates;
 import dev.lanternfish.planner.estimate.EstimateSite;
@@ -64,6 +65,7 @@ import dev.lanternfish.planner.subquery.SimplifySubqueries;
 import dev.lanternfish.planner.subquery.SplitRowMembership;
 import dev.lanternfish.planner.subquery.StopRecursions;
 import dev.lanternfish.planner.subquery.SubqueriesToJoins;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
@@ -75,10 +77,35 @@ import java.util.function.BiFunction;
  *
  * @param demand what the client wants of the result
  * @param smallRows the most rows that are not worth sharing out among the workers
+ * @param candidatesFirst whether LIMITs take the form of {@link CandidatesFirst}
  */
-record Pipeline(StatementContext context, Estimator estimator, Demand demand, long smallRows) {
+record Pipeline(
+    StatementContext context,
+    Estimator estimator,
+    Demand demand,
+    long smallRows,
+    boolean candidatesFirst) {
   private static final Pass PRUNE = withOutputs("NarrowShared.columns", NarrowShared::columns);
   private static final Pass PUSH_DOWN_FILTERS = each("PushDownFilters", PushDownFilters::apply);
+
+  Pipeline(StatementContext context, Estimator estimator, Demand demand, long smallRows) {
+    this(context, estimator, demand, smallRows, false);
+  }
+
+  Pipeline withCandidatesFirst() {
+    return new Pipeline(context, estimator, demand, smallRows, true);
+  }
+
+  /**
+   * Takes the bound query and the plan after each phase so far, and adds those after the others.
+   */
+  List<Query> finish(List<Query> earlier) {
+    List<Query> plans = new ArrayList<>(earlier);
+    while (plans.size() <= Phase.values().length) {
+      plans.add(run(Phase.values()[plans.size() - 1], plans.getLast()));
+    }
+    return plans;
+  }
 
   Query run(Phase phase, Query input) {
     Query plan = input;
@@ -137,7 +164,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         each("LowerAggregates", LowerAggregates::apply),
         each("SimplifySubqueries", SimplifySubqueries::apply),
         each("DropConstantKeys", DropConstantKeys::apply),
-        each("PushDownLimits", PushDownLimits::apply),
+        each("PushDownLimits", new PushDownLimits(!candidatesFirst)::apply),
         withOutputs("DropUnreadEstimates", DropUnreadEstimates::apply),
         each("NarrowStrata", NarrowStrata::apply),
         whole("RecallPlacement", RecallPlacement::check));
@@ -160,7 +187,9 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
         PUSH_DOWN_FILTERS,
         whole("CheckRowCounts", CheckRowCounts::apply),
         each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
-        withDemand("SubqueryByRow", new SubqueryByRow(estimator)::apply),
+        withDemand(
+            "SubqueryByRow",
+            candidatesFirst ? (rel, _) -> rel : new SubqueryByRow(estimator)::apply),
         whole(
             "Decorrelate",
             rel ->
@@ -187,6 +216,12 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
 
   private List<Pass> placeCalls() {
     return List.of(
+        withOutputs(
+            "CandidatesFirst",
+            (rel, outputs) ->
+                candidatesFirst
+                    ? CandidatesFirst.apply(rel, outputs, estimator, context.workload().job())
+                    : rel),
         withDemand(
             "OrderByLikeness", new OrderByLikeness(estimator, context.workload().job())::apply),
         each("SkipDroppedGroups", rel -> SkipDroppedGroups.apply(rel, estimator)),
@@ -203,7 +238,7 @@ record Pipeline(StatementContext context, Estimator estimator, Demand demand, lo
             "EmbedSearchTextOnce",
             rel -> context.workload().job() ? rel : EmbedSearchTextOnce.apply(rel, estimator)),
         PRUNE,
-        each("LiftCalls", new LiftCalls()::apply));
+        whole("LiftCalls", LiftCalls::apply));
   }
 
   private List<Pass> pace() {

@@ -16,6 +16,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.Demand;
+import dev.lanternfish.planner.calls.StoppedByLimits;
 import dev.lanternfish.planner.cost.BlindStatistics;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.NominalStatistics;
@@ -98,15 +99,28 @@ public final class Planner {
     Query named = RankEnums.apply(withNamedOutputs(query, target));
     Function<StatisticsSource, PlannedQuery> planWith =
         statistics ->
-            planFrom(
-                List.of(named),
-                target,
-                new Pipeline(context, new Estimator(statistics), demand, smallRows));
+            planForLimits(
+                named, target, new Pipeline(context, new Estimator(statistics), demand, smallRows));
     return SecretViews.areIn(named)
         ? planWith
             .apply(new BlindStatistics(environment))
             .shownAs(planWith.apply(new NominalStatistics()))
         : planWith.apply(environment);
+  }
+
+  /** Takes the form that lets the query's LIMITs stop more calls. */
+  private PlannedQuery planForLimits(
+      Query named, @Nullable WriteTarget target, Pipeline streaming) {
+    List<Query> streamed = streaming.finish(List.of(named));
+    var stopped = new StoppedByLimits(streamed.getLast().rel(), streaming.estimator());
+    if (!stopped.keepsThePromise()) {
+      Pipeline trying = streaming.withCandidatesFirst();
+      List<Query> tried = trying.finish(List.of(named));
+      if (stopped.isBetteredBy(tried.getLast().rel())) {
+        return planFrom(tried, target, trying);
+      }
+    }
+    return planFrom(streamed, target, streaming);
   }
 
   /** The same query, with a variable for each output, as the passes take it. */
@@ -127,10 +141,7 @@ public final class Planner {
    */
   private PlannedQuery planFrom(
       List<Query> earlier, @Nullable WriteTarget target, Pipeline pipeline) {
-    List<Query> plans = new ArrayList<>(earlier);
-    while (plans.size() <= Phase.values().length) {
-      plans.add(pipeline.run(Phase.values()[plans.size() - 1], plans.getLast()));
-    }
+    List<Query> plans = pipeline.finish(earlier);
     return finish(
         plans.subList(1, plans.size()),
         target,

@@ -25,6 +25,7 @@ import dev.lanternfish.exec.stream.RowIdOperators;
 import dev.lanternfish.exec.stream.StreamingOperators;
 import dev.lanternfish.operators.HoldingOperators;
 import dev.lanternfish.operators.recursion.RecursionOperators;
+import dev.lanternfish.operators.trial.TrialOperators;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -186,6 +187,7 @@ final class Task {
         streaming,
         new CallOperators(calls, failures),
         new FirstMatchOperators(calls.slack(), failures),
+        new TrialOperators(calls.slack(), failures),
         new HoldingOperators(site.node().storage().indexFiles()::codebook),
         rowIds,
         new RecursionOperators(() -> operators(calls), () -> requireNonNull(pool)));

@@ -183,7 +183,7 @@ final class InboundLane implements AskPage.Lane {
   @CanIgnoreReturnValue
   private @Nullable OutcomeTable outcomes(OwnedSite own) {
     if (outcomes == null || outcomes.isClosed()) {
-      outcomes = own.answers().table(epoch);
+      outcomes = own.answers().table(epoch, callSite);
     }
     return outcomes;
   }

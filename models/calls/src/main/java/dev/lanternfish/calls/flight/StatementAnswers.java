@@ -11,6 +11,7 @@ import dev.lanternfish.calls.request.Retraction;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
@@ -71,9 +72,11 @@ final class StatementAnswers {
         || (common != null && services.storage().isLoading(common.namespace));
   }
 
-  /** Null for a random answer, whose key no other row has. */
-  @Nullable OutcomeTable table(long epoch) {
-    return model.reuseAnswers() ? services.homes().table(statement, epoch, own.namespace) : null;
+  /** Null for a random answer, whose key no other row has, unless its own row may ask again. */
+  @Nullable OutcomeTable table(long epoch, CallSite site) {
+    return model.reuseAnswers() || site.revisited()
+        ? services.homes().table(statement, epoch, own.namespace)
+        : null;
   }
 
   /**

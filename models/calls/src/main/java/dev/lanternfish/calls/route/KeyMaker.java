@@ -46,7 +46,8 @@ final class KeyMaker {
     }
     if (sampled) {
       hash.update(
-          (site.id() + " " + (site.keyedByRow() ? "by row" : statement.id())).getBytes(UTF_8));
+          (site.id() + " " + (site.outlastsStatement() ? "by row" : statement.id()))
+              .getBytes(UTF_8));
     } else if (site.model().sharing() == Model.Sharing.USER) {
       hash.update(("user " + statement.asker()).getBytes(UTF_8));
     }

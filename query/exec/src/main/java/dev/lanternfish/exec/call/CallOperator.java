@@ -12,6 +12,7 @@ import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.memory.DiskBuffer;
 import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Pace;
@@ -322,16 +323,31 @@ final class CallOperator implements Operator {
         (stop, all) -> {
           errors.apply(stop, all);
           List<WaitingRow> rows =
-              gate != null ? all : all.stream().filter(row -> row.failure == null).toList();
+              gateAwaitsFailedRows()
+                  ? all
+                  : all.stream().filter(row -> row.failure == null).toList();
           if (!rows.isEmpty()) {
             judge(stop, route.rebuild(stop, rows), rows);
           }
-          if (rows.size() < all.size() && node.pace() != Pace.NONE) {
-            List<WaitingRow> failed = all.stream().filter(row -> row.failure != null).toList();
-            exit.fail(route.rebuild(stop, failed), failed);
+          if (rows.size() < all.size()) {
+            setAside(stop, all.stream().filter(row -> row.failure != null).toList());
           }
         });
     return true;
+  }
+
+  private boolean gateAwaitsFailedRows() {
+    return gate != null && node.input() instanceof GroupGate;
+  }
+
+  /** A trial ends with its failure, so its row reaches no later call. */
+  private void setAside(Route.Stop stop, List<WaitingRow> failed) {
+    if (gate != null) {
+      passFailures(gate, route.rebuild(stop, failed), failed);
+      decide(failed, WaitingRow.Fate.DROPPED);
+    } else if (node.pace() != Pace.NONE) {
+      exit.fail(route.rebuild(stop, failed), failed);
+    }
   }
 
   private void judge(Route.Stop stop, Page wide, List<WaitingRow> rows) {

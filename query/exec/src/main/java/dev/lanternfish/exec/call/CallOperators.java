@@ -10,6 +10,7 @@ import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
+import dev.lanternfish.plan.TrialNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -49,7 +50,9 @@ public final class CallOperators implements OperatorPlanner {
     boolean counted = call.input().isPaced() || call.input() instanceof GroupGate;
 
     GateFailures.Listener gate =
-        call.input() instanceof GroupGate below ? gateFailures.of(below) : null;
+        call.input() instanceof GroupGate below
+            ? gateFailures.of(below)
+            : TrialNode.openerOf(call).map(gateFailures::of).orElse(null);
     boolean paced = call.pace() != Pace.NONE;
     boolean bounded = paced || call.limit() != Limit.ALL || demand.rows() != Limit.ALL;
     // A proxy answers faster than any quota would, so one driver's core would set the pace.

@@ -7,6 +7,7 @@ import dev.lanternfish.expr.nearest.Codebook;
 import dev.lanternfish.operators.hash.Partitions;
 import dev.lanternfish.operators.stage.StageOperator;
 import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.TrialNode;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ public final class HashJoin {
   private final AtomicInteger nextPartition = new AtomicInteger();
   private final int probingDrivers;
   private final boolean paced;
+  private final boolean inTrial;
   private final SharedPasses passes;
   private boolean ordered;
   private volatile boolean abandoned;
@@ -34,6 +36,7 @@ public final class HashJoin {
     spec = new JoinSpec(node, codebooks);
     this.probingDrivers = probingDrivers;
     paced = node.isPaced();
+    inTrial = TrialNode.openerOf(node).isPresent();
     passes = new SharedPasses(spec);
     reading = new AtomicInteger(probingDrivers);
     open = new AtomicInteger(probingDrivers);
@@ -69,6 +72,11 @@ public final class HashJoin {
   /** Whether a LIMIT paces the left rows, which one driver then probes. */
   boolean isPaced() {
     return paced;
+  }
+
+  /** Whether further left rows may come only once those so far have been joined. */
+  boolean isInTrial() {
+    return inTrial;
   }
 
   /** Says, before any driver runs, that a {@link KeptOrder} stands above its one prober. */

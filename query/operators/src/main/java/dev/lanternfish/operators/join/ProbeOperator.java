@@ -46,7 +46,7 @@ final class ProbeOperator implements Operator {
     RightSide right = join.built().resultNow();
     if (right.table() != null) {
       // Paced rows must keep their order.
-      boolean oneByOne = join.isPaced() && spec.padsLeft();
+      boolean oneByOne = join.isPaced() && !join.isInTrial() && spec.padsLeft();
       output =
           oneByOne
               ? Pages.inRanges(
@@ -54,7 +54,7 @@ final class ProbeOperator implements Operator {
               : join.mixesRounds() ? asRound(probe(page)) : probe(page);
     } else if (!join.hasRounds()) {
       files().left().add(page);
-    } else if (rounds().add(page)) {
+    } else if (rounds().add(page) || join.isInTrial()) {
       output = asRound(spilledJoin().joinRound());
     }
   }

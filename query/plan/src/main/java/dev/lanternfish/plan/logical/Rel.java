@@ -250,6 +250,27 @@ public sealed interface Rel {
     }
   }
 
+  /** As {@link dev.lanternfish.plan.TrialNode}. Only the planner makes these. */
+  sealed interface OfTrials extends Unary {}
+
+  /** As {@link dev.lanternfish.plan.TryCandidates}. */
+  record TryCandidates(Rel input, List<Term> ties, Variable trial) implements OfTrials {}
+
+  /** As {@link dev.lanternfish.plan.KeepCandidates}. */
+  record KeepCandidates(Rel input, Term trial, Term test, Pace pace) implements OfTrials {}
+
+  /** As {@link dev.lanternfish.plan.TryPartners}. */
+  record TryPartners(Rel input, Term owner, Term size, Term wanted, Variable number, Variable trial)
+      implements OfTrials {}
+
+  /**
+   * As {@link dev.lanternfish.plan.SumUpPartners}. No node above may use the variables of the
+   * trials that it closes.
+   */
+  record SumUpPartners(
+      Rel input, Term trial, Term test, Variable passes, Variable last, List<AggregateValue> calls)
+      implements OfTrials {}
+
   record CallStep(List<CallValue> calls, @Nullable Term keep) {}
 
   /**

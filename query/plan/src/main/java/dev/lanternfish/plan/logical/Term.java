@@ -35,16 +35,7 @@ public sealed interface Term
       case Variable _, Literal _, Subquery _ -> this;
       case Call call -> new Call(call.function(), mapped, call.type());
       case Special special -> new Special(special.form(), mapped, special.type());
-      case ModelAnswer call ->
-          new ModelAnswer(
-              call.function(),
-              call.model(),
-              mapped,
-              call.occurrence(),
-              call.agreement(),
-              call.recall(),
-              call.written(),
-              call.required());
+      case ModelAnswer call -> call.withArguments(mapped);
       case ModelError _ -> new ModelError(mapped.getFirst());
       case Let let -> new Let(let.variable(), mapped.getFirst(), mapped.getLast());
     };
@@ -94,6 +85,11 @@ public sealed interface Term
         int occurrence,
         @Nullable Agreement agreement) {
       this(function, model, arguments, occurrence, agreement, null, 0, false);
+    }
+
+    public ModelAnswer withArguments(List<Term> others) {
+      return new ModelAnswer(
+          function, model, others, occurrence, agreement, recall, written, required);
     }
 
     public ModelAnswer withRecall(@Nullable Recall promise) {

@@ -80,11 +80,7 @@ public record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicate
         || Stream.concat(predicates.stream(), fallible.stream()).anyMatch(Terms::isVolatile)) {
       return under(sort);
     }
-    Term computed =
-        Logic.and(
-            fallible.stream()
-                .map(key -> Logic.or(List.of(Logic.isNull(key), Logic.not(Logic.isNull(key)))))
-                .toList());
+    Term computed = Logic.and(fallible.stream().map(Logic::evaluates).toList());
     Term sound = Logic.not(Logic.isNull(Terms.orNull(computed)));
     List<Ordering> order = new ArrayList<>(List.of(Ordering.ascending(sound)));
     sort.orderBy().forEach(key -> order.add(key.withValue(Terms.orNull(key.value()))));

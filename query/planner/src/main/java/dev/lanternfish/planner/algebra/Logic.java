@@ -73,6 +73,11 @@ public final class Logic {
     return condition(Form.IS_NULL, List.of(term));
   }
 
+  /** True, unless the term raises an error. */
+  public static Term evaluates(Term term) {
+    return or(List.of(isNull(term), not(isNull(term))));
+  }
+
   public static Term isTrue(Term term) {
     return isTwoValued(term) ? term : coalesce(term, FALSE);
   }

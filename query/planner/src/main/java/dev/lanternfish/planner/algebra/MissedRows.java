@@ -58,7 +58,7 @@ public final class MissedRows {
                 case FULL -> false;
                 default -> input.equals(join.left());
               };
-      case Rel.Recursive _, Rel.LastRound _, Rel.Scan _, Rel.Rows _ -> false;
+      case Rel.Recursive _, Rel.LastRound _, Rel.Scan _, Rel.Rows _, Rel.OfTrials _ -> false;
     };
   }
 

@@ -97,6 +97,27 @@ record NodeMapper(
               all(generate.functions(), this::generator),
               optional(generate.ordinal(), definitions),
               generate.outer());
+      case Rel.TryCandidates tried ->
+          new Rel.TryCandidates(input, all(tried.ties(), terms), definitions.apply(tried.trial()));
+      case Rel.KeepCandidates kept ->
+          new Rel.KeepCandidates(
+              input, terms.apply(kept.trial()), terms.apply(kept.test()), kept.pace());
+      case Rel.TryPartners tried ->
+          new Rel.TryPartners(
+              input,
+              terms.apply(tried.owner()),
+              terms.apply(tried.size()),
+              terms.apply(tried.wanted()),
+              definitions.apply(tried.number()),
+              definitions.apply(tried.trial()));
+      case Rel.SumUpPartners sums ->
+          new Rel.SumUpPartners(
+              input,
+              terms.apply(sums.trial()),
+              terms.apply(sums.test()),
+              definitions.apply(sums.passes()),
+              definitions.apply(sums.last()),
+              all(sums.calls(), this::aggregate));
       case Rel.Calls calls ->
           new Rel.Calls(
               input,

@@ -266,6 +266,9 @@ public final class Rels {
 
   /** The highest node that does not just keep the order of its input. */
   public static Rel orderSource(Rel rel) {
+    if (rel instanceof Rel.KeepCandidates kept) {
+      return orderSource(Trials.candidates(kept));
+    }
     return rel instanceof Rel.Unary unary && keepsOrder(unary) ? orderSource(unary.input()) : rel;
   }
 
@@ -311,6 +314,7 @@ public final class Rels {
           Rel.Expand _,
           Rel.Window _,
           Rel.FirstPassing _,
+          Rel.OfTrials _,
           Rel.Cutoff _ ->
           false;
     };

@@ -95,7 +95,7 @@ public final class Sharing {
               Rel.Calls _ ->
               true;
           case Rel.Limit limit -> limit.keepsAll();
-          case Rel.FirstPassing _, Rel.Numbered _ -> false;
+          case Rel.FirstPassing _, Rel.Numbered _, Rel.OfTrials _ -> false;
           case Rel.SetOperation set ->
               set.kind() == Rel.SetKind.UNION_ALL || haveOneSpelling(set.variables());
           case Rel.Recursive recursive ->

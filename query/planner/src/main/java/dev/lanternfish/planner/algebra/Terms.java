@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.Functions;
@@ -67,6 +68,15 @@ public final class Terms {
 
   public static Term bigint(long value) {
     return new Term.Literal(SqlType.BIGINT, value);
+  }
+
+  /** Fails the statement if a row evaluates it. */
+  public static Term failure(SqlState state, String message, SqlType type) {
+    return new Term.Call(
+        RAISE_ERROR,
+        List.of(
+            new Term.Literal(SqlType.TEXT, state.code()), new Term.Literal(SqlType.TEXT, message)),
+        type);
   }
 
   public static boolean anyPart(Term term, Predicate<Term> test) {
@@ -241,6 +251,19 @@ public final class Terms {
   /** The term's value, or NULL in the rows whose data makes it fail. */
   public static Term orNull(Term term) {
     return cannotFail(term) ? term : new Term.Special(Expr.Form.TRY, List.of(term), term.type());
+  }
+
+  /**
+   * Whether it may raise an error that is no data exception, which {@link #orNull} lets through.
+   */
+  public static boolean raisesPastTry(Term term) {
+    return anyPart(
+        term,
+        part ->
+            part instanceof Term.Call call
+                && call.function().equals(RAISE_ERROR)
+                && !(call.arguments().getFirst() instanceof Term.Literal(_, String code)
+                    && code.startsWith("22")));
   }
 
   static boolean isSafeOperation(Term term) {

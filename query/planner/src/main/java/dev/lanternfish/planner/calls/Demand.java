@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a LIMIT wants of a relation: its first {@code rows} rows in some order. Every rule that
@@ -38,14 +39,21 @@ import java.util.stream.Stream;
  * @param rows {@link Limit#ALL} if no LIMIT is above, or if something in between needs every row
  * @param exact whether each row reaches the LIMIT, so that none need be asked about in advance
  * @param limited whether some rows will go unread, even if the LIMIT cannot pace them
- * @param reason what needs the order or, if {@code rows} is all, every row. Empty if nothing does.
+ * @param clause what needs the order. Empty if nothing does.
+ * @param obstacle what needs every row, though a LIMIT is above
  */
 public record Demand(
-    long rows, List<Ordering> order, boolean exact, boolean limited, String reason) {
-  public static final Demand ALL = new Demand(Limit.ALL, List.of(), false, false, "");
+    long rows,
+    List<Ordering> order,
+    boolean exact,
+    boolean limited,
+    String clause,
+    @Nullable Obstacle obstacle) {
+  public static final Demand ALL = new Demand(Limit.ALL, List.of(), false, false, "", null);
 
   /** That of a reader which may stop early, and cannot pace the rows. */
-  private static final Demand READ_IN_PART = new Demand(Limit.ALL, List.of(), false, true, "");
+  private static final Demand READ_IN_PART =
+      new Demand(Limit.ALL, List.of(), false, true, "", null);
 
   private static final String GROUPS = "GROUP BY, DISTINCT or an aggregate";
 
@@ -68,7 +76,7 @@ public record Demand(
   record Step(Demand input, int keptKeys) {}
 
   public static Demand first(long rows) {
-    return new Demand(rows, List.of(), true, true, "");
+    return new Demand(rows, List.of(), true, true, "", null);
   }
 
   /**
@@ -88,7 +96,7 @@ public record Demand(
    * Whether so many calls are worth listing and sorting so many rows, so that a LIMIT can stop
    * them.
    */
-  static boolean isWorthSorting(double rows, double calls) {
+  public static boolean isWorthSorting(double rows, double calls) {
     return rows <= Math.max(FEW_ROWS, calls * ROWS_FOR_A_CALL);
   }
 
@@ -100,7 +108,7 @@ public record Demand(
   Step through(Rel node, Rel input, Estimator estimator) {
     if (node instanceof Rel.Limit limit && passes(limit)) {
       return new Step(
-          new Demand(LongMath.saturatedAdd(limit.offset(), rows), List.of(), exact, true, ""),
+          new Demand(LongMath.saturatedAdd(limit.offset(), rows), List.of(), exact, true, "", null),
           sharedKeys(Rels.order(limit)));
     }
     if (node instanceof Rel.Cutoff cutoff && Rels.free(cutoff).isEmpty()) {
@@ -110,7 +118,8 @@ public record Demand(
               List.of(Ordering.ascending(cutoff.position())),
               true,
               true,
-              "ORDER BY"),
+              "ORDER BY",
+              null),
           0);
     }
     // A LIMIT that runs again for each outer row or round has no one stream to pace.
@@ -122,7 +131,9 @@ public record Demand(
     if (!isPaced()) {
       List<Ordering> keys = node instanceof Rel.Sort sort ? sort.orderBy() : order;
       return new Step(
-          new Demand(rows, keys, false, limited && !(node instanceof Rel.Aggregate), reason), 0);
+          new Demand(
+              rows, keys, false, limited && !(node instanceof Rel.Aggregate), clause, obstacle),
+          0);
     }
     return switch (node) {
       case Rel.Filter _ -> inexact().keeping(order);
@@ -135,15 +146,11 @@ public record Demand(
       case Rel.Aggregate aggregate -> throughGroups(aggregate, estimator);
       case Rel.Window window -> throughWindow(window, estimator);
       case Rel.FirstPassing first -> throughFirstPassing(first, estimator);
-      case Rel.Expand _ -> blocked("GROUPING SETS needs the answers");
-      case Rel.Limit limit ->
-          blocked(
-              limit.keepsAll()
-                  ? "a view hides rows by their answers"
-                  : "an OFFSET in another order lies between");
-      case Rel.Cutoff _ -> blocked("");
-      case Rel.SetOperation _ -> blocked("the branches of a union run side by side");
-      case Rel.Recursive _ -> blocked("a recursion runs each round whole");
+      case Rel.Expand _ -> blocked(Obstacle.GROUPING_SETS);
+      case Rel.Limit limit -> blocked(limit.keepsAll() ? Obstacle.HIDDEN_ROWS : Obstacle.OFFSET);
+      case Rel.Cutoff _, Rel.OfTrials _ -> new Step(unpaced(), 0);
+      case Rel.SetOperation _ -> blocked(Obstacle.UNION);
+      case Rel.Recursive _ -> blocked(Obstacle.RECURSION);
       case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _ ->
           throw new IllegalArgumentException("a leaf has no input");
     };
@@ -162,17 +169,17 @@ public record Demand(
   }
 
   Demand unpaced() {
-    return blocked("").input;
+    return new Demand(Limit.ALL, order, false, true, clause, null);
   }
 
   private Step throughJoin(Rel.Join join, Rel side, Estimator estimator) {
     Rel other = side == join.left() ? join.right() : join.left();
     boolean full = join.kind() == JoinKind.FULL;
     if (side != join.left() && !full && (join.kind() != JoinKind.INNER || Rels.isLateral(join))) {
-      return blocked("a join needs all of this side before its first row");
+      return blocked(Obstacle.HELD_SIDE);
     }
     if (!estimator.of(other).isWorthHolding(Rels.variables(other), estimator.of(side).rows())) {
-      return blocked("a join's other side is too large to hold in one place");
+      return blocked(Obstacle.LARGE_SIDE);
     }
     List<Ordering> keys = knownIn(side, order);
     if (keys.isEmpty() && join.kind() == JoinKind.INNER) {
@@ -181,12 +188,12 @@ public record Demand(
     if (full && !keys.isEmpty()) {
       // The other side's rows without a partner come last, with NULL in this side's columns.
       if (keys.getFirst().nullsFirst() || !(keys.getFirst().value() instanceof Variable)) {
-        return blocked("a join needs all of this side before its first row");
+        return blocked(Obstacle.HELD_SIDE);
       }
       keys = keys.subList(0, 1);
     }
     return keys.isEmpty() && !order.isEmpty()
-        ? blocked(reason + " starts with the other side of a join")
+        ? blocked(Obstacle.SORTED_BY_OTHER_SIDE)
         : (join.kind().keepsEveryLeftRow() ? this : inexact()).keeping(keys);
   }
 
@@ -209,8 +216,7 @@ public record Demand(
         GatedCalls.of(aggregate).map(gated -> gated.calls().input()).orElse(aggregate.input());
     boolean gated = rows != aggregate.input() || rows instanceof Rel.FirstPassing;
     if (!gated && !leavesOutGroups(rows, aggregate.keyValues(), estimator)) {
-      return new Step(
-          new Demand(Limit.ALL, List.of(), false, false, GROUPS + " needs the answers"), 0);
+      return new Step(new Demand(Limit.ALL, List.of(), false, false, GROUPS, Obstacle.GROUPS), 0);
     }
     // A key that tells 5.0 from 5.00 would tear their group.
     List<Ordering> sameInGroup =
@@ -233,7 +239,7 @@ public record Demand(
             || leavesOutGroups(window.input(), window.partitionBy(), estimator);
     return streams
         ? sortedBy(rows.keys(), rows.keptKeys(), "a window function")
-        : blocked("a window function needs the answers");
+        : blocked(Obstacle.WINDOW);
   }
 
   private Step throughFirstPassing(Rel.FirstPassing first, Estimator estimator) {
@@ -241,7 +247,7 @@ public record Demand(
     if (keys.isEmpty()
         || first.constantCount().isEmpty()
         || estimator.of(first.input()).distinct(keys) * first.constantCount().getAsLong() <= rows) {
-      return blocked("each group's first rows are wanted");
+      return blocked(Obstacle.FIRST_OF_EACH_GROUP);
     }
     List<Ordering> ofGroups = order.stream().takeWhile(key -> keys.contains(key.value())).toList();
     return inexact().sortedBy(withKeys(ofGroups, keys, first.orderBy()), ofGroups.size(), GROUPS);
@@ -259,22 +265,23 @@ public record Demand(
 
   /** For a node that keeps the order of its input, which can be sorted by these first keys. */
   private Step keeping(List<Ordering> keys) {
-    return sortedBy(keys, keys.size(), reason);
+    return sortedBy(keys, keys.size(), clause);
   }
 
   /** Rows that tie on the kept keys are sorted later, so one key is enough. */
-  private Step sortedBy(List<Ordering> keys, int keptKeys, String clause) {
+  private Step sortedBy(List<Ordering> keys, int keptKeys, String own) {
     return keptKeys == 0 && !order.isEmpty()
-        ? blocked(reason + " needs the answers")
-        : new Step(new Demand(rows, keys, exact, true, keptKeys == 0 ? clause : reason), keptKeys);
+        ? blocked(Obstacle.SORTED_BY_ANSWERS)
+        : new Step(
+            new Demand(rows, keys, exact, true, keptKeys == 0 ? own : clause, null), keptKeys);
   }
 
-  private Step blocked(String why) {
-    return new Step(new Demand(Limit.ALL, order, false, true, why), 0);
+  private Step blocked(Obstacle why) {
+    return new Step(new Demand(Limit.ALL, order, false, true, clause, why), 0);
   }
 
   private Demand inexact() {
-    return new Demand(rows, order, false, limited, reason);
+    return new Demand(rows, order, false, limited, clause, obstacle);
   }
 
   private int sharedKeys(List<Ordering> other) {

@@ -8,6 +8,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.CostlyConditions;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.Map;
  * </pre>
  */
 public final class LiftCalls {
+  private final int firstSite;
   private final Map<Object, CallSite> sites = new HashMap<>();
 
   /**
@@ -33,9 +35,15 @@ public final class LiftCalls {
    */
   private record Lifted(Rel rel, Map<Term, CallChain.Answers> answers) {}
 
-  /** Equal calls in all the relations that it is given are one call site. */
-  public Rel apply(Rel rel) {
-    return lift(rel).rel;
+  private LiftCalls(int firstSite) {
+    this.firstSite = firstSite;
+  }
+
+  /** Equal calls in a relation and its shared queries are one call site. */
+  public static Rel apply(Rel rel) {
+    var rule =
+        new LiftCalls(CallSites.calls(rel).mapToInt(call -> call.site().id() + 1).max().orElse(0));
+    return SharedQueries.everywhere(rel, each -> rule.lift(each).rel);
   }
 
   private Lifted lift(Rel rel) {
@@ -77,12 +85,7 @@ public final class LiftCalls {
             input.answers,
             call ->
                 sites.computeIfAbsent(
-                    siteKey(call),
-                    _ ->
-                        new CallSite(
-                                sites.size(), call.function(), call.model(), call.agreement(), null)
-                            .withAttachments(call.hasAttachments())
-                            .withRequired(call.required())));
+                    siteKey(call), _ -> CallSites.of(firstSite + sites.size(), call)));
     if (steady instanceof Rel.Filter filter) {
       CostlyConditions conditions = CostlyConditions.of(filter.condition());
       List<Term> cheap = new ArrayList<>(conditions.cheap());

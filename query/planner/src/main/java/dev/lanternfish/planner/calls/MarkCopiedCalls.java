@@ -86,12 +86,7 @@ public final class MarkCopiedCalls {
   }
 
   private static List<Rel.CallValue> calls(Rel rel) {
-    return SharedQueries.nodes(rel).stream()
-        .filter(Rel.Calls.class::isInstance)
-        .flatMap(node -> ((Rel.Calls) node).steps().stream())
-        .flatMap(step -> step.calls().stream())
-        .sorted(Comparator.comparingInt(call -> call.site().id()))
-        .toList();
+    return CallSites.calls(rel).sorted(Comparator.comparingInt(call -> call.site().id())).toList();
   }
 
   private Rel mark(Rel rel) {

@@ -7,6 +7,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Trials;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.Comparator;
 import java.util.List;
@@ -90,6 +91,17 @@ public record PaceCalls(Estimator estimator) {
         || rel instanceof Rel.Cutoff
         || (rel instanceof Rel.Limit limit && !demand.passes(limit))) {
       return Optional.empty();
+    }
+    if (rel instanceof Rel.Sort(Rel.KeepCandidates _, _, int presorted) && presorted > 0) {
+      return Optional.of(new Paced(rel, 0)).filter(_ -> demand.order().isEmpty());
+    }
+    if (rel instanceof Rel.KeepCandidates kept) {
+      return Optional.of(kept)
+          .filter(_ -> demand.order().isEmpty())
+          .map(
+              _ ->
+                  new Paced(
+                      Trials.paced(kept, pacedIfReached(Trials.candidates(kept), demand)), 0));
     }
     // A side with a LIMIT of its own has less to lose.
     return Rels.inputs(rel).stream()

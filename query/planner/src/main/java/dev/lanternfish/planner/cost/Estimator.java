@@ -135,6 +135,8 @@ public final class Estimator {
       }
       case Rel.Sort sort -> of(sort.input());
       case Rel.Cutoff cutoff -> of(cutoff.input());
+      case Rel.KeepCandidates kept -> filtered(of(kept.input()), kept.test());
+      case Rel.OfTrials trials -> of(trials.input());
       case Rel.Numbered numbered ->
           of(numbered.input())
               .with(Map.of(numbered.id(), Estimate.Values.ids(of(numbered.input()).rows())));

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.Aggregate;
+import dev.lanternfish.plan.AggregateCall;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Cutoff;
 import dev.lanternfish.plan.Filter;
@@ -13,6 +14,7 @@ import dev.lanternfish.plan.Generate;
 import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.GroupingSets;
 import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.KeepCandidates;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Pace;
@@ -24,8 +26,11 @@ import dev.lanternfish.plan.RoundSource;
 import dev.lanternfish.plan.RowIds;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.SumUpPartners;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.plan.TopK;
+import dev.lanternfish.plan.TryCandidates;
+import dev.lanternfish.plan.TryPartners;
 import dev.lanternfish.plan.ValueRows;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.planner.physical.Annotations;
@@ -87,6 +92,21 @@ record NodeText(Annotations annotations, ZoneId zone) {
                   + " of a group pass"
                   + manner(false, first.pace()));
       case FirstMatch match -> List.of("FirstMatch" + manner(match.keepOrder(), match.pace()));
+      case TryCandidates _ -> List.of("Try candidates");
+      case KeepCandidates kept ->
+          List.of(
+              "Keep candidates where "
+                  + in.columns(List.of(kept.test()))
+                  + manner(false, kept.pace()));
+      case TryPartners tried ->
+          List.of("Try partners until " + in.columns(List.of(tried.wanted())) + " pass");
+      case SumUpPartners sums ->
+          List.of(
+              "Sum up partners where "
+                  + in.columns(List.of(sums.test()))
+                  + clause(
+                      ": ",
+                      sums.calls().stream().map(AggregateCall::function).collect(joining(", "))));
       case TopK top -> List.of("Top " + top.count() + " by " + in.order(top.keys()));
       case Aggregate aggregate -> List.of(aggregate(aggregate, in));
       case GroupingSets sets ->

@@ -177,7 +177,8 @@ final class Route {
           Rel.LastRound _,
           Rel.Numbered _,
           Rel.FirstPassing _,
-          Rel.Calls _ ->
+          Rel.Calls _,
+          Rel.OfTrials _ ->
           throw new VerifyException("a bound statement has no input to " + node.getClass());
     }
   }

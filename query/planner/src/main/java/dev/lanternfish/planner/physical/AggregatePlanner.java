@@ -34,14 +34,14 @@ record AggregatePlanner(FlowBuilder flows) {
               grouped.node(),
               Aggregate.Step.SINGLE,
               operands.columns(keys),
-              calls(aggregate, operands));
+              calls(aggregate.calls(), operands));
 
       return flows
           .then(grouped, single, results)
           .withAliases(operands.aliases(aggregate.keys()))
           .withOrder(single.isPaced());
     }
-    List<AggregateCall> calls = calls(aggregate, operands);
+    List<AggregateCall> calls = calls(aggregate.calls(), operands);
     Flow partial =
         flows.then(
             operands.flow(),
@@ -59,8 +59,8 @@ record AggregatePlanner(FlowBuilder flows) {
         results);
   }
 
-  private static List<AggregateCall> calls(Rel.Aggregate aggregate, Operands operands) {
-    return aggregate.calls().stream()
+  static List<AggregateCall> calls(List<Rel.AggregateValue> calls, Operands operands) {
+    return calls.stream()
         .map(
             call ->
                 new AggregateCall(

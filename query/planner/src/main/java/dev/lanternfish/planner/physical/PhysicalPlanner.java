@@ -10,6 +10,7 @@ import dev.lanternfish.plan.Fragment.Placement;
 import dev.lanternfish.plan.Generate;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.RemoteSource;
@@ -34,6 +35,7 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Trials;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,6 +64,7 @@ public final class PhysicalPlanner {
   private final AggregatePlanner aggregates;
   private final CallPlanner callPlanner;
   private final CallInputs callInputs;
+  private final TrialPlanner trials;
   private final Map<List<Object>, Supplier<Flow>> shared = new HashMap<>();
   private final Set<Rel.Calls> dealtToPieces = Sets.newIdentityHashSet();
   private boolean makesCalls;
@@ -78,6 +81,7 @@ public final class PhysicalPlanner {
     this.joins = new JoinPlanner(flows, estimator, workers, smallRows * (double) Long.BYTES);
     this.aggregates = new AggregatePlanner(flows);
     this.callPlanner = new CallPlanner(flows);
+    this.trials = new TrialPlanner(flows, (rel, needed) -> plan(rel, needed, false));
     this.callInputs = new CallInputs(flows, estimator, workers, job);
   }
 
@@ -151,6 +155,7 @@ public final class PhysicalPlanner {
               sortJoined(sort, join, below);
           case Rel.Unary _ when GatedCalls.of(rel).orElse(null) instanceof GatedCalls gated ->
               gated(gated, needed);
+          case Rel.OfTrials node -> trials.plan(node, needed);
           case Rel.SetOperation union -> union(union);
           case Rel.Shared reader -> shared(reader);
           case Rel.Recursive recursive -> recursion(recursive);
@@ -196,11 +201,18 @@ public final class PhysicalPlanner {
       case Rel.Numbered numbered ->
           flows.extend(input, new RowIds(input.node()), List.of(numbered.id()));
       case Rel.Calls calls -> calls(calls, input, readInPart);
+      case Rel.OfTrials _ -> throw new IllegalArgumentException("trials plan their own input");
     };
   }
 
   /** Answers leave in the order of a list if it is short, or if a LIMIT keeps its first rows. */
   private Flow calls(Rel.Calls calls, Flow input, boolean readInPart) {
+    if (Trials.around(calls).orElse(null) instanceof Variable trial) {
+      // The node that opens the trials does all the pacing.
+      return callPlanner.calls(
+          new Rel.Calls(calls.input(), calls.steps(), Limit.ALL, Pace.NONE),
+          trials.forCalls(input, trial));
+    }
     boolean listed = Rels.streamsFromList(calls.input()) && !input.isDistributed();
     if (listed && isShortList(calls.input())) {
       return callPlanner.calls(calls, input.withOrder(true));

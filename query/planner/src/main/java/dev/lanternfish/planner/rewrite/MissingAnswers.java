@@ -153,7 +153,12 @@ final class MissingAnswers {
         showsMoreIf(!isUnion && (loses || ofTerms(set) != Effect.NONE));
         yield loses;
       }
-      case Rel.Rows _, Rel.Recursive _, Rel.FirstPassing _, Rel.Cutoff _, Rel.Calls _ -> {
+      case Rel.Rows _,
+          Rel.Recursive _,
+          Rel.FirstPassing _,
+          Rel.Cutoff _,
+          Rel.Calls _,
+          Rel.OfTrials _ -> {
         showsMoreIf(ofTerms(node) != Effect.NONE || loses);
         yield loses;
       }

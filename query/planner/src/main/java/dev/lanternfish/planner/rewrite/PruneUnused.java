@@ -103,7 +103,10 @@ public final class PruneUnused {
       case Rel.Join join -> pruneSides(join, with(needed, Terms.variables(join.condition())));
       default -> {
         Set<Variable> below = with(needed, Terms.variables(Rels.terms(node)));
-        boolean orderBelow = node instanceof Rel.Limit || (orderNeeded && Rels.keepsOrder(node));
+        boolean orderBelow =
+            node instanceof Rel.Limit
+                || node instanceof Rel.TryCandidates
+                || (orderNeeded && Rels.keepsOrder(node));
         yield Rels.mapInputs(node, input -> prune(input, below, orderBelow));
       }
     };
@@ -150,10 +153,14 @@ public final class PruneUnused {
       case MARK -> !needed.contains(join.mark());
       case SINGLE -> Collections.disjoint(needed, Rels.variables(join.right()));
       case LEFT ->
-          Collections.disjoint(needed, Rels.variables(join.right()))
-              && (Rels.hasAtMostOneRow(join.right()) || isUniqueIn(join.right(), rightKeys(join)));
+          Collections.disjoint(needed, Rels.variables(join.right())) && findsAtMostOneRow(join);
       default -> false;
     };
+  }
+
+  /** Whether no left row can have two partners. */
+  public static boolean findsAtMostOneRow(Rel.Join join) {
+    return Rels.hasAtMostOneRow(join.right()) || isUniqueIn(join.right(), rightKeys(join));
   }
 
   private static Set<Term> rightKeys(Rel.Join join) {

@@ -112,7 +112,9 @@ public final class PushDownFilters {
             List.of(),
             conjunct -> !open.isEmpty() && open.containsAll(Terms.variables(conjunct)));
       }
-      case Rel.Limit _, Rel.FirstPassing _ ->
+      case Rel.Sort ties when ties.presorted() > 0 ->
+          through(ties, conjuncts, List.of(), _ -> false);
+      case Rel.Limit _, Rel.FirstPassing _, Rel.OfTrials _ ->
           through((Rel.Unary) rel, conjuncts, List.of(), _ -> false);
       case Rel.Expand expand when Rels.anyTerm(expand.input(), Terms::takesRandomAnswer) ->
           through(forKeptSets(expand, conjuncts), conjuncts, List.of(), _ -> true);

@@ -19,16 +19,17 @@ import java.util.function.UnaryOperator;
 /**
  * Moves a LIMIT and its ORDER BY below the values that they do not need, so only the rows kept
  * compute them.
+ *
+ * @param copies whether a join's side or a union's branch may get a LIMIT of its own, to spare
+ *     calls
  */
-public final class PushDownLimits {
-  private PushDownLimits() {}
-
-  public static Rel apply(Rel rel) {
+public record PushDownLimits(boolean copies) {
+  public Rel apply(Rel rel) {
     return Rels.rewrite(
         rel, node -> node instanceof Rel.Limit limit ? push(limit, limit.input()) : node);
   }
 
-  private static Rel push(Rel.Limit limit, Rel input) {
+  private Rel push(Rel.Limit limit, Rel input) {
     if (limit.count() == 0) {
       return new Rel.Rows(List.copyOf(Rels.variables(input)), List.of());
     }
@@ -59,8 +60,8 @@ public final class PushDownLimits {
   }
 
   /** If each left row of a join gives at least one row, only the first few need their calls. */
-  private static Rel withFewerInputRows(Rel rows, Rel.Limit limit, List<Ordering> order) {
-    if (limit.count() == Long.MAX_VALUE || !Rels.hasCalls(rows)) {
+  private Rel withFewerInputRows(Rel rows, Rel.Limit limit, List<Ordering> order) {
+    if (!copies || limit.count() == Long.MAX_VALUE || !Rels.hasCalls(rows)) {
       return rows;
     }
     return withoutFruitlessRows(rows)
@@ -110,7 +111,7 @@ public final class PushDownLimits {
 
   static Rel first(Rel input, long count, List<Ordering> order) {
     Rel sorted = order.isEmpty() ? input : new Rel.Sort(input, order);
-    return push(new Rel.Limit(sorted, 0, count), sorted);
+    return new PushDownLimits(true).push(new Rel.Limit(sorted, 0, count), sorted);
   }
 
   private static Rel belowValues(Rel input, Set<Variable> needed, UnaryOperator<Rel> topK) {

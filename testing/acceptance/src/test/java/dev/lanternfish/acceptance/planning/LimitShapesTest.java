@@ -11,7 +11,6 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.planning.LimitShape.Ending;
 import dev.lanternfish.acceptance.planning.LimitShape.Operator;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -125,44 +124,37 @@ class LimitShapesTest {
   }
 
   @Test
-  @KnownBug("Z410")
   void everyShapeKeepsToTheBound() {
     assertThat(verdicts().flatMap(verdict -> verdict.spareCalls().stream()).collect(joining("\n")))
         .isEmpty();
   }
 
   @Test
-  @KnownBug("Z2401")
   void aFullJoinStopsWhereNullsComeFirst() {
     assertKeepsToTheBound(Ending.NULLS_FIRST, Operator.FULL_JOIN);
   }
 
   @Test
-  @KnownBug("Z2402")
   void exceptAsksNothingAboutTheRowsThatItRemoves() {
     assertKeepsToTheBound(Ending.ASCENDING, Operator.FILTER, Operator.EXCEPT);
   }
 
   @Test
-  @KnownBug("Z2403")
   void aRareBranchStopsAtTheLastRow() {
     assertKeepsToTheBound(Ending.ASCENDING, Operator.EXISTS, Operator.RARE_BRANCH);
   }
 
   @Test
-  @KnownBug("Z2404")
   void joinedGroupsThatAnOffsetSkipsCostNothing() {
     assertKeepsToTheBound(Ending.LATER_PAGE, Operator.JOINED_GROUP);
   }
 
   @Test
-  @KnownBug("Z2405")
   void aSubqueryStopsUnderAKeyThatCanFail() {
     assertKeepsToTheBound(Ending.QUOTIENT, Operator.EXISTS);
   }
 
   @Test
-  @KnownBug("Z2406")
   void lagOfAnAnswerStopsInAnotherOrder() {
     assertKeepsToTheBound(Ending.NULLS_FIRST, Operator.LAG);
   }

@@ -380,10 +380,15 @@ class MovedCallsTest {
     assertThat(calls()).isLessThanOrEqualTo(2 * LIMIT_BOUND);
   }
 
+  @Test
+  void aCountOfEachRowStopsCallsUnderAnotherLimit() throws Exception {
+    aLimitStopsCallsThroughGroupsAndSets(
+        "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM notes WHERE ai_filter(body, 'Is it?') LIMIT n) m LIMIT 20");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM notes WHERE ai_filter(body, 'Is it?') LIMIT n) m LIMIT 20",
         "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) LIMIT n) m"
       })
   @KnownBug("K9")
@@ -397,7 +402,6 @@ class MovedCallsTest {
         "SELECT id FROM many WHERE id IN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) ORDER BY body LIMIT 10",
         "SELECT m.id, n.id FROM many m LEFT JOIN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) n USING (id) ORDER BY 1, 2 LIMIT 10"
       })
-  @KnownBug("M8")
   void aLimitStopsRandomAnswersThatAJoinHolds(String query) throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(query);
   }
@@ -409,7 +413,6 @@ class MovedCallsTest {
         "SELECT id FROM (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) UNION ALL SELECT 0) u JOIN notes USING (id) ORDER BY id LIMIT 10",
         "SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) EXCEPT SELECT 0 LIMIT 10"
       })
-  @KnownBug("Z410")
   void aLimitStopsCallsWhereNoCountOfRowsIsSureToBeEnough(String query) throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(query);
   }
@@ -538,7 +541,6 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z1160")
   void aFailedRowJustAfterTheLimitDoesNoHarmBelowAGate() throws Exception {
     aFailedRowFailsALimitOnlyIfItsGroupIsWanted(
         """

@@ -1,0 +1,21 @@
+package dev.lanternfish.plan;
+
+import dev.lanternfish.core.type.SqlType;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Repeats each row, as trials of its partners, until enough of them have passed. It adds the
+ * partner's number, from 1, and the trial's id.
+ *
+ * @param owner the column with the id of the trial that the row itself is in
+ * @param size the column that says how many partners it has. NULL is none.
+ * @param wanted the column that says how many passes are enough
+ */
+public record TryPartners(PlanNode input, int owner, int size, int wanted) implements TrialNode {
+  @Override
+  public List<SqlType> types() {
+    return Stream.concat(input.types().stream(), Stream.of(SqlType.BIGINT, SqlType.BIGINT))
+        .toList();
+  }
+}

@@ -1,0 +1,195 @@
+package dev.lanternfish.planner.candidates;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.Pace;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.SharedQuery;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.calls.CallSites;
+import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.cost.Selectivity;
+import dev.lanternfish.planner.rewrite.ListedRows;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Brings what lies under each LIMIT into one form. A relation without calls lists every row that
+ * could be in the result, in the wanted order. One chain of trials then finds those that are, and
+ * stops with the LIMIT. Another computes the values of the rows that the LIMIT keeps.
+ *
+ * <pre>
+ * Limit 10                  Limit 10
+ *   Sort by id                KeepCandidates where passes &gt; 0
+ *     Join semi                 SumUpPartners where ai(body)
+ *       tickets                   Join on ticket and place
+ *       Filter ai(body)             TryPartners until 1 passes
+ *         notes                       TryCandidates
+ *                                       Sort by id: tickets, each with its count of notes
+ *                                   notes, each with its place among its ticket's
+ * </pre>
+ */
+public final class CandidatesFirst {
+
+  /** By id. Copies of a random answer share a site, and so their key. */
+  private final List<Object> sites = new ArrayList<>();
+
+  private CandidatesFirst() {}
+
+  public static Rel apply(Rel rel, List<Variable> outputs, Estimator estimator, boolean job) {
+    if (!suits(rel, job)) {
+      return rel;
+    }
+    // All readers of a shared query must get the same rows, so all or none may take candidates.
+    Set<SharedQuery> whole = new HashSet<>();
+    while (true) {
+      var rule = new CandidatesFirst();
+      var lister =
+          new ListCandidates(
+              estimator, query -> query.parameters().isEmpty() && !whole.contains(query));
+      Rel result = rule.rewrite(rel, Set.copyOf(outputs), lister);
+      if (!whole.addAll(Sets.intersection(lister.opened(), Set.copyOf(SharedQueries.of(result))))) {
+        return SharedQueries.replace(
+            result,
+            query ->
+                query.with(
+                    rule.rewrite(
+                        query.rel(),
+                        Set.copyOf(query.columns()),
+                        new ListCandidates(estimator, _ -> false))));
+      }
+    }
+  }
+
+  /**
+   * Proxies, ranked pairs, samples and {@code ai_agg} have plans of their own. A job or a view
+   * finds the random answers that it has paid for only by an unchanged plan.
+   */
+  private static boolean suits(Rel rel, boolean job) {
+    Set<Term> random = new HashSet<>();
+    for (Rel node : SharedQueries.nodes(rel)) {
+      Set<Term> parts = new HashSet<>();
+      Rels.terms(node).forEach(term -> collectCalls(term, parts));
+      for (Term part : parts) {
+        if (!(part instanceof Term.ModelAnswer call)
+            || call.function() == ModelFunction.AGGREGATE
+            || call.agreement() != null
+            || call.recall() != null
+            // Two nodes that share a random answer would key it by different rows.
+            || (!call.model().reuseAnswers()
+                && (job || call.model().common() != null || !random.add(call)))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static void collectCalls(Term term, Set<Term> found) {
+    if (term instanceof Term.ModelAnswer
+        || (term instanceof Term.Call call && call.function().equals(Selectivity.EXPECT_ROWS))) {
+      found.add(term);
+    }
+    term.arguments().forEach(argument -> collectCalls(argument, found));
+  }
+
+  private Rel rewrite(Rel rel, Set<Variable> needed, ListCandidates lister) {
+    if (rel instanceof Rel.Recursive) {
+      return rel;
+    }
+    if (rel instanceof Rel.Limit limit
+        && limit.count() != Limit.ALL
+        && Rels.free(limit).isEmpty()
+        && SharedQueries.nodes(limit).stream().noneMatch(CandidatesFirst::mayBeEndless)) {
+      int sitesBefore = sites.size();
+      if (inTrials(limit, needed, lister).orElse(null) instanceof Rel tried) {
+        return tried;
+      }
+      sites.subList(sitesBefore, sites.size()).clear();
+    }
+    Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(Rels.terms(rel))));
+    return Rels.mapInputs(rel, input -> rewrite(input, below, lister));
+  }
+
+  private static boolean mayBeEndless(Rel node) {
+    return node instanceof Rel.Recursive
+        || (node instanceof Rel.Generate list && ListedRows.mayBeEndless(list));
+  }
+
+  /** The candidates are sorted by as many of the keys as take no answers. */
+  private Optional<Rel> inTrials(Rel.Limit limit, Set<Variable> needed, ListCandidates lister) {
+    List<Ordering> order = limit.input() instanceof Rel.Sort sort ? sort.orderBy() : List.of();
+    Optional<Candidates> listed = lister.of(limit.input());
+    int sortedKeys = order.size();
+    while (listed.isEmpty()
+        && sortedKeys > 1
+        && order.stream().noneMatch(key -> Terms.isVolatile(key.value()))) {
+      listed =
+          lister.of(
+              new Rel.Sort(((Rel.Sort) limit.input()).input(), order.subList(0, --sortedKeys)));
+    }
+    if (listed.isEmpty() || !lister.looksUp(listed.get())) {
+      return Optional.empty();
+    }
+    Candidates rows = listed.get();
+    Map<Variable, Variable> renamed = new HashMap<>();
+    // With no ties left, a replay tries the same rows.
+    List<Ordering> total = rows.withoutTies(Rels.order(rows.rel()), rows.conditions());
+    boolean resorts =
+        !rows.areCertain()
+            && !total.isEmpty()
+            && total.stream().noneMatch(key -> Terms.isVolatile(key.value()));
+    var chain =
+        new TrialChain(
+            Rels.copy(resorts ? new Rel.Sort(rows.rel(), total) : rows.rel(), renamed),
+            rows.unknowns(),
+            this::siteOf);
+    UnaryOperator<Term> bind = term -> rows.unknowns().rebind(rows.inline(term), renamed);
+    Term test = rows.unknowns().rebind(rows.test(), renamed);
+    if (sortedKeys == order.size()) {
+      chain.keep(test, Pace.AHEAD);
+    } else {
+      chain.keepSorted(
+          test,
+          Rels.order(rows.rel()).stream()
+              .map(key -> key.withValue(Terms.substitute(key.value(), renamed)))
+              .toList(),
+          order.stream()
+              .skip(sortedKeys)
+              .map(key -> key.withValue(bind.apply(key.value())))
+              .toList());
+    }
+    chain.limit(limit);
+    List<Variable> columns = List.copyOf(Sets.intersection(Rels.variables(limit), needed));
+    List<Term> values = chain.valuesOf(columns.stream().map(bind).toList());
+    return chain.rows().map(kept -> Rels.compute(kept, Assignment.zip(columns, values)));
+  }
+
+  private CallSite siteOf(Term.ModelAnswer call) {
+    boolean random = !call.model().reuseAnswers();
+    Object key =
+        random
+            ? List.of(
+                call.written(), call.occurrence(), ((Variable) call.arguments().getLast()).origin())
+            : new Object();
+    if (!sites.contains(key)) {
+      sites.add(key);
+    }
+    CallSite site = CallSites.of(sites.indexOf(key), call);
+    return random ? site.withRevisitedRows() : site;
+  }
+}
