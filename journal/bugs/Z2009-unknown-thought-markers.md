@@ -3,4 +3,6 @@ Status: open
 Found by: a reviewer (a model), on what the project admits
 Test: `RealRepliesTest.aThoughtUnderAnUnknownMarkerIsNoPartOfTheAnswer`
 
-Nothing in the reply tells such a thought from an answer. Cutting any leading element would also cut HTML or XML that was asked for in words, as in [C6](C6-answers-dropped-as-thoughts.md), and a thought with no marker has the very bytes of some right answer. Only the server can set it apart. No fix was built.
+Nothing in the reply tells such a thought from an answer. Cutting any leading element would also cut HTML or XML that was asked for in words, as in [C6](C6-answers-dropped-as-thoughts.md), and a thought with no marker has the very bytes of some right answer. Only the server can set it apart.
+
+No fix is possible from the reply. `<summary>It is late.</summary> Sorry.` has the test's shape, and there the element is the answer. Adding the test's tag to the list would only pass the test. Asking for all prose inside JSON would mark the answer, but changes every request, so all stored prose would be bought again.

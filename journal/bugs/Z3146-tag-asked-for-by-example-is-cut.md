@@ -1,6 +1,10 @@
 # Z3146. Beside `instructions`, a tag that is asked for by an example is cut
 Status: open
 Found by: a developer (a model), fixing Z3321
-Test: `RealRepliesTest.aPromptMayAskForAMarkerByAnExampleBesideInstructions`
+Test: `RealRepliesTest.anExampleMayBeGivenInAnyLanguage`
 
 `Start with <reasoning>why</reasoning>` looks like data, so that part of the answer is dropped, as in 0.4.0. Data with an unclosed or empty tag looks like a request, so a thought under that tag stays. Taking all rows for data was [Z2457](Z2457-instructions-hide-asked-tags.md), and taking all for prompts was [Z3321](Z3321-tag-in-the-data-keeps-thoughts.md).
+
+**Fixed in part.** An example now counts as a request if its sentence begins with an English verb such as "start", "answer" or "use" (`aPromptMayAskForAMarkerByAnExampleBesideInstructions`, seen to fail). No tester has tried this.
+
+**No full fix is possible** from the bytes. The same instruction, row and reply can be a prompt that was obeyed, or data beside a thought, and the right answers differ.

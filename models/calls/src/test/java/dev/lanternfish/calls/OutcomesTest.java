@@ -284,4 +284,24 @@ class OutcomesTest extends CallsFixture {
 
     await().ignoreExceptions().until(() -> askOnce(Cache.ONLY).equals(stored));
   }
+
+
+  @Test
+  void aSmallStatementOutwaitsASilentStoreAndBuysNoStoredAnswer() {
+    List<Answer> stored = askOnce(Cache.ON);
+    long arrivals = gateway.stats().arrivals;
+    List.copyOf(workers).forEach(Node::stop);
+    store.listingsAllowed = new CompletableFuture<>();
+    CompletableFuture<List<Answer>> again;
+    try {
+      startWorker("new");
+      again = CompletableFuture.supplyAsync(() -> askOnce(Cache.ON), Thread::startVirtualThread);
+      await().during(Duration.ofSeconds(15)).until(() -> !again.isDone());
+    } finally {
+      store.listingsAllowed.complete(null);
+    }
+
+    assertThat(get(again)).isEqualTo(stored);
+    assertThat(gateway.stats().arrivals).isEqualTo(arrivals);
+  }
 }

@@ -38,8 +38,20 @@ enum ThoughtMarker {
    * @param end where the text goes on, after any white space
    * @param opened whether an opening marker stands between it and the closing one before
    * @param named whether the text talks about it: in code, in quotes, or as a word in a sentence
+   * @param lead the last few characters before it, since the closing one before
    */
-  record Closing(int end, Place place, boolean opened, boolean named) {}
+  record Closing(int end, Place place, boolean opened, boolean named, String lead) {
+    /** With no space between them, in a script that would have one. */
+    boolean followsAWord() {
+      return lead.matches("(?s).*\\w");
+    }
+
+    boolean isCopyOf(Closing other) {
+      return other.lead.endsWith(lead);
+    }
+  }
+
+  private static final int LEAD_LENGTH = 4;
 
   /**
    * Markdown's code, or text in quotes or in bold. Read from the start, so that a closing quote is
@@ -55,6 +67,17 @@ enum ThoughtMarker {
           """);
 
   private static final Pattern PLACEHOLDER = Pattern.compile("(?U)\\W*+(?:and\\W*+)?");
+  
+  /** A sentence that says how to answer, and has not ended yet. */
+  private static final Pattern REQUEST =
+      Pattern.compile(
+          """
+          (?xi) (?:\\A|[.!?\\n]) \\s*+ (?:(?:please|always|first|then),?\\s++)*+
+          (?:start|begin|answer|reply|respond|write|put|wrap|give|use|format|output|return)
+          \\s [^.!?\\n]*+ \\s*+ \\z
+          """);
+
+  private static final int LONGEST_REQUEST = 200;
   private static final Pattern SENTENCE_IS_OPEN = Pattern.compile("(?<=[\\p{L},:] |\\()");
   private static final Pattern SENTENCE_GOES_ON = Pattern.compile(" \\p{Ll}|[.,;:)]");
 
@@ -94,8 +117,8 @@ enum ThoughtMarker {
   }
 
   /**
-   * Whether a text that may be a prompt or data asks for this tag. Data has words between its tags,
-   * and nobody asks for a model's own tokens.
+   * Whether a text that may be a prompt or data asks for this tag. Data has words between its tags
+   * and no request before them, and nobody asks for a model's own tokens.
    */
   boolean isAskedForIn(String text) {
     int start = text.indexOf(opening);
@@ -103,7 +126,8 @@ enum ThoughtMarker {
       return false;
     }
     int end = text.indexOf(closing, start);
-    return end < 0 || PLACEHOLDER.matcher(text).region(start + opening.length(), end).matches();
+    return end < 0 || PLACEHOLDER.matcher(text).region(start + opening.length(), end).matches()
+   || REQUEST.matcher(text).region(Math.max(0, start - LONGEST_REQUEST), start).find();
   }
 
   /** The end of a thought that opens at {@code start}, if any. An unclosed one takes the rest. */
@@ -130,7 +154,8 @@ enum ThoughtMarker {
           quoted.get(found.start())
               || (matchesAt(SENTENCE_IS_OPEN, text, found.start())
                   && matchesAt(SENTENCE_GOES_ON, text, found.end(1)));
-      all.add(new Closing(found.end(), place(text, found.start(), found.end(1)), opened, named));
+      String lead = text.substring(Math.max(from, found.start() - LEAD_LENGTH), found.start());
+      all.add(new Closing(found.end(), place(text, found.start(), found.end(1)), opened, named, lead));
     }
     return all;
   }

@@ -30,7 +30,7 @@ public final class Thoughts {
 
   /** How a request holds one marker. */
   private record Use(
-      boolean inPrompt, int leadingOpenings, int ownLines, int afterSentences, int closings) {}
+      boolean inPrompt, int leadingOpenings, int ownLines, int afterSentences, List<Closing> closings, boolean closingAskedFor) {}
 
   private final Map<ThoughtMarker, Use> uses;
 
@@ -70,7 +70,8 @@ public final class Thoughts {
                 marker.skipLeading(row, 0) > 0 ? marker.openings(row, 0) : 0,
                 at(Place.OWN_LINE, closings).size(),
                 at(Place.AFTER_SENTENCE, closings).size(),
-                closings.size()));
+                closings,
+ marker.closings(prompt, 0).stream().anyMatch(each -> !each.opened())));
       }
     }
     return uses;
@@ -149,7 +150,22 @@ public final class Thoughts {
     List<Closing> suspects = use.inPrompt() ? unopened : closings;
     int end = keepLast(use.ownLines(), at(Place.OWN_LINE, suspects), start);
     end = keepLast(use.afterSentences(), at(Place.AFTER_SENTENCE, suspects), end);
-    return rewrite ? keepLast(use.closings(), closings, end) : end;
+    if (rewrite) {
+      return keepLast(use.closings().size(), closings, end);
+    }
+    // Elsewhere, the first one ends a thought unless it is opened, talked about or copied.
+    if (end == 0 && !use.closingAskedFor() && !closings.isEmpty()) {
+      Closing first = closings.getFirst();
+      if (first.place() == Place.OTHER
+          && !first.opened()
+          && !first.named()
+ && (first.followsAWord() || use.closings().stream().allMatch(Closing::opened))
+          && first.end() < text.length()
+          && use.closings().stream().noneMatch(first::isCopyOf)) {
+        return first.end();
+      }
+    }
+    return end;
   }
 
   /** The first position from {@code start} after which only so many of the markers are left. */

@@ -42,8 +42,13 @@ public interface AnswerDisk extends AutoCloseable {
   /** Keeps copies of answers that another worker uploads. Any thread may call it. */
   CompletableFuture<Void> copy(Forwarder.Answers answers);
 
+  /**
+   * @param certain false if a run that could not be read in time may have a newer answer
+   */
+  record Known(@Nullable Stored newest, boolean certain) {}
+
   /** What the disk itself has under each key. */
-  CompletableFuture<List<@Nullable Stored>> read(long namespace, List<CallKey> keys);
+  CompletableFuture<List<Known>> read(long namespace, List<CallKey> keys);
 
   /** When the last upload that left nothing behind began, by the loop's clock. Any thread. */
   long uploadedAtNanos();

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
@@ -13,6 +15,9 @@ import java.util.Optional;
 public record CacheNamespace(long id, String gateway, String pool) {
   static final String ROOT = "answers/v1/";
   static final String RUNS = "answers/v2/";
+
+  /** Whether a key is in some namespace's folder. */
+  static final Predicate<String> HOLDS_FILE = Pattern.compile("(%s|%s)\\p{XDigit}{16}/[^/]+".formatted(ROOT, RUNS)).asMatchPredicate();
 
   public static CacheNamespace of(Model model) {
     return new CacheNamespace(

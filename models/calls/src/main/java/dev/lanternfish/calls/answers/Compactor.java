@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
-  /** A run is rewritten once it has an answer that was to be deleted so long ago. */
-  private static final Duration OVERDUE = Duration.ofDays(1);
+  /** A run's upload that began so long ago has lost its writer. */
+  private static final Duration ABANDONED = Duration.ofDays(1);
 
   /** How long a file that could not be read is left out, so that the others are still merged. */
   private static final Duration SET_ASIDE = Duration.ofHours(1);
@@ -218,13 +218,13 @@ final class Compactor {
     }
   }
 
-  /** Rewrites this worker's share of the runs, of any namespace, that have overdue answers. */
+  /** Rewrites this worker's share of the runs, of any namespace, that have expired answers. */
   void purge(Lifetimes lifetimes, long nowMillis) {
-    long overdue = nowMillis - OVERDUE.toMillis();
+    long abandoned = nowMillis - ABANDONED.toMillis();
     store.discardUploads(
         CacheNamespace.RUNS,
         key ->
-            Segment.Name.parse(key).filter(name -> name.createdAtMillis() < overdue).isPresent());
+            Segment.Name.parse(key).filter(name -> name.createdAtMillis() < abandoned).isPresent());
     var shares =
         new ShardAssignment(membership.activeWorkers().stream().map(Member::peer).toList());
     for (Listed run : SegmentListing.list(store, CacheNamespace.RUNS)) {
@@ -232,7 +232,7 @@ final class Compactor {
         if (shares
                 .owner(ShardAssignment.shardOf(run.name().series()))
                 .equals(membership.self().peer())
-            && RunDirectory.read(store, run.file()).firstExpiryMillis < overdue) {
+            && RunDirectory.read(store, run.file()).firstExpiryMillis <= nowMillis) {
           long namespace = CacheNamespace.ofFile(run.file().key());
           merge(namespace, List.of(run), _ -> 0, lifetimes.of(namespace), nowMillis);
         }

@@ -126,15 +126,14 @@ public final class DiskAnswers implements AnswerDisk {
   }
 
   @Override
-  public CompletableFuture<List<@Nullable Stored>> read(long namespace, List<CallKey> keys) {
+  public CompletableFuture<List<Known>> read(long namespace, List<CallKey> keys) {
     int generation = announcedGeneration;
     return CompletableFuture.supplyAsync(() -> findHere(namespace, keys, generation), thread)
-        .thenCompose(found -> completeFromRuns(namespace, keys, found))
-        .thenApply(found -> keys.stream().<@Nullable Stored>map(found::get).toList());
+        .thenCompose(found -> completeFromRuns(namespace, keys, found));
   }
 
   /** What this node has bought may be in a run already, of which the asker knows nothing. */
-  private CompletableFuture<Map<CallKey, Stored>> completeFromRuns(
+  private CompletableFuture<List<Known>> completeFromRuns(
       long namespace, List<CallKey> keys, List<Found> found) {
     Map<CallKey, Stored> known = new HashMap<>();
     Set<CallKey> unread = new HashSet<>();
@@ -149,14 +148,16 @@ public final class DiskAnswers implements AnswerDisk {
         case Found.Nowhere _ -> {}
       }
     }
+    List<Known> here = keys.stream().map(key -> new Known(known.get(key), !unread.contains(key))).toList();
     if (unread.isEmpty()) {
-      return CompletableFuture.completedFuture(known);
+      return CompletableFuture.completedFuture(here);
     }
     return CompletableFuture.supplyAsync(
             () -> Maps.filterValues(runs.of(namespace).read(unread, known), each -> !each.isLost()),
             Thread::startVirtualThread)
-        .completeOnTimeout(known, READ_FOR_A_PEER_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> known);
+        .thenApply(all -> keys.stream().map(key -> new Known(all.get(key), true)).toList())
+.completeOnTimeout(here, READ_FOR_A_PEER_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> here);
   }
 
   /** Looks among the segments' answers and then in the runs, which is the way that answers move. */

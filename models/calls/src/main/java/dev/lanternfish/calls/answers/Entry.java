@@ -25,6 +25,9 @@ record Entry(byte[] bytes) {
   /** A bit of the expiry that no time reaches, for {@link Stored#replaces}. */
   private static final long REPLACES = 1L << 62;
 
+  /** The bits of the date, which reach the year 4199. Above them is {@link Stored#packCheck}. */
+  private static final int DATE_BITS = 46;
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -39,7 +42,7 @@ record Entry(byte[] bytes) {
   static Entry of(CallKey key, Stored stored) {
     ByteBuffer out = ByteBuffer.allocate(VALUE + stored.value().length).position(KEY);
     key.write(out)
-        .putLong(stored.storedAtMillis())
+        .putLong(stored.storedAtMillis() | ((long) stored.packCheck() << DATE_BITS))
         .putLong(
             Math.min(stored.expiresAtMillis(), REPLACES - 1) | (stored.replaces() ? REPLACES : 0))
         .putLong(stored.writer())
@@ -108,7 +111,7 @@ record Entry(byte[] bytes) {
   }
 
   long storedAtMillis() {
-    return longAt(STORED_AT);
+    return longAt(STORED_AT) & ((1L << DATE_BITS) - 1);
   }
 
   long expiresAtMillis() {
@@ -122,7 +125,7 @@ record Entry(byte[] bytes) {
     }
     Stored old = stored();
     return of(
-        key(), new Stored(old.storedAtMillis(), expiry, old.writer(), old.value(), old.replaces()));
+        key(), new Stored(old.storedAtMillis(), expiry, old.writer(), old.value(), old.replaces(), old.packCheck()));
   }
 
   boolean replaces() {
@@ -134,8 +137,7 @@ record Entry(byte[] bytes) {
         storedAtMillis(),
         expiresAtMillis(),
         longAt(WRITER),
-        Arrays.copyOfRange(bytes, VALUE, bytes.length),
-        replaces());
+        Arrays.copyOfRange(bytes, VALUE, bytes.length), replaces(), (int) (longAt(STORED_AT) >>> DATE_BITS));
   }
 
   private long longAt(int offset) {

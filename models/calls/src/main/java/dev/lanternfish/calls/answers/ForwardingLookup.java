@@ -32,6 +32,11 @@ abstract class ForwardingLookup implements Lookup {
   }
 
   @Override
+  public void maybeLost() {
+    lookup.maybeLost();
+  }
+
+  @Override
   public void unknown() {
     lookup.unknown();
   }

@@ -34,7 +34,12 @@ public interface Lookup {
     found(null);
   }
 
-  /** The store did not say in time whether it has an answer. */
+  /** No readable file has an answer, though a damaged one may have. */
+  default void maybeLost() {
+    found(null);
+  }
+
+  /** The store did not say in time what it has. That is no miss for whoever would pay. */
   default void unknown() {
     found(null);
   }

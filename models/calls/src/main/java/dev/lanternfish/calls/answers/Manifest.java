@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import java.nio.file.Files;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -23,10 +25,12 @@ import org.slf4j.LoggerFactory;
  *
  * @param removed hashes of the latest keys that were merged away, whose writers may be late to add
  *     them
+ * @param notesExpiry whether expired files are removed from it before they are deleted. Earlier
+ *     releases went by the time in a file's name
  */
-record Manifest(List<String> files, List<Long> removed) {
+record Manifest(List<String> files, List<Long> removed, boolean notesExpiry) {
   private static final Logger LOG = LoggerFactory.getLogger(Manifest.class);
-  private static final Manifest EMPTY = new Manifest(List.of(), List.of());
+  private static final Manifest EMPTY = new Manifest(List.of(), List.of(), true);
   private static final int MOST_REMOVED = 1024;
   private static final int MOST_ATTEMPTS = 100;
 
@@ -120,7 +124,7 @@ record Manifest(List<String> files, List<Long> removed) {
     List<String> versions = keys.stream().filter(Manifest::isOurs).toList();
     try {
       return (versions.isEmpty() ? Optional.of(EMPTY) : read(store, versions.getLast()))
-          .map(Manifest::files);
+          .map(manifest -> manifest.expected(System.currentTimeMillis() + RunListing.CLOCK_SKEW.toMillis()));
     } catch (SqlException e) {
       if (e.state() != SqlState.DATA_CORRUPTED) {
         throw e;
@@ -163,16 +167,19 @@ record Manifest(List<String> files, List<Long> removed) {
     Set<Long> hashes = new LinkedHashSet<>(removed);
     gone.forEach(key -> hashes.add(ShardAssignment.hash(key)));
     return new Manifest(
-        Stream.concat(files.stream(), added.stream())
+        Stream.concat(expected(nowMillis).stream(), added.stream())
             .distinct()
             .filter(key -> !hashes.contains(ShardAssignment.hash(key)))
-            .filter(
-                key ->
-                    Segment.Name.parse(key)
-                        .filter(name -> name.expiresAtMillis() > nowMillis)
-                        .isPresent())
             .toList(),
-        hashes.stream().skip(Math.max(0, hashes.size() - MOST_REMOVED)).toList());
+        hashes.stream().skip(Math.max(0, hashes.size() - MOST_REMOVED)).toList(), true);
+  }
+
+  private List<String> expected(long nowMillis) {
+    return notesExpiry ? files : files.stream().filter(key -> !isExpired(key, AnswerLifetime.AS_WRITTEN, nowMillis)).toList();
+  }
+
+  static boolean isExpired(String key, AnswerLifetime lifetime, long nowMillis) {
+    return Segment.Name.parse(key).filter(name -> name.expiry(lifetime) <= nowMillis).isPresent();
   }
 
   private static List<String> versions(ObjectStore store, String prefix) {

@@ -25,10 +25,9 @@ import org.jspecify.annotations.Nullable;
  * goes on without the load cannot tell a miss, nor whether what it finds has been replaced while
  * this node was away.
  *
- * <p>Paying would replace what it has found, so that waits for the load. If the load stands still
- * because some files are unreadable, the answer is used, unless their names say that they replace
- * answers. If the whole store is at fault, a small statement pays, and a large one does once a load
- * has failed.
+ * <p>So if the load stands still, a look-up hears that its answer is unknown, and may come again. If
+ * that is only because some files are unreadable, the others' answers are used, unless those files'
+ * names say that they replace answers.
  */
 final class NamespaceGate {
   static final Duration ROUND = Duration.ofMillis(250);
@@ -102,14 +101,6 @@ final class NamespaceGate {
       done = loader.load(shards, () -> lacksOnlyUnreadable = true);
     }
 
-    boolean letsPass(Lookup lookup) {
-      if (lookup instanceof Doubting) {
-        boolean waits = lookup.isOneOfMany() && !lastLoadFailed && rounds < MOST_ROUNDS;
-        return hasAllThatIsReadable(lookup) || (hopeless && !waits);
-      }
-      return hopeless;
-    }
-
     boolean hasAllThatIsReadable(Lookup lookup) {
       return hopeless && lacksOnlyUnreadable && shards.get(lookup.key().shard());
     }
@@ -132,9 +123,6 @@ final class NamespaceGate {
 
   private List<Lookup> held = new ArrayList<>();
   private @Nullable Load load;
-
-  /** For want of the store, and not just of some files. */
-  private boolean lastLoadFailed;
 
   NamespaceGate(
       Loop loop,
@@ -172,13 +160,25 @@ final class NamespaceGate {
         && !(held.isEmpty() && load.earlier.isEmpty());
   }
 
+  /** Whether a load stands still for want of the store. */
+  boolean isStuck() {
+    return load != null
+        && load.roundsWithoutProgress >= MOST_ROUNDS_WITHOUT_PROGRESS
+        && !load.lacksOnlyUnreadable;
+  }
+
   private boolean tryPass(Lookup lookup) {
     int shard = lookup.key().shard();
     if (loaded.get(shard)) {
       next.accept(lookup);
     } else if (load != null && load.rounds > 0 && lenders.cover(shard)) {
       next.accept(new Borrowing(lookup, load));
-    } else if (load != null && load.letsPass(lookup)) {
+    } else if (load != null && load.hopeless) {
+      if (load.lacksOnlyUnreadable && !load.shards.get(shard)) {
+        // It would go on for minutes, and the next one will have this shard.
+        load.done.cancel(false);
+        return false;
+      }
       next.accept(new Unloaded(lookup, load));
     } else {
       return false;
@@ -254,7 +254,6 @@ final class NamespaceGate {
 
   private void finish(Load current) {
     load = null;
-    lastLoadFailed = current.done.isCompletedExceptionally() && !current.lacksOnlyUnreadable;
     if (current.done.isCompletedExceptionally()) {
       current.hopeless = true;
       current.earlier.forEach(lookup -> next.accept(new Unloaded(lookup, current)));
@@ -300,31 +299,17 @@ final class NamespaceGate {
 
     @Override
     public void found(@Nullable Stored stored) {
-      if (stored == null || lookup.needsCertainty()) {
+      if (lookup.needsCertainty() || (stored == null && !seesAllThatIsReadable)) {
         lookup.unknown();
+      } else if (stored == null) {
+        lookup.maybeLost();
       } else if (!pending.mayReplace(stored, lookup)) {
         lookup.found(stored);
       } else if (seesAllThatIsReadable) {
         loader
             .unreadReplacement(key().shard(), stored)
             .ifPresentOrElse(lookup::unreadable, () -> lookup.found(stored));
-      } else if (lookup instanceof Doubting) {
-        lookup.unknown();
-      } else {
-        pass(new Doubting(lookup));
-      }
-    }
-  }
-
-  /** There is an answer, so it waits for the load to tell which is the newest, and does not pay. */
-  private static final class Doubting extends ForwardingLookup {
-    Doubting(Lookup lookup) {
-      super(lookup);
-    }
-
-    @Override
-    public void found(@Nullable Stored stored) {
-      lookup.found(stored);
+      } else { lookup.unknown(); }
     }
   }
 

@@ -163,6 +163,15 @@ final class OpenNamespace implements Flusher.Flushable {
     }
 
     @Override
+    public void maybeLost() {
+      if (store.disk.isSound(generation)) {
+        whole.peerWriters.complete(new BesideDamage(lookup), null, true, epoch, this::start);
+      } else {
+        unknown();
+      }
+    }
+
+    @Override
     public void unknown() {
       if (store.disk.isSound(generation)) {
         giveUp();
@@ -175,6 +184,28 @@ final class OpenNamespace implements Flusher.Flushable {
 
     private void giveUp() {
       whole.peerWriters.complete(lookup, null, false, epoch, this::start);
+    }
+  }
+
+
+  /** A look-up whose miss may be due to a damaged file. */
+  private static final class BesideDamage extends ForwardingLookup {
+    BesideDamage(Lookup lookup) {
+      super(lookup);
+    }
+
+    @Override
+    public boolean accepts(Stored stored) {
+      return lookup.accepts(stored);
+    }
+
+    @Override
+    public void found(@Nullable Stored stored) {
+      if (stored == null) {
+        lookup.maybeLost();
+      } else {
+        lookup.found(stored);
+      }
     }
   }
 }

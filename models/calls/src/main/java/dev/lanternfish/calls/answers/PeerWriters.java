@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Maps;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -42,18 +45,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerWriters implements Flusher.Flushable {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
-  private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(100);
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
-  private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(120);
-  private static final long LONGEST_WAIT_IF_SMALL_NANOS = SECONDS.toNanos(20);
   private static final long SHRINK_EVERY_NANOS = SECONDS.toNanos(1);
   private static final int KEYS_PER_REQUEST = 128;
 
   /** More questions would leave a slow peer no time to upload its answers and end its claim. */
   private static final int MOST_REQUESTS_IF_SLOW = 4;
 
-  /** A small statement would rather pay again than wait longer for a slow peer. */
-  private static final long WAIT_FOR_SLOW_NANOS = MILLISECONDS.toNanos(750);
 
   static final Method<Claim, Void> CLAIM =
       new Method<>("answers.claim", Claim.class, Void.class, PATIENCE);
@@ -74,7 +72,7 @@ final class PeerWriters implements Flusher.Flushable {
   /**
    * @param pursued for each key, whether to wait for the peer's call
    */
-  record Reply(Claim claim, List<@Nullable Stored> answers, List<Boolean> pursued) {}
+  record Reply(Claim claim, List<AnswerDisk.Known> answers, List<Boolean> pursued) {}
 
   /** This node's side of the namespace, under all of its gateways. */
   interface Host {
@@ -89,7 +87,10 @@ final class PeerWriters implements Flusher.Flushable {
     long uploadedAtNanos();
 
     /** What this node's disk has, with every earlier put. */
-    CompletableFuture<List<@Nullable Stored>> read(List<CallKey> keys);
+    CompletableFuture<List<AnswerDisk.Known>> read(List<CallKey> keys);
+
+    /** The same after a new listing of the store. It does not fail, and takes seconds at most. */
+    CompletableFuture<List<AnswerDisk.Known>> readAfresh(List<CallKey> keys);
 
     /** Loads from the store, while look-ups go on. It fails if it could not load all. */
     CompletableFuture<Void> load(BitSet shards);
@@ -114,7 +115,7 @@ final class PeerWriters implements Flusher.Flushable {
   private final Host host;
   private final Detours rpc;
   private final Membership membership;
-  private final Loop loop;
+  final Loop loop;
   private final Flusher flusher;
   private final OwnClaim own = new OwnClaim();
   private final BitSet claimedByOthers = new BitSet();
@@ -177,7 +178,7 @@ final class PeerWriters implements Flusher.Flushable {
     if (found == null || !lookup.accepts(found)) {
       claim(lookup.key().shard());
     }
-    start(new Inquiry(lookup, found, certain, epoch, again));
+    start(new Inquiry(this, lookup, found, certain, epoch, again));
   }
 
   /**
@@ -232,26 +233,50 @@ final class PeerWriters implements Flusher.Flushable {
     return shards;
   }
 
-  private boolean needsRollCall(int shard) {
+  boolean needsRollCall(int shard) {
     return uncalled.get(shard) || called.get(shard);
   }
 
   private void start(Inquiry inquiry) {
-    Lookup lookup = inquiry.lookup;
-    int shard = lookup.key().shard();
+    int shard = inquiry.key().shard();
     if (needsRollCall(shard)) {
       awaitingRollCall.add(inquiry);
       if (called.isEmpty()) {
         callRoll();
       }
     } else if (inquiry.isStale()) {
-      inquiry.again.run();
+      inquiry.startOver();
     } else if (claimedByOthers.get(shard)) {
-      inquiries.put(lookup.key(), inquiry);
+      began(inquiry);
       inquiry.ask();
     } else {
       inquiry.answer();
     }
+  }
+
+  void began(Inquiry inquiry) {
+    inquiries.put(inquiry.key(), inquiry);
+  }
+
+  void ended(Inquiry inquiry) {
+    inquiries.remove(inquiry.key(), inquiry);
+  }
+
+  boolean isStale(int shard, long lookedAtEpoch) {
+    return lookedAtEpoch < staleBefore[shard];
+  }
+
+  Set<Peer> claimants(int shard) {
+    return Maps.filterValues(peerWriters, each -> each.shards.get(shard)).keySet();
+  }
+
+  boolean isSlow(Peer peer) {
+    return membership.isSlow(peer);
+  }
+
+  void ask(Peer claimant, Inquiry inquiry) {
+    requireNonNull(peerWriters.get(claimant)).unsent.add(inquiry);
+    flusher.soon(this);
   }
 
   void membersChanged() {
@@ -290,7 +315,7 @@ final class PeerWriters implements Flusher.Flushable {
     Pursuit call = host.pursued().get(key);
     boolean sent = call != null && call.isUnderWay();
     if (!sent && inquiries.containsKey(key) && asker.incarnation() > rpc.self().incarnation()) {
-      inquiries.get(key).forEach(inquiry -> inquiry.overtaken = true);
+      inquiries.get(key).forEach(Inquiry::giveWay);
       return false;
     }
     return call != null && call.isWorthAwaiting();
@@ -387,7 +412,7 @@ final class PeerWriters implements Flusher.Flushable {
   }
 
   private void send(Peer peer, PeerWriter peerWriter, List<Inquiry> some) {
-    List<CallKey> keys = some.stream().map(inquiry -> inquiry.lookup.key()).toList();
+    List<CallKey> keys = some.stream().map(inquiry -> inquiry.key()).toList();
     peerWriter.openRequests++;
     rpc.call(peer, ASK, new Question(ownClaim(), keys))
         .whenCompleteAsync(
@@ -405,8 +430,31 @@ final class PeerWriters implements Flusher.Flushable {
                 return;
               }
               settle(peer, peerWriter, reply.claim());
-              for (int i = 0; i < some.size(); i++) {
-                some.get(i).replied(reply.answers().get(i), reply.pursued().get(i));
+              passOn(some, reply);
+            },
+            loop);
+  }
+
+  /** If the peer could not read the runs, this node lists and reads them anew. */
+  private void passOn(List<Inquiry> some, Reply reply) {
+    List<Integer> unread = new ArrayList<>();
+    for (int i = 0; i < some.size(); i++) {
+      if (reply.answers().get(i).certain()) {
+        some.get(i).replied(reply.answers().get(i).newest(), reply.pursued().get(i));
+      } else {
+        unread.add(i);
+      }
+    }
+    if (unread.isEmpty()) {
+      return;
+    }
+    host.readAfresh(unread.stream().map(i -> some.get(i).key()).toList())
+        .thenAcceptAsync(
+            own -> {
+              var known = own.iterator();
+              for (int i : unread) {
+                some.get(i).readAfresh(known.next());
+                some.get(i).replied(reply.answers().get(i).newest(), reply.pursued().get(i));
               }
             },
             loop);
@@ -440,7 +488,7 @@ final class PeerWriters implements Flusher.Flushable {
   }
 
   private static void stopAsking(PeerWriter peerWriter, BitSet shards) {
-    Predicate<Inquiry> isInShards = inquiry -> shards.get(inquiry.lookup.key().shard());
+    Predicate<Inquiry> isInShards = inquiry -> shards.get(inquiry.key().shard());
     List<Inquiry> released = peerWriter.unsent.stream().filter(isInShards).toList();
     peerWriter.unsent.removeIf(isInShards);
     released.forEach(Inquiry::lostPeerWriter);
@@ -464,150 +512,4 @@ final class PeerWriters implements Flusher.Flushable {
     peerWriters.values().forEach(peerWriter -> claimedByOthers.or(peerWriter.shards));
   }
 
-  /** How an inquiry treats the slow peers that claim its shard. */
-  private enum SlowPeers {
-    NONE_MET,
-    AWAITED,
-    SKIPPED
-  }
-
-  /** One look-up's rounds of questions to the peers that claim its shard. */
-  private final class Inquiry {
-    private final Lookup lookup;
-    private final boolean certain;
-    private final long epoch;
-    private final Runnable again;
-    private @Nullable Stored newest;
-    private long firstWaitNanos;
-    private boolean waited;
-    private boolean ended;
-    private int awaited;
-    private boolean overtaken;
-    private boolean peerWriterLost;
-    private SlowPeers slowPeers = SlowPeers.NONE_MET;
-
-    Inquiry(Lookup lookup, @Nullable Stored found, boolean certain, long epoch, Runnable again) {
-      this.epoch = epoch;
-      this.lookup = lookup;
-      this.newest = found;
-      this.certain = certain;
-      this.again = again;
-    }
-
-    void ask() {
-      overtaken = false;
-      boolean skipped = false;
-      for (var peer : peerWriters.entrySet()) {
-        if (!peer.getValue().shards.get(lookup.key().shard())) {
-          continue;
-        }
-        if (mayPayAgain() && membership.isSlow(peer.getKey())) {
-          if (slowPeers == SlowPeers.SKIPPED) {
-            skipped = true;
-            continue;
-          }
-          limitWaitForSlowPeers();
-        }
-        peer.getValue().unsent.add(this);
-        awaited++;
-      }
-      if (awaited > 0) {
-        flusher.soon(PeerWriters.this);
-      } else if (skipped) {
-        end();
-        answer();
-      } else {
-        startOver();
-      }
-    }
-
-    /** An answer that was found may have been replaced, so every peer must be heard then. */
-    private boolean mayPayAgain() {
-      return newest == null && !lookup.isOneOfMany() && !lookup.needsCertainty();
-    }
-
-    private void limitWaitForSlowPeers() {
-      if (slowPeers == SlowPeers.NONE_MET) {
-        slowPeers = SlowPeers.AWAITED;
-        loop.schedule(this::goOnWithoutSlowPeers, WAIT_FOR_SLOW_NANOS);
-      }
-    }
-
-    /** Another inquiry takes over, so that late replies to this one count for nothing. */
-    private void goOnWithoutSlowPeers() {
-      if (!ended && mayPayAgain()) {
-        end();
-        var next = new Inquiry(lookup, null, certain, epoch, again);
-        next.slowPeers = SlowPeers.SKIPPED;
-        inquiries.put(lookup.key(), next);
-        next.askAgain();
-      }
-    }
-
-    boolean isStale() {
-      return epoch < staleBefore[lookup.key().shard()];
-    }
-
-    private void end() {
-      ended = true;
-      inquiries.remove(lookup.key(), this);
-    }
-
-    private void askAgain() {
-      if (ended) {
-        return;
-      }
-      if (isStale() || needsRollCall(lookup.key().shard())) {
-        startOver();
-      } else {
-        ask();
-      }
-    }
-
-    void lostPeerWriter() {
-      peerWriterLost = true;
-      replied(null, false);
-    }
-
-    void replied(@Nullable Stored theirs, boolean pursued) {
-      if (theirs != null && (newest == null || theirs.storedAtMillis() > newest.storedAtMillis())) {
-        newest = theirs;
-      }
-      overtaken |= pursued;
-      if (--awaited > 0 || ended) {
-        return;
-      }
-      if (peerWriterLost) {
-        startOver();
-      } else if (overtaken && (newest == null || !lookup.accepts(newest)) && mayWait()) {
-        lookup.held();
-        loop.schedule(this::askAgain, ASK_AGAIN_NANOS);
-      } else {
-        end();
-        answer();
-      }
-    }
-
-    private boolean mayWait() {
-      long now = loop.nanos();
-      firstWaitNanos = waited ? firstWaitNanos : now;
-      waited = true;
-      return !lookup.needsCertainty()
-          && now - firstWaitNanos
-              < (lookup.isOneOfMany() ? LONGEST_WAIT_NANOS : LONGEST_WAIT_IF_SMALL_NANOS);
-    }
-
-    private void startOver() {
-      end();
-      again.run();
-    }
-
-    void answer() {
-      if (newest == null && !certain) {
-        lookup.unknown();
-      } else {
-        lookup.found(newest);
-      }
-    }
-  }
 }

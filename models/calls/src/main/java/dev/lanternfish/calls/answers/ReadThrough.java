@@ -26,8 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Holds one namespace's look-ups whose answers are only in the store, while those are read.
  * Look-ups of one series share a read. If the store does not answer, other workers try. If they
- * cannot read it either, a small statement soon gives up, since someone is watching it, and a large
- * one waits for ten minutes. It lives on the loop.
+ * cannot read it either, a small statement's look-ups soon end as unknown, and a large one's after ten minutes. It lives on the loop.
  */
 final class ReadThrough {
   private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);
@@ -176,7 +175,7 @@ final class ReadThrough {
       Sets.union(reading.keySet(), waiting.keySet()).forEach(this::relay);
     }
     if (roundsWithoutProgress == MOST_ROUNDS_IF_SMALL + 1) {
-      LOG.warn("the store does not give back answers: jobs wait, and small statements pay again");
+      LOG.warn("the store does not give back answers: the statements that need them wait");
     }
     if (roundsWithoutProgress > MOST_ROUNDS_IF_SMALL) {
       List<Lookup> givenUp = new ArrayList<>();

@@ -95,15 +95,12 @@ final class RunListing {
 
   private static List<Listed> absent(List<String> expected, List<Listed> present) {
     Set<String> listed = Set.copyOf(Listed.keys(present));
-    long mayBeExpired = System.currentTimeMillis() + CLOCK_SKEW.toMillis();
     List<ObjectStore.Listed> unlisted =
         expected.stream()
             .filter(key -> !listed.contains(key))
             .map(key -> new ObjectStore.Listed(key, MISSING_SIZE, Instant.EPOCH))
             .toList();
-    return SegmentListing.parse(unlisted).stream()
-        .filter(run -> run.name().expiresAtMillis() > mayBeExpired)
-        .toList();
+    return SegmentListing.parse(unlisted);
   }
 
   private static List<String> keys(List<ObjectStore.Listed> files) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.core.SqlState;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -52,7 +53,10 @@ final class SegmentLoader implements NamespaceGate.Loader {
   /** The segments with replacements whose last read failed. */
   private final Map<Segment.Name, SqlException> unreadReplacements = new ConcurrentHashMap<>();
 
-  private volatile String lastFailure = "";
+  /** The segments that the store has given in this pass, with damage. */
+private final Set<Segment.Name> damaged = ConcurrentHashMap.newKeySet();
+
+private volatile String lastFailure = "";
   private volatile boolean closed;
 
   SegmentLoader(
@@ -125,6 +129,7 @@ final class SegmentLoader implements NamespaceGate.Loader {
       List<Listed> listed = refresh();
       List<Listed> unread = listed.stream().filter(each -> isUnread(each, shards)).toList();
       segmentsLeft.set(unread.size());
+damaged.clear();
       unreadReplacements.keySet().retainAll(Lists.transform(unread, Listed::name));
       unread.stream()
           .gather(Gatherers.mapConcurrent(READS_AT_ONCE, each -> read(each, shards)))
@@ -134,6 +139,7 @@ final class SegmentLoader implements NamespaceGate.Loader {
         return true;
       }
       if (unread.stream().anyMatch(RunListing::isMissing)
+ || damaged.containsAll(Lists.transform(unread, Listed::name))
           || givesAny(listed.stream().filter(each -> !isUnread(each, shards)))) {
         ifSomeAreUnreadable.run();
       }
@@ -175,8 +181,11 @@ final class SegmentLoader implements NamespaceGate.Loader {
       return Optional.of(new Read(segment.name(), pairs.build().trimmed()));
     } catch (RuntimeException e) {
       lastFailure = String.valueOf(e.getMessage());
-      if (segment.name().replaces()) {
-        unreadReplacements.put(segment.name(), doubt(segment, SqlException.from(e)));
+      if (SqlException.from(e).state() == SqlState.DATA_CORRUPTED) {
+damaged.add(segment.name());
+}
+if (segment.name().replaces()) {
+ unreadReplacements.put(segment.name(), doubt(segment, SqlException.from(e)));
       }
       return Optional.empty();
     }

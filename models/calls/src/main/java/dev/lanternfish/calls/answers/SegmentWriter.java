@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.calls.answers.ValueFiles.Spool;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
@@ -58,6 +59,10 @@ final class SegmentWriter {
   private final BlockingQueue<Part> replacedParts = new LinkedBlockingQueue<>();
   private final Object deleting = new Object();
   private final Map<String, Long> unrecorded = new ConcurrentHashMap<>();
+  
+  /** For each unrecorded segment of replacements, when the last upload before it began. */
+  private final Map<String, Long> unprotectedSince = new ConcurrentHashMap<>();
+
   private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong segments = new AtomicLong();
   private volatile long uploadedAtNanos = System.nanoTime();
@@ -95,9 +100,18 @@ final class SegmentWriter {
     return heapBytes.get();
   }
 
-  /** When the last upload that left nothing behind began. */
+  /**
+   * When the last upload that left nothing behind began. Replacements count as left behind, and so
+   * keep their replicas, until the loss of their file would be noticed.
+   */
   long uploadedAtNanos() {
-    return uploadedAtNanos;
+    long latest = uploadedAtNanos;
+    return unprotectedSince.values().stream().reduce(latest, Math::min);
+  }
+
+  private void noteRecorded(String key) {
+    unrecorded.remove(key);
+    unprotectedSince.remove(key);
   }
 
   /**
@@ -112,7 +126,7 @@ final class SegmentWriter {
     byNamespace.forEach(
         (namespace, keys) -> {
           listener.accept(namespace, keys);
-          keys.forEach(unrecorded::remove);
+          keys.forEach(this::noteRecorded);
         });
   }
 
@@ -211,6 +225,7 @@ final class SegmentWriter {
     }
     local.index.noteTaken(namespace, name, Segment.allShards(), generation);
     if (name.replaces()) {
+unprotectedSince.put(CacheNamespace.prefix(namespace) + name, uploadedAtNanos);
       unrecorded.put(CacheNamespace.prefix(namespace) + name, namespace);
     }
     segments.incrementAndGet();
@@ -230,8 +245,10 @@ final class SegmentWriter {
                     Part::namespace, Collectors.mapping(Part::key, Collectors.toList())))
             .forEach(
                 (namespace, keys) -> {
-                  keys.forEach(unrecorded::remove);
-                  manifest.accept(new ManifestWriter.Change(namespace, List.of(), keys));
+                  // What they were merged into takes their place in the same version.
+                  List<String> added = List.copyOf(Maps.filterValues(unrecorded, namespace::equals).keySet());
+                  manifest.accept(new ManifestWriter.Change(namespace, added, keys));
+                  added.forEach(this::noteRecorded);
                 });
         if (!due.isEmpty()) {
           store.deleteAll(due.stream().map(Part::key).toList());

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Collections;
 import dev.lanternfish.calls.wire.CallKey;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One namespace under all the gateways that this node has used it with, and its other writers. */
 final class SharedNamespace implements PeerWriters.Host {
+  private static final int READ_AFRESH_SECONDS = 10;
+
   final List<OpenNamespace> byGateway = new ArrayList<>();
   final PeerWriters peerWriters;
   private final AnswerStore store;
@@ -45,9 +49,22 @@ final class SharedNamespace implements PeerWriters.Host {
 
   /** Another worker may give these to rows, so they must be replicated first. */
   @Override
-  public CompletableFuture<List<@Nullable Stored>> read(List<CallKey> keys) {
+  public CompletableFuture<List<AnswerDisk.Known>> read(List<CallKey> keys) {
     CompletableFuture<Void> safe = store.replicate();
     return store.disk.read(id, keys).thenCombine(safe, (answers, _) -> answers);
+  }
+
+  @Override
+  public CompletableFuture<List<AnswerDisk.Known>> readAfresh(List<CallKey> keys) {
+    BitSet shards = new BitSet();
+    keys.forEach(key -> shards.set(key.shard()));
+    return byGateway
+        .getFirst()
+        .reader
+        .load(shards)
+        .thenComposeAsync(_ -> read(keys), store.node.loop())
+        .orTimeout(READ_AFRESH_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(_ -> Collections.nCopies(keys.size(), new AnswerDisk.Known(null, false)));
   }
 
   @Override

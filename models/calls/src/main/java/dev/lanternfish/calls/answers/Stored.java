@@ -9,14 +9,21 @@ import org.jspecify.annotations.Nullable;
  *     cache_ttl
  * @param writer a hash of the id of the statement that paid for it
  * @param replaces whether it may take the place of another answer
+ * @param packCheck the id of the check that vouched for its pack, or 0 if it was asked about alone
  */
 public record Stored(
-    long storedAtMillis, long expiresAtMillis, long writer, byte[] value, boolean replaces) {
+    long storedAtMillis, long expiresAtMillis, long writer, byte[] value, boolean replaces, int packCheck) {
+ public static final int LARGEST_PACK_CHECK = (1 << 17) - 1;
+
   /** Stands for whatever a store that did not answer may have. */
   public static final Stored UNKNOWN = lost(0);
 
   public Stored(long storedAtMillis, long expiresAtMillis, long writer, byte[] value) {
     this(storedAtMillis, expiresAtMillis, writer, value, false);
+  }
+
+  public Stored(long storedAtMillis, long expiresAtMillis, long writer, byte[] value, boolean replaces) {
+    this(storedAtMillis, expiresAtMillis, writer, value, replaces, 0);
   }
 
   /** Stands for an answer that damage has cost, and that was no newer than the time. */

@@ -23,7 +23,7 @@ public final class Succession {
   private record File(String key, long namespace, Segment.Name name) {
     static Stream<File> among(Collection<String> keys) {
       return keys.stream()
-          .filter(IN_A_NAMESPACE)
+          .filter(CacheNamespace.HOLDS_FILE)
           .flatMap(
               key ->
                   Segment.Name.parse(key)
@@ -51,10 +51,6 @@ public final class Succession {
     }
   }
 
-  private static final Predicate<String> IN_A_NAMESPACE =
-      Pattern.compile(
-              "(%s|%s)\\p{XDigit}{16}/[^/]+".formatted(CacheNamespace.ROOT, CacheNamespace.RUNS))
-          .asMatchPredicate();
 
   private final ObjectStore store;
   private final Lifetimes lifetimes;

@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Map;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.net.Timers;
 import dev.lanternfish.store.ObjectStore;
@@ -140,18 +144,28 @@ final class Upkeep implements AutoCloseable {
   void expire(Lifetimes lifetimes, Instant ownTime) {
     long now = StoreClock.agreedTime(store, ownTime).toEpochMilli();
     local.expire(lifetimes, now);
-    deleteExpired(store, lifetimes, now);
+    deleteExpired(store, lifetimes, now, compactor::record);
     compactor.purge(lifetimes, now);
   }
 
-  static void deleteExpired(ObjectStore store, Lifetimes lifetimes, long nowMillis) {
-    AnswerFiles.FOLDERS.stream()
-        .flatMap(folder -> SegmentListing.list(store, folder).stream())
-        .filter(
-            segment ->
-                segment.name().expiry(lifetimes.of(CacheNamespace.ofFile(segment.file().key())))
-                    <= nowMillis)
-        .forEach(segment -> store.delete(segment.file().key()));
+  /** Those that are missing already leave their manifest too. */
+  static void deleteExpired(ObjectStore store, Lifetimes lifetimes, long nowMillis, Consumer<ManifestWriter.Change> manifest) {
+    Map<Long, List<String>> byNamespace =
+        AnswerFiles.FOLDERS.stream()
+            .flatMap(folder -> store.list(folder).stream()).map(ObjectStore.Listed::key).filter(CacheNamespace.HOLDS_FILE)
+.collect(Collectors.groupingBy(CacheNamespace::ofFile));
+    byNamespace.forEach(
+        (namespace, listed) -> {
+          List<String> expired =
+              Stream.concat(listed.stream(), Manifest.newest(store, namespace).files().stream())
+                  .filter(key -> Manifest.isExpired(key, lifetimes.of(namespace), nowMillis))
+                  .distinct()
+                  .toList();
+          if (!expired.isEmpty()) {
+            manifest.accept(new ManifestWriter.Change(namespace, List.of(), expired));
+            store.deleteAll(expired);
+          }
+        });
   }
 
   private void every(Duration first, Duration period, Runnable task) {

@@ -188,14 +188,14 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
       pendingBytes += ITEM_BYTES;
       switch (answered.results().get(i)) {
         case Result.Value(byte[] value) -> {
-          pending.items().add(new Delivery.Item(key, value, null, false));
+          pending.items().add(new Delivery.Item(key, value, null, false, line.packCheck()));
           pendingBytes += value.length;
         }
         case Result.Failure failure -> {
           if (plainWording
               || failure.reason() == Answer.Reason.REFUSED
               || failure.reason() == Answer.Reason.FILTERED) {
-            pending.items().add(new Delivery.Item(key, null, failure, false));
+            pending.items().add(new Delivery.Item(key, null, failure, false, 0));
           }
         }
       }
@@ -219,7 +219,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
       if (pending.items().stream().allMatch(item -> item.value() == null)) {
         pending
             .items()
-            .replaceAll(item -> new Delivery.Item(item.key(), null, item.failure(), true));
+            .replaceAll(item -> new Delivery.Item(item.key(), null, item.failure(), true, 0));
       }
       sink.add(pending);
       answers += pending.items().size();

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.batch;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.wire.CallKey;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  * One request in a {@link BatchFile}, with all that it takes to read its reply.
  *
  * @param remoteName what the body calls the model
+ * @param packCheck see {@link dev.lanternfish.calls.answers.Stored#packCheck}
  */
 record BatchLine(
     Question question,
@@ -30,8 +32,8 @@ record BatchLine(
     int cap,
     String operation,
     String remoteName,
-    Slice body) {
-  static BatchLine of(Prompt prompt, List<CallKey> keys, List<byte[]> texts) {
+    Slice body,  int packCheck) {
+ static BatchLine of(Prompt prompt, List<CallKey> keys, List<byte[]> texts, int packCheck) {
     int cap = fullCap(prompt, texts);
     Post post = prompt.encode(texts, cap, Tier.BATCH).post();
     return new BatchLine(
@@ -41,7 +43,7 @@ record BatchLine(
         cap,
         post.operation(),
         prompt.model().remoteName(),
-        Slices.wrappedBuffer(post.body()));
+        Slices.wrappedBuffer(post.body()), keys.size() > 1 ? packCheck : 0);
   }
 
   static int fullCap(Prompt prompt, List<byte[]> texts) {
@@ -64,7 +66,7 @@ record BatchLine(
             : of(
                 prompt,
                 kept.stream().map(keys::get).toList(),
-                kept.stream().map(texts::get).toList()));
+                kept.stream().map(texts::get).toList(), packCheck));
   }
 
   TokenLoad load(Prompt prompt) {

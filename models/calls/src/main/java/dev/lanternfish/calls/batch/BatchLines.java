@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.batch;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
@@ -31,7 +32,7 @@ final class BatchLines {
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
   /** What neighbouring lines mostly share. A block repeats it only where it changes. */
-  private record Form(Question question, String operation, String remoteName) {}
+  private record Form(Question question, String operation, String remoteName, @JsonInclude(JsonInclude.Include.NON_DEFAULT) int packCheck) {}
 
   private BatchLines() {}
 
@@ -85,7 +86,7 @@ final class BatchLines {
         new DynamicSliceOutput(2 * block.stream().mapToInt(line -> line.body().length()).sum());
     Form last = null;
     for (BatchLine line : block) {
-      var form = new Form(line.question(), line.operation(), line.remoteName());
+      var form = new Form(line.question(), line.operation(), line.remoteName(), line.packCheck());
       writeField(
           out, form.equals(last) ? Slices.EMPTY_SLICE : Slices.wrappedBuffer(Sealed.write(form)));
       last = form;
@@ -122,7 +123,7 @@ final class BatchLines {
               in.readInt(),
               form.operation(),
               form.remoteName(),
-              readField(in)));
+              readField(in), form.packCheck()));
     }
     return lines;
   }

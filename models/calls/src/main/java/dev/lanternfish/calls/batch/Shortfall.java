@@ -31,12 +31,12 @@ public final class Shortfall {
   /** The inputs of a request that has room for more. */
   private static final class Draft {
     final Prompt prompt;
+final int packCheck;
     final List<CallKey> keys = new ArrayList<>();
     final List<byte[]> texts = new ArrayList<>();
     long bytes;
 
-    Draft(Prompt prompt) {
-      this.prompt = prompt;
+    Draft(RequestForm form) { prompt = form.prompt(); packCheck = form.packCheck();
     }
   }
 
@@ -77,7 +77,7 @@ public final class Shortfall {
             || !last.prompt.question().equals(form.prompt().question()))) {
       endDraft(site);
     }
-    Draft draft = drafts.computeIfAbsent(site, _ -> new Draft(form.prompt()));
+    Draft draft = drafts.computeIfAbsent(site, _ -> new Draft(form));
     draft.keys.add(key);
     draft.texts.add(text);
     draft.bytes += text.length;
@@ -107,7 +107,7 @@ public final class Shortfall {
   private void endDraft(int site) {
     Draft draft = requireNonNull(drafts.remove(site));
     Prompt prompt = draft.prompt;
-    BatchLine line = BatchLine.of(prompt, draft.keys, draft.texts);
+    BatchLine line = BatchLine.of(prompt, draft.keys, draft.texts, draft.packCheck);
     TokenLoad load = line.load(prompt);
     unwrittenBytes.addAndGet(line.body().length());
     writing.execute(

@@ -159,8 +159,7 @@ final class AskPage implements Flusher.Flushable {
   private boolean tryAnswer(int ask, Stored stored) {
     Frame.Source source = site.answers().own.sourceOf(stored, question);
     var value = new Result.Value(stored.value());
-    if (source == null
-        || (outcomes != null
+    if (source == null || !site.answers().own.packVerdicts.isKnown(stored) || (outcomes != null
             && !outcomes.tryEnter(OutcomeKey.of(keys[ask], question.size()), value))) {
       return false;
     }

@@ -45,20 +45,20 @@ final class BatchAnswers {
     }
     var value = new Result.Value(item.value());
     if (answers.model.kind() == Model.Kind.CHAT) {
-      return keep(item.key(), value);
+      return keep(item, value);
     }
     // A vector of another model is dropped. The live call for it then reports the mismatch.
     VectorSpace offered = VectorSpace.of(delivery.servedBy(), value);
     return answers
         .vectorSpace(offered)
         .thenCompose(
-            space -> space.admits(offered) ? keep(item.key(), value) : completedFuture(null));
+            space -> space.admits(offered) ? keep(item, value) : completedFuture(null));
   }
 
-  private CompletableFuture<Void> keep(CallKey key, Result.Value value) {
+  private CompletableFuture<Void> keep(Delivery.Item item, Result.Value value) {
     return CompletableFuture.allOf(
         Stream.concat(Stream.of(answers.own), Stream.ofNullable(answers.common))
-            .map(place -> new PutIfAbsent(place, answers.keyOn(place, key), value).start())
+            .map(place -> new PutIfAbsent(place, answers.keyOn(place, item.key()), value, item.packCheck()).start())
             .toArray(CompletableFuture[]::new));
   }
 
@@ -66,12 +66,14 @@ final class BatchAnswers {
     private final NamespaceAccess place;
     private final CallKey key;
     private final Result.Value value;
+private final int packCheck;
     private final CompletableFuture<Void> done = new CompletableFuture<>();
 
     /** A live request that was open as the look-up began may store its answer unseen. */
     private final boolean raced;
 
-    PutIfAbsent(NamespaceAccess place, CallKey key, Result.Value value) {
+    PutIfAbsent(NamespaceAccess place, CallKey key, Result.Value value, int packCheck) {
+ this.packCheck = packCheck;
       this.place = place;
       this.key = key;
       this.value = value;
@@ -100,12 +102,16 @@ final class BatchAnswers {
 
     @Override
     public void found(@Nullable Stored stored) {
+      if (stored != null && !place.packVerdicts.isKnown(stored)) {
+        place.packVerdicts.learn(stored, this);
+        return;
+      }
       if (!raced && !isBeingBought() && (stored == null || wasPassedOver(stored))) {
         var replaced = new Replaced();
         if (stored != null) {
           replaced.note(place.namespace, stored);
         }
-        place.putAnswer(key, value, surveyedAtMillis(), replaced);
+        place.putAnswer(key, value, packCheck, surveyedAtMillis(), replaced);
         if (precedent.stored()) {
           new QuestionMarks(place).leave(delivery.question(), key.shard());
         }

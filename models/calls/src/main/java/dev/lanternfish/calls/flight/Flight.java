@@ -8,7 +8,7 @@ import dev.lanternfish.calls.answers.Pursuit;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.request.Call;
-import dev.lanternfish.calls.request.Retraction;
+
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Chain;
@@ -377,11 +377,11 @@ final class Flight implements Pursuit {
     }
 
     @Override
-    protected void answered(Result.Value answer, String servedBy) {
+    protected void answered(Result.Value answer, String servedBy, int packCheck) {
       if (prompt().model().kind() == Model.Kind.EMBEDDING) {
         acceptIfComparable(answer, VectorSpace.of(servedBy, answer));
       } else {
-        accept(answer);
+        accept(answer, packCheck);
       }
     }
 
@@ -398,7 +398,7 @@ final class Flight implements Pursuit {
                 if (error != null) {
                   site.fail().accept(SqlException.from(error));
                 } else if (space.admits(offered)) {
-                  accept(vector);
+                  accept(vector, 0);
                 } else {
                   site.fail().accept(space.mismatch(prompt().model(), offered));
                 }
@@ -408,12 +408,12 @@ final class Flight implements Pursuit {
     }
 
     /** A site that is still searching gets the value once its search has missed. */
-    private void accept(Result.Value answer) {
+    private void accept(Result.Value answer, int packCheck) {
       if (over) {
         return;
       }
       site.answers()
-          .store(key, prompt().question(), site.precedent(), answer, lastSentAt, replaced);
+          .store(key, prompt().question(), site.precedent(), answer, packCheck, lastSentAt, replaced);
       value = answer;
       finish();
       for (int i = interests.size() - 1; i >= 0; i--) {
@@ -430,8 +430,7 @@ final class Flight implements Pursuit {
     }
 
     @Override
-    protected Retraction retraction() {
-      return site.answers().retraction(key, replaced);
+    protected void packsFailed(int check) { site.answers().packsFailed(check);
     }
 
     @Override

@@ -24,6 +24,7 @@ final class NamespaceAccess {
 
   final CacheNamespace namespace;
   final Model model;
+ final PackVerdicts packVerdicts;
 
   /** The statement, as {@link Stored#writer}. */
   final long writer;
@@ -44,6 +45,7 @@ final class NamespaceAccess {
     this.share = share;
     this.model = model;
     namespace = CacheNamespace.of(model);
+packVerdicts = new PackVerdicts(this, services.loop());
 
     writer = ShardAssignment.hash(statement.id());
     long now = services.loop().epochMillis();
@@ -65,7 +67,10 @@ final class NamespaceAccess {
 
   /** How the statement may use a stored answer, or null if it may not. */
   Frame.@Nullable Source sourceOf(Stored stored) {
-    if (stored.writer() == writer) {
+    if (packVerdicts.takesBack(stored)) {
+return null;
+}
+if (stored.writer() == writer) {
       return Frame.Source.SHARED;
     }
     return statement.models().cache() != ModelSettings.Cache.OFF && isUnexpired(stored)
@@ -73,7 +78,7 @@ final class NamespaceAccess {
         : null;
   }
 
-  /** Also null for what is no answer to the question, or has been retracted. */
+  /** Also null for what is no answer to the question. */
   Frame.@Nullable Source sourceOf(Stored stored, Question question) {
     return stored.value().length > 0 && question.shape().isAnswer(stored.value())
         ? sourceOf(stored)
@@ -98,12 +103,12 @@ final class NamespaceAccess {
     services.storage().lookUp(namespace, keys, listener);
   }
 
-  void putAnswer(CallKey key, Result.Value value, long atMillis, Replaced replaced) {
+  void putAnswer(CallKey key, Result.Value value, int packCheck, long atMillis, Replaced replaced) {
     Stored old = replaced.on(namespace);
     // The newest answer wins everywhere, whatever the clock of the old one's worker said.
     long stamp = Math.max(atMillis, old == null ? 0 : old.storedAtMillis() + 1);
     long expiry = Math.max(expiry(), old == null ? 0 : old.expiresAtMillis());
-    var stored = new Stored(stamp, expiry, writer, value.bytes(), old != null);
+    var stored = new Stored(stamp, expiry, writer, value.bytes(), old != null, packCheck);
     services.storage().put(namespace, key, stored);
     replaced.note(namespace, stored);
   }

@@ -54,6 +54,11 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
   }
 
   @Override
+  public boolean isWaiting() {
+    return call.state() == Call.State.NEW;
+  }
+
+  @Override
   public Precedent precedent() {
     return site.precedent();
   }

@@ -29,16 +29,6 @@ final class Replaced {
         (one, other) -> one.storedAtMillis() > other.storedAtMillis() ? one : other);
   }
 
-  Replaced withoutValues() {
-    var dates = new Replaced();
-    dates.byNamespace =
-        Map.copyOf(
-            Maps.transformValues(
-                byNamespace,
-                each -> new Stored(each.storedAtMillis(), each.expiresAtMillis(), 0, new byte[0])));
-    return dates;
-  }
-
   long bytes() {
     return byNamespace.isEmpty()
         ? 0

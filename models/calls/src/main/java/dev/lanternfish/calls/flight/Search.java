@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.calls.answers.CacheNamespace;
@@ -30,6 +31,8 @@ final class Search implements Lookup {
   interface Reader {
     Precedent precedent();
 
+    boolean isWaiting();
+
     /** The table of the latest ask that waits for it, if its outcome is entered in one. */
     @Nullable OutcomeTable table();
 
@@ -53,6 +56,7 @@ final class Search implements Lookup {
     void held();
   }
 
+  private static final long QUERYS_PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final Result NOT_STORED =
       new Result.Failure(Answer.Reason.NOT_STORED, "model_cache is 'only'");
 
@@ -64,6 +68,7 @@ final class Search implements Lookup {
   /** The namespace that it is looking in. */
   private NamespaceAccess place;
 
+  private long unknownSince = Long.MAX_VALUE;
   private int outdatedBytes;
   private boolean mayHaveFailed = true;
 
@@ -136,6 +141,10 @@ final class Search implements Lookup {
 
   @Override
   public void found(@Nullable Stored stored) {
+      if (stored != null && !place.packVerdicts.isKnown(stored)) {
+        place.packVerdicts.learn(stored, this);
+        return;
+      }
     if (stored != null && sourceOf(stored) instanceof Frame.Source source) {
       if (mayHaveFailed && answers.mayFollowOwnFailure(stored)) {
         answers.findFailure(
@@ -161,17 +170,34 @@ final class Search implements Lookup {
   }
 
   @Override
+  public void maybeLost() {
+    reader.replaced().note(place.namespace, Stored.UNKNOWN);
+    goOn(false);
+  }
+
+  /** Paying would replace an answer that rows have had, so a job waits, and a query for a while. */
+  @Override
   public void unknown() {
-    if (needsCertainty()) {
+    boolean job = answers.statement.workload().job();
+    if (!reader.isWaiting()) {
+      answers.searches.ended(0);
+    } else if (!job && !needsCertainty() && !answers.mayFindOthers()) {
+      maybeLost();
+    } else if (needsCertainty() || (!job && hasWaitedTooLong())) {
       unreadable(
           new SqlException(
               SqlState.IO_ERROR,
-              "could not read the stored answers of model \"%s\", which model_cache = 'only' needs: the store does not answer in time"
-                  .formatted(answers.model.name())));
+              "could not read the stored answers of model \"%s\", which model_cache = '%s' needs: the store or a worker's disk does not answer in time"
+                  .formatted(answers.model.name(), needsCertainty() ? "only" : "on")));
     } else {
-      reader.replaced().note(place.namespace, Stored.UNKNOWN);
-      goOn(false);
+      answers.awaitStore(this::start);
     }
+  }
+
+  private boolean hasWaitedTooLong() {
+    long now = answers.nanos();
+    unknownSince = Math.min(unknownSince, now);
+    return now - unknownSince > QUERYS_PATIENCE_NANOS;
   }
 
   @Override

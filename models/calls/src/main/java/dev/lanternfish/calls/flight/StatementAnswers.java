@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.core.model.ModelSettings;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -7,7 +9,7 @@ import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.request.Call;
-import dev.lanternfish.calls.request.Retraction;
+
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.ShardAssignment;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatementAnswers {
   private static final long CLOCK_SKEW_MILLIS = 10_000;
+  private static final long LOOK_AGAIN_NANOS = SECONDS.toNanos(1);
 
   final StatementContext statement;
   final Model model;
@@ -44,6 +47,7 @@ final class StatementAnswers {
   private final FailureMarks failureMarks;
   private final long salt;
   private final long run;
+  private long awaitedStoreAt = Long.MIN_VALUE / 2;
 
   StatementAnswers(
       AnswerServices services, StatementContext statement, Room.Share share, Model model) {
@@ -67,9 +71,24 @@ final class StatementAnswers {
             statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
   }
 
+  long nanos() {
+    return services.loop().nanos();
+  }
+
+  void awaitStore(Runnable lookAgain) {
+    awaitedStoreAt = nanos();
+    services.loop().schedule(lookAgain, LOOK_AGAIN_NANOS);
+  }
+
   boolean isLoading() {
-    return services.storage().isLoading(own.namespace)
+    return nanos() - awaitedStoreAt < 2 * LOOK_AGAIN_NANOS ||  services.storage().isLoading(own.namespace)
         || (common != null && services.storage().isLoading(common.namespace));
+  }
+
+  /** Whether it could use an answer that another statement has stored. */
+  boolean mayFindOthers() {
+    return statement.models().cache() != ModelSettings.Cache.OFF
+        && (model.reuseAnswers() || model.common() != null);
   }
 
   /** Null for a random answer, whose key no other row has, unless its own row may ask again. */
@@ -101,39 +120,30 @@ final class StatementAnswers {
       Question question,
       Precedent precedent,
       Result.Value value,
-      long sentAtNanos,
+      int packCheck, long sentAtNanos,
       Replaced replaced) {
     Loop loop = services.loop();
     long sentAtMillis = loop.epochMillis() - NANOSECONDS.toMillis(loop.nanos() - sentAtNanos);
     boolean mark = precedent.stored();
     for (NamespaceAccess each : common == null ? List.of(own) : List.of(own, common)) {
-      each.putAnswer(keyOn(each, key), value, sentAtMillis, replaced);
+      each.putAnswer(keyOn(each, key), value, packCheck, sentAtMillis, replaced);
       if (mark) {
         new QuestionMarks(each).leave(question, key.shard());
       }
     }
   }
 
-  /**
-   * Replaces the answer that was just stored by none. A later answer still wins. A view keeps those
-   * of its other refreshes, since its rows are made of them.
-   */
-  Retraction retraction(CallKey key, Replaced stored) {
-    Replaced dates = stored.withoutValues();
-    return finder -> {
-      boolean viewKeepsIt = model.common() != null && !finder.id().equals(statement.id());
-      for (NamespaceAccess each : common == null ? List.of(own) : List.of(own, common)) {
-        if (each != own || !viewKeepsIt) {
-          each.putAnswer(keyOn(each, key), new Result.Value(new byte[0]), 0, dates);
-        }
-      }
-    };
+  void packsFailed(int check) {
+    own.packVerdicts.failed(check);
+    if (common != null) {
+      common.packVerdicts.failed(check);
+    }
   }
 
   /** Gives a view an answer from the common namespace. */
   void copy(
       CallKey key, Question question, Precedent precedent, Result.Value value, Replaced replaced) {
-    own.putAnswer(key, value, services.loop().epochMillis(), replaced);
+    own.putAnswer(key, value, 0, services.loop().epochMillis(), replaced);
     if (precedent.stored()) {
       new QuestionMarks(own).leave(question, key.shard());
     }

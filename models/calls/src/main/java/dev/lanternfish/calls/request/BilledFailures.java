@@ -45,7 +45,11 @@ final class BilledFailures {
     lastOverturned = Math.max(lastOverturned, failure.since());
   }
 
-  boolean failsProbes() {
+  boolean hasGivenValue() {
+return lastValueAskedAt > Long.MIN_VALUE;
+}
+
+boolean failsProbes() {
     return lastFailedProbe > lastRequestWithValue;
   }
 

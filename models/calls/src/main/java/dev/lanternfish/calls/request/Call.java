@@ -158,10 +158,10 @@ public abstract class Call extends Chain.Element<Call> {
   protected abstract void cameBack(Carrier request);
 
   /** Even a call that is done passes its answer on, since it was paid for. */
-  protected abstract void answered(Result.Value value, String servedBy);
+  protected abstract void answered(Result.Value value, String servedBy, int packCheck);
 
-  /** Follows {@link #answered}. Running it keeps later statements from using that answer. */
-  protected abstract Retraction retraction();
+  /** Takes back the stored answers that the {@link PackCheck} of this id has vouched for. */
+  protected abstract void packsFailed(int check);
 
   protected abstract void findFailureMark(Consumer<FailureMark> found);
 

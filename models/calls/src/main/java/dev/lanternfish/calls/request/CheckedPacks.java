@@ -55,10 +55,11 @@ final class CheckedPacks {
 
   RequestForm form(Prompt prompt, int mostRows, int mostBytes) {
     PackCheck check = check(prompt);
-    return check == null
-        ? new RequestForm(prompt, mostRows, mostBytes, true)
-        : new RequestForm(
-            prompt, check.size, mostBytes, check.size == 1 || check.isTrusted(tolerance));
+    if (check == null || check.size == 1) {
+      return new RequestForm(prompt, check == null ? mostRows : 1, mostBytes, true, 0);
+    }
+    boolean trusted = check.isTrusted(tolerance);
+    return new RequestForm(prompt, check.size, mostBytes, trusted, trusted ? check.vouch() : 0);
   }
 
   /**
@@ -91,9 +92,7 @@ final class CheckedPacks {
     } else if (group.calls.getFirst().spotCheck instanceof SpotCheck spotCheck
         && results.getFirst() instanceof Result.Value(byte[] single)) {
       withheld.set(0, !spotCheck.endsWith(single));
-      if (spotCheck.failedItsPacks()) {
-        remote.retractRejected(account.statement());
-      }
+      spotCheck.check.ifAnswersAreVoid(group.calls.getFirst()::packsFailed);
       check(group.prompt());
     }
     return withheld;

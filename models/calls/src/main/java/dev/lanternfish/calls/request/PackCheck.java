@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.calls.answers.Stored;
+import java.util.function.IntConsumer;
+import java.util.concurrent.ThreadLocalRandom;
 /**
  * Whether packs of one size give one question the answers that single rows get.
  *
@@ -31,6 +34,11 @@ final class PackCheck {
   }
 
   final int size;
+private final int id = ThreadLocalRandom.current().nextInt(Stored.LARGEST_PACK_CHECK) + 1;
+
+/** Whether answers are stored on its word. */
+private boolean vouches;
+
   private double checked;
   private double packedOdd;
   private double singleOdd;
@@ -45,6 +53,20 @@ final class PackCheck {
 
   boolean isRejected() {
     return rejected;
+  }
+
+  /** The id to store an answer with. */
+  int vouch() {
+    vouches = true;
+    return id;
+  }
+
+  /** Gives its id once, if it has vouched for answers and then found that packing does harm. */
+  void ifAnswersAreVoid(IntConsumer takeBack) {
+    if (vouches && doesHarm()) {
+      vouches = false;
+      takeBack.accept(id);
+    }
   }
 
   boolean isTrusted(double tolerance) {
@@ -71,7 +93,7 @@ final class PackCheck {
     checked++;
     packedOdd += finding == Finding.PACKED_ODD ? 1 : 0;
     singleOdd += finding == Finding.SINGLE_ODD ? 1 : 0;
-    rejected |= harm() > DEVIATIONS_TO_REJECT * deviation();
+    rejected |= doesHarm();
     if (finding == Finding.PACKED_ODD && packedOdd > 2 * singleOdd) {
       auditsDue = Math.max(auditsDue, AUDITS_AFTER_ODD_PACK);
     }
@@ -88,7 +110,11 @@ final class PackCheck {
     rejected |= unreadable >= UNREADABLE_TO_REJECT;
   }
 
-  private double harm() {
+  private boolean doesHarm() {
+return harm() > DEVIATIONS_TO_REJECT * deviation();
+}
+
+private double harm() {
     return packedOdd - singleOdd;
   }
 

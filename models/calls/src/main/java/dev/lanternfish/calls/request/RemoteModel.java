@@ -18,19 +18,12 @@ import java.util.Queue;
 
 /** What this owner has learned about one model behind one gateway. It outlives statements. */
 public final class RemoteModel {
-  /** At least 40 spot checks fall among so many. */
-  private static final int RETRACTABLE_ANSWERS = 20_000;
-
   private static final int REMEMBERED_QUESTIONS = 100;
   private static final double NEWEST = 1.0 / 16;
   private static final int SPLITS_TO_LEARN = 3;
 
   final RefusalRun refusals = new RefusalRun();
   final Silence silence = new Silence();
-
-  private record PackedAnswer(PackCheck check, Retraction retraction) {}
-
-  private final Queue<PackedAnswer> latestPacked = EvictingQueue.create(RETRACTABLE_ANSWERS);
 
   /** Until when it is known to get attachments of a family, by its {@link SightCheck}. */
   final Map<MediaType, Long> seesUntil = new EnumMap<>(MediaType.class);
@@ -77,7 +70,7 @@ public final class RemoteModel {
   /** The check of the largest size that has not been rejected. */
   PackCheck packCheck(Model model, Question question) {
     return packChecks.compute(
-        List.of(model.cacheGeneration(), model.packRows(), model.parameters(), question),
+        List.of(model.name(), model.cacheGeneration(), model.packRows(), model.parameters(), question),
         (_, check) ->
             check == null
                 ? new PackCheck(model.packRows())
@@ -117,15 +110,4 @@ public final class RemoteModel {
         Math.clamp(stated > 0 && stated < count ? stated : count / 2, 1, embeddingInputs);
   }
 
-  void usedPacked(PackCheck check, Retraction retraction) {
-    latestPacked.add(new PackedAnswer(check, retraction));
-  }
-
-  /** Takes back the stored answers that came from packs which have since failed their check. */
-  void retractRejected(StatementContext finder) {
-    List<PackedAnswer> bad =
-        latestPacked.stream().filter(each -> each.check().isRejected()).toList();
-    latestPacked.removeIf(each -> each.check().isRejected());
-    bad.forEach(each -> each.retraction().run(finder));
-  }
 }

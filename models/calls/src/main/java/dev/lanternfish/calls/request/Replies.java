@@ -75,7 +75,7 @@ final class Replies {
         && group.check == null) {
       for (int i = 0; i < group.calls.size(); i++) {
         if (answered.results().get(i) instanceof Result.Value value) {
-          group.calls.get(i).answered(value, answered.servedBy(group.prompt().model()));
+          group.calls.get(i).answered(value, answered.servedBy(group.prompt().model()), 0);
         }
       }
     }
@@ -285,12 +285,10 @@ final class Replies {
             call.split.answered();
           }
           String servedBy = answered.servedBy(group.prompt().model());
-          route.gotValue(call, group, answered.usage(), () -> call.answered(value, servedBy));
-          if (group.check != null) {
-            remote.usedPacked(group.check, call.retraction());
-          }
+          int packCheck = group.check == null ? 0 : group.check.vouch();
+          route.gotValue(call, group, answered.usage(), () -> call.answered(value, servedBy, packCheck));
         }
-        case Result.Failure failure -> route.billedFailure(call, failure);
+case Result.Failure failure -> route.billedFailure(call, failure);
       }
     }
   }

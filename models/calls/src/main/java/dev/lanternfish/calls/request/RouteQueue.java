@@ -152,11 +152,6 @@ final class RouteQueue
     return backlog() == 0 ? null : monitor.heavyRow();
   }
 
-  private boolean isDown(long now) {
-    return trouble(now) instanceof Health.Trouble trouble
-        && trouble.kind() != Health.Kind.THROTTLED;
-  }
-
   boolean works(long now) {
     return trouble(now) == null
         && !isShutOut(now)
@@ -391,7 +386,7 @@ final class RouteQueue
 
   @Override
   public boolean rowsWait() {
-    return calls.anyWaiting() || (inUse && site.calls().anyWaiting());
+    return calls.anyWaiting() || !sight.isEmpty() || (inUse && site.calls().anyWaiting());
   }
 
   /** Its own retries, or else the shared calls if it may take the first. */
@@ -492,7 +487,7 @@ final class RouteQueue
     if (!billedFailures.isEmpty()) {
       billedFailures.held().forEach(this::seekSecondOpinion);
     }
-    if (!sight.isEmpty() && (!inUse || isDown(now))) {
+    if (!sight.isEmpty() && !inUse) {
       sight.giveUp(this::requeue);
     }
     attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
@@ -565,13 +560,14 @@ final class RouteQueue
     if (group.isInherited()) {
       Replies.inherited(group, outcome);
     } else if (sight.owns(group)) {
-      sight.replied(group, outcome);
+      sight.replied(outcome);
       replies.ended(group, outcome, now);
     } else {
       adoptIdle(group);
       probes.ended(group, outcome);
       if (outcome instanceof Outcome.Answered results) {
         billedFailures.observe(group, results);
+sight.anotherWasAnswered();
         site.attachments().answered(group);
       }
       replies.ended(group, outcome, now);

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.request;
 
+import java.util.regex.Pattern;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -24,21 +26,35 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a gateway that drops pictures or PDFs, and answers about the text alone. A reply that bills
- * only the text proves nothing, since some gateways count just that. So its value is held while the
- * model is asked about two different files, and the statement fails if it says the same of both.
+ * little more than the text proves nothing, since some gateways count just that. So its value is held while the
+ * model is asked about one file, another, and none. The statement fails if no answer or bill differs.
  */
 final class SightCheck {
   private static final long TRUSTED_FOR = MINUTES.toNanos(10);
   private static final long PAUSE_AFTER_A_FAULT = SECONDS.toNanos(1);
-  private static final int TEMPLATE_TOKENS = 48;
+  private static final int MOST_FAULTS = 5;
+private static final int LEAST_FILE_TOKENS = 32;
+private static final Pattern NO_FILE = Pattern.compile("(?i)\\bNONE\\b");
   private static final byte[] TEXT =
       ("One file should be attached to this message. It is a picture, or a document of one page."
               + " Read it, and reply with the word that is printed on it. If no file is"
-              + " attached, or if you cannot see it, reply with the word NONE. Do not guess, and do"
-              + " not explain. Reply with that one word, in capital letters, and with nothing else.")
-          .getBytes(UTF_8);
+              + " attached, reply with the word NONE, and if you cannot make it out, with BLURRED."
+              + " Do not guess, and do not explain. Reply with one word, in capital letters.")
+.getBytes(UTF_8);
 
   private record Held(MediaType family, Runnable accept) {}
+
+  private record Sight(String answer, TokenUsage usage) {
+    boolean deniesFile() {
+      return NO_FILE.matcher(answer).find();
+    }
+
+    boolean differsFrom(Sight other) {
+      return !(answer.equals(other.answer) || (deniesFile() && other.deniesFile()))
+          || (usage.reported()
+              && Math.abs(usage.inputTokens() - other.usage.inputTokens()) >= LEAST_FILE_TOKENS);
+    }
+  }
 
   private final Model model;
   private final RemoteModel remote;
@@ -47,9 +63,13 @@ final class SightCheck {
   private final SequencedMap<Call, Held> held = new LinkedHashMap<>();
   private @Nullable CallGroup probe;
   private boolean open;
+private boolean faulted;
+private int faultsAmongAnswers;
   private long notBefore = Long.MIN_VALUE;
   private MediaType tested = MediaType.PNG;
-  private byte @Nullable [] firstAnswer;
+  
+/** The replies so far: about one file, another, and none. */
+private final List<Sight> sights = new ArrayList<>();
 
   SightCheck(Model model, RemoteModel remote, Packer packer, SharedSite site) {
     this.model = model;
@@ -62,17 +82,16 @@ final class SightCheck {
   boolean doubts(CallGroup group, TokenUsage usage) {
     return group.attached != null
         && !group.attached.size().firstType().isAudio()
-        && billsOnlyText(group, usage)
+        && mayBillOnlyText(group, usage)
         && site.loop().nanos() >= remote.seesUntil.getOrDefault(familyOf(group), Long.MIN_VALUE);
   }
 
-  private static boolean billsOnlyText(CallGroup group, TokenUsage usage) {
+  private static boolean mayBillOnlyText(CallGroup group, TokenUsage usage) {
     Input.Size size = requireNonNull(group.attached).size();
     long text = group.prompt().inputTokens(1, size.textBytes());
-    return usage.reported()
-        && usage.inputTokens() >= text / 2
-        && usage.inputTokens()
-            <= text + Math.min(text / 2 + TEMPLATE_TOKENS, size.tokens().usual() / 2);
+    return !usage.reported()
+        || (usage.inputTokens() >= text / 2
+            && usage.inputTokens() <= text + size.tokens().usual() / 2);
   }
 
   private static MediaType familyOf(CallGroup group) {
@@ -110,9 +129,8 @@ final class SightCheck {
   }
 
   CallGroup nextProbe() {
-    boolean second = firstAnswer != null;
-    tested = second ? tested : held.firstEntry().getValue().family();
-    var content = new CallGroup.Content(TEXT, List.of(ProbeMedia.oneOfTwo(tested, second)));
+    tested = sights.isEmpty() ? held.firstEntry().getValue().family() : tested;
+    var content = new CallGroup.Content(TEXT, sights.size() == 2 ? List.of() : List.of(ProbeMedia.oneOfTwo(tested, sights.size() == 1)));
     probe =
         packer.probe(
             remote.prompt(model, ModelFunction.COMPLETE.question(List.of())),
@@ -134,37 +152,49 @@ final class SightCheck {
   void closed(CallGroup group) {
     if (owns(group)) {
       open = false;
+faulted = true;
       notBefore = site.loop().nanos() + PAUSE_AFTER_A_FAULT;
     }
   }
 
-  void replied(CallGroup group, Outcome outcome) {
+  /** A gateway that fails only these probes cannot be checked. */
+  void anotherWasAnswered() {
+    faultsAmongAnswers += faulted ? 1 : 0;
+    faulted = false;
+    if (faultsAmongAnswers >= MOST_FAULTS && !open) {
+      trust();
+    }
+  }
+
+  void replied(Outcome outcome) {
+    faulted = outcome instanceof Outcome.Transient;
     switch (outcome) {
       case Outcome.Transient _, Outcome.Throttled _, Outcome.Oversized _, Outcome.Reworded _ -> {}
       case Outcome.Answered answered
           when answered.results().getFirst() instanceof Result.Value(byte[] answer)
-              && billsOnlyText(group, answered.usage()) ->
-          compare(answer);
+              -> compare(new Sight(new String(answer, UTF_8), answered.usage()));
       default -> trust();
     }
   }
 
-  private void compare(byte[] answer) {
-    if (firstAnswer == null) {
-      firstAnswer = answer;
+  private void compare(Sight sight) {
+    sights.add(sight);
+faultsAmongAnswers = 0;
+    // With no bill to go by, only the model's own word convicts.
+    if (sight.differsFrom(sights.getFirst()) || !(sight.usage().reported() || sight.deniesFile())) {
+      trust();
+    } else if (sights.size() < 3) {
       notBefore = Long.MIN_VALUE;
-    } else if (Arrays.equals(firstAnswer, answer)) {
+    } else {
       notBefore = Long.MAX_VALUE;
       site.loop().execute(() -> site.host().fail(blindness()));
-    } else {
-      trust();
     }
   }
 
   private SqlException blindness() {
     return new SqlException(
         SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
-        "model \"%s\" does not see %s through gateway \"%s\": it bills only the text, and gives the same answer for different files"
+        "model \"%s\" does not see %s through gateway \"%s\": it bills and answers the same with different files and with none"
             .formatted(
                 model.name(),
                 tested == MediaType.PDF ? "PDFs" : "pictures",
@@ -172,7 +202,8 @@ final class SightCheck {
   }
 
   private void trust() {
-    firstAnswer = null;
+    sights.clear();
+faultsAmongAnswers = 0;
     remote.seesUntil.put(tested, site.loop().nanos() + TRUSTED_FOR);
     List<Held> cleared = held.values().stream().filter(each -> each.family() == tested).toList();
     held.values().removeIf(each -> each.family() == tested);

@@ -24,7 +24,7 @@ final class SpotCheck {
   private static final Pattern PROSE =
       Pattern.compile("(?:\\s++\\S++){3}|[\\p{IsHan}\\p{IsHiragana}\\p{IsKatakana}\\p{IsThai}]{8}");
 
-  private final PackCheck check;
+  final PackCheck check;
   private final AnswerShape shape;
   private final List<byte[]> pack;
   private final int position;
@@ -52,9 +52,7 @@ final class SpotCheck {
     return true;
   }
 
-  boolean failedItsPacks() {
-    return check.isRejected();
-  }
+  
 
   private boolean agree(byte[] answer, byte[] other) {
     boolean equal = Arrays.equals(answer, other);

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.store.StoreException;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.google.common.reflect.Reflection;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -250,6 +253,10 @@ class AnswerStoreTest {
   }
 
   private List<Entry> inARun(List<Entry> entries) {
+return inARun(store, entries);
+}
+
+private static List<Entry> inARun(WatchedStore store, List<Entry> entries) {
     store.addSegment(entries);
     new RunMerge(
             store,
@@ -480,6 +487,38 @@ class AnswerStoreTest {
       second.put(fresh);
 
       eventually(() -> first.find(fresh).equals(fresh));
+    }
+  }
+
+  @Test
+  void aPeerThatCannotReadItsRunsHidesNoReplacement() {
+    List<Entry> old = samples.entries(20, 100);
+    var refusedReads = new AtomicInteger();
+    ObjectStore seenByPeer =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("open")) {
+                refusedReads.incrementAndGet();
+throw StoreException.unclear("the store is silent", null);
+              }
+              return method.invoke(store, arguments);
+            });
+    store.refusesAnswers = true;
+    try (Worker asker = start("a", LARGE_DISK);
+        Worker peer = new Worker(root.resolve("b"), seenByPeer, LARGE_DISK)) {
+      asker.meet(peer);
+      asker.find(asker.put(old));
+      var elsewhere = new WatchedStore();
+      List<Entry> fresh = inARun(elsewhere, old.stream().map(AnswerStoreTest::replacing).toList());
+      elsewhere.list("").forEach(file -> store.put(file.key(), elsewhere.get(file.key()).orElseThrow()));
+      
+      // It lists the run, and claims the shards.
+      peer.find(old, false);
+      peer.putAndReplicate(samples.entries(1, 1));
+      eventually(() -> refusedReads.get() > 0);
+
+      assertThat(asker.find(fresh)).hasSameSizeAs(fresh);
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.calls.answers.DiskAnswers;
+import dev.lanternfish.knownbugs.KnownBug;
+import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -45,12 +49,20 @@ class ExpiryTest {
       entries = entries.stream().map(each -> each.keptFor(raised)).toList();
     }
 
-    Upkeep.deleteExpired(store, lifetimes, NOW);
+    String file = SegmentListing.list(store, "").getFirst().file().key();
+    Manifest.update(store, NAMESPACE.id(), List.of(file), List.of(), NOW);
+    byte[] content = store.get(file).orElseThrow();
+    store.delete(file);
+    assertThat(Manifest.missingFiles(store, NAMESPACE.id()).orElseThrow()).hasMessageContaining(file);
+    store.put(file, content);
+
     try (var worker = new Worker(folder.resolve("worker"), store, 1 << 30)) {
+      Worker.deleteExpired(store, lifetimes, NOW);
       assertThat(worker.find(entries)).hasSize(50);
+      Worker.deleteExpired(store, lifetimes, NOW + 367 * DAY);
     }
-    Upkeep.deleteExpired(store, lifetimes, NOW + 367 * DAY);
-    assertThat(SegmentListing.list(store, "")).isEmpty();
+    assertThat(Manifest.missingFiles(store, NAMESPACE.id())).isEmpty();
+assertThat(SegmentListing.list(store, "")).isEmpty();
   }
 
   @Test
@@ -96,5 +108,13 @@ class ExpiryTest {
         }
       }
     }
+  }
+
+
+  @Test
+  @KnownBug("Z2712")
+  void aSettingThatHasStayedLowBringsExpiryForward() {
+    AnswerLifetime lowered = AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(1), NOW + 1);
+    assertThat(lowered.expiry(NOW, NOW + 31 * DAY)).isLessThan(NOW + 7 * DAY);
   }
 }

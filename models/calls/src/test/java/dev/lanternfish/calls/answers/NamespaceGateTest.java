@@ -120,37 +120,7 @@ class NamespaceGateTest {
   }
 
   @Test
-  void aLargeStatementOutwaitsAStandstillAndPaysForNoAnswerThatExists() {
-    assertOutwaitsAStandstill(true);
-  }
-
-  private void assertOutwaitsAStandstill(boolean large) {
-    CompletableFuture<Stored> answer = new CompletableFuture<>();
-    CompletableFuture<Void> load = new CompletableFuture<>();
-    NamespaceGate gate =
-        returning(
-            load,
-            at -> {
-              if (at == 3 * NamespaceGate.MOST_ROUNDS_WITHOUT_PROGRESS) {
-                load.complete(null);
-              }
-              return 1000;
-            },
-            new NoLenders());
-
-    loop.execute(() -> gate.pass(new Awaited(large, answer)));
-
-    assertThat(answer).succeedsWithin(Duration.ofSeconds(30)).isSameAs(NEWER);
-  }
-
-  @Test
-  @KnownBug("Z3148")
-  void aSmallStatementOutwaitsAStandstillToo() {
-    assertOutwaitsAStandstill(false);
-  }
-
-  @Test
-  void aLargeStatementOutwaitsOnlyOneLoadThatFails() {
+  void anOldDisksAnswerDoesNotCountAfterItsLoadHasFailed() {
     CompletableFuture<Stored> answer = new CompletableFuture<>();
     var load = CompletableFuture.<Void>failedFuture(new IllegalStateException("no store"));
     NamespaceGate gate = returning(load, _ -> 1000, new NoLenders());

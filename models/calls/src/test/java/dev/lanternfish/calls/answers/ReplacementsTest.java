@@ -126,6 +126,33 @@ class ReplacementsTest {
     }
   }
 
+  @Test
+  void aReplicaIsKeptUntilTheLossOfItsFileWouldBeNoticed() {
+    uploadUnmarked(first, 1);
+    ObjectStore withoutManifests =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("putIfAbsent") && Manifest.isOurs((String) arguments[0])) {
+                throw StoreException.unclear("it is lost before it gets to that", null);
+              }
+              return method.invoke(store, arguments);
+            });
+    try (var holder = new Worker(folder.resolve("holder"), withoutManifests, 1 << 30)) {
+      try (var lost = new Worker(folder.resolve("lost"), withoutManifests, 1 << 30)) {
+        lost.meet(holder);
+        lost.putAndReplicate(replacements(1));
+        await().atMost(Duration.ofMinutes(1)).until(() -> store.list(CacheNamespace.ROOT).size() == 2);
+        await()
+            .during(Duration.ofSeconds(5))
+            .atMost(Duration.ofSeconds(30))
+            .until(() -> holder.replicaBytes() > 0);
+        store.delete(store.list(CacheNamespace.ROOT).getLast().key());
+      }
+      assertThat(holder.find(replacements(1))).hasSameSizeAs(first);
+    }
+  }
+
   private List<String> recorded() {
     return Manifest.expectedFiles(store, store.list("").stream().map(file -> file.key()).toList())
         .orElse(List.of());

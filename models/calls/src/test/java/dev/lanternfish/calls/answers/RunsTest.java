@@ -202,13 +202,13 @@ class RunsTest {
       assertThat(found(cache.of(NAMESPACE), sooner)).isEmpty();
       assertThat(found(cache.of(NAMESPACE), later)).isEqualTo(later);
     }
-    Upkeep.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + 5 * DAY);
+    Worker.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + 5 * DAY);
     assertThat(files()).isEmpty();
     Manifest.verify(store, store.list("").getFirst().key(), NOW + 5 * DAY);
   }
 
   @Test
-  @KnownBug("Z2712")
+  
   void anAnswerLeavesItsRunWithinADayOfItsExpiry() throws IOException {
     List<Entry> sooner = upload(samples.entries(10, 9, NOW + DAY));
     upload(samples.entries(10, 9, NOW + 5 * DAY));
@@ -262,7 +262,7 @@ class RunsTest {
   void aRunThatIsErasedOrExpiredByAFastClockIsNotMissing() {
     upload(samples.entries(10, 9, NOW + DAY / 4));
     compactAll(NOW);
-    Upkeep.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + DAY / 4);
+    Worker.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + DAY / 4);
     assertThat(RunListing.list(store, NAMESPACE)).isEmpty();
 
     upload(samples.entries(10, 9));

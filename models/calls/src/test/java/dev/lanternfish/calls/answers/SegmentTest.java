@@ -166,7 +166,7 @@ class SegmentTest {
     List<Entry> later = upload(samples.entries(10, 2000, NOW + 2 * DAY));
 
     first.expire(Lifetimes.AS_WRITTEN, NOW + DAY);
-    Upkeep.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + DAY);
+    Worker.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + DAY);
 
     assertThat(known(first, sooner)).isEmpty();
     assertThat(known(first, later)).isEqualTo(later);

@@ -246,8 +246,8 @@ public final class SimulatedDisk implements AnswerDisk {
   }
 
   @Override
-  public CompletableFuture<List<Stored>> read(long namespace, List<CallKey> keys) {
-    return within(500_000, keys.stream().map(known::get).toList());
+  public CompletableFuture<List<Known>> read(long namespace, List<CallKey> keys) {
+    return within(500_000, keys.stream().map(key -> new Known(known.get(key), true)).toList());
   }
 
   @Override

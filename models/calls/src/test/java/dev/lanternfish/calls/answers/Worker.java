@@ -156,7 +156,12 @@ final class Worker implements Membership, AutoCloseable {
     return CompletableFuture.supplyAsync(answers::replicaBytes, loop).join();
   }
 
-  void erase() {
+  static void deleteExpired(ObjectStore store, Lifetimes lifetimes, long now) {
+    Upkeep.deleteExpired(store, lifetimes, now,
+        change -> Manifest.update(store, change.namespace(), change.added(), change.removed(), now));
+  }
+
+void erase() {
     CompletableFuture.completedFuture(NAMESPACE).thenComposeAsync(answers::erase, loop).join();
   }
 

@@ -111,7 +111,7 @@ class BatchFilesTest {
   void aLineNamesTheModelAsItsGatewayDoes() {
     List<byte[]> texts = List.of("a \"quill\"".getBytes(UTF_8));
     Model west = model.via(new Route(GATEWAY, "quill-west", model.prices(), false));
-    BatchLine line = BatchLine.of(prompt, List.of(keyOf("")), texts);
+    BatchLine line = BatchLine.of(prompt, List.of(keyOf("")), texts, 0);
     assertThat(line.bodyFor(west))
         .asString(UTF_8)
         .isEqualTo(line.body().toStringUtf8().replace(":\"quill\"", ":\"quill-west\""))
@@ -123,7 +123,7 @@ class BatchFilesTest {
     for (int i = from; i < to; i++) {
       String text = "ticket " + i;
       owner.add(
-          0, new RequestForm(prompt, packRows, 10_000, true), keyOf(text), text.getBytes(UTF_8));
+          0, new RequestForm(prompt, packRows, 10_000, true, 0), keyOf(text), text.getBytes(UTF_8));
     }
     return owner.finish().join();
   }

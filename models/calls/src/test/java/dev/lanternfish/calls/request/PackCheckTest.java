@@ -69,26 +69,6 @@ class PackCheckTest {
   }
 
   @Test
-  @KnownBug("Z3145")
-  void everyAnswerOfAFailedCheckIsTakenBack() {
-    var remote = new RemoteModel();
-    var check = new PackCheck(PACK);
-    var retracted = new AtomicInteger();
-    for (int row = 0; row < ROWS; row++) {
-      remote.usedPacked(check, _ -> retracted.incrementAndGet());
-    }
-    while (!check.isRejected()) {
-      check.found(PackCheck.Finding.PACKED_ODD);
-    }
-
-    remote.retractRejected(
-        new StatementContext(
-            "job", "c", "ana", true, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT));
-
-    assertThat(retracted).hasValue(ROWS);
-  }
-
-  @Test
   void swappedSummariesAndLeakedNumbersAreSuspect() {
     List<byte[]> texts =
         utf8(

@@ -149,11 +149,12 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z3150")
+  
   void aGatewayThatBillsForRefusingTheOnlyRowIsNamed() {
     spare.refusesAll = true;
     Run job = pooled(world.job(rows("row", 1))).with(run -> run.sparePrice = 0.5).finish();
-    assertThat(job.stats().gatewaysDown()).containsExactly("spare");
+assertThat(spare.arrivals).hasSize(1);
+assertThat(job.stats().gatewaysDown()).containsExactly("spare");
   }
 
   @Test
@@ -376,6 +377,13 @@ class PoolTest extends Simulated {
     spare.slowdown = _ -> 100;
     Run job = pooled(world.job(rows("row", 3000))).with(run -> run.hedging = false).finish();
     assertThat(job.assertRight().seconds).isLessThan(60);
+  }
+
+  @Test
+  @KnownBug("Z3520")
+  void aLoneGatewaysSpellOfRefusalsFailsNoRow() {
+    gateway.refuses = arrival -> arrival.at < gateway.arrivals.getFirst().at + Timeline.nanos(0.02);
+    world.job(rows("row", 600)).finish().assertRight();
   }
 
   @Test

@@ -107,12 +107,12 @@ class ReplacedAnswersTest extends Simulated {
                 new BatchTask.Purchase(statement, model, now, deadline),
                 ModelFunction.SUMMARIZE.question(List.of()),
                 "",
-                List.of(new Delivery.Item(key, new byte[] {'a'}, null, false)))));
+                List.of(new Delivery.Item(key, new byte[] {'a'}, null, false, 0)))));
 
     world.time.run(0.1);
     var stored = owner.disk.read(CacheNamespace.of(model).id(), List.of(key));
     world.time.await(stored);
-    assertThat(stored.join().getFirst().expiresAtMillis()).isGreaterThan(deadline.toEpochMilli());
+    assertThat(stored.join().getFirst().newest().expiresAtMillis()).isGreaterThan(deadline.toEpochMilli());
   }
 
   /** A job's workers are killed once it has saved its outcomes. A query's are drained. */

@@ -68,7 +68,8 @@ final class Messages {
     if (!words.isBlank()) {
       pieces.add("[{\"type\":\"text\",\"text\":".getBytes(UTF_8));
       pieces.add(Json.write(words));
-      before = "},";
+      pieces.add(new byte[] {'}'});
+before = ",";
     }
     for (Attachment attachment : attachments) {
       String[] around = api.part(attachment.type()).split("%s", 2);

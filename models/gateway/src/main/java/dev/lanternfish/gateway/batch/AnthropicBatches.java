@@ -40,11 +40,10 @@ record AnthropicBatches(BatchHttp http) implements BatchApi {
 
   @Override
   public RemoteBatch find(String tag, int requests, Instant since, Set<String> others) {
-    Instant oldest = since.minus(BatchHttp.CLOCK_SKEW);
+    
     List<RemoteBatch> candidates =
-        http.list(BATCHES + "?limit=1000", "after_id")
-            .takeWhile(batch -> !Instant.parse(batch.path("created_at").asText()).isBefore(oldest))
-            .filter(
+        http.listSince(since, BATCHES + "?limit=1000", "after_id", batch -> Instant.parse(batch.path("created_at").asText()))
+.filter(
                 batch ->
                     batch.path("request_counts").valueStream().mapToInt(JsonNode::asInt).sum()
                         == requests)

@@ -1,5 +1,8 @@
 package dev.lanternfish.gateway.batch;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -37,8 +40,10 @@ record BatchHttp(Path scratch, BlockingClient client) {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(15);
 
-  /** A batch that is listed as this much older than our request may still be its result. */
-  static final Duration CLOCK_SKEW = Duration.ofMinutes(15);
+  private static final int OLD_ENTRIES_TO_STOP = 20;
+
+/** A batch that is listed as this much older than our request may still be its result. */
+  private static final Duration CLOCK_SKEW = Duration.ofMinutes(15);
 
   static BatchException failure(Kind kind, IOException cause) {
     return new BatchException(
@@ -127,6 +132,29 @@ record BatchHttp(Path scratch, BlockingClient client) {
                             + escape(id(requireNonNull(Iterables.getLast(page.path("data"))))))
                     : Json.MAPPER.missingNode())
         .flatMap(page -> page.path("data").valueStream());
+  }
+
+  /** What may have been created since then. It stops early only if the list shows the newest first. */
+  Stream<JsonNode> listSince(Instant since, String pathAndQuery, String cursor, Function<JsonNode, Instant> created) {
+    Instant oldest = since.minus(CLOCK_SKEW);
+    var order =
+        new Object() {
+          @Nullable Instant last;
+          boolean fell;
+          boolean rose;
+int old;
+
+          boolean mayLeadToNewer(Instant next) {
+            fell |= last != null && next.isBefore(last);
+            rose |= last != null && next.isAfter(last);
+            last = next;
+            old += next.isBefore(oldest) ? 1 : 0;
+            return rose || !fell || old < OLD_ENTRIES_TO_STOP;
+          }
+        };
+    return list(pathAndQuery, cursor)
+        .takeWhile(each -> order.mayLeadToNewer(created.apply(each)))
+        .filter(each -> !created.apply(each).isBefore(oldest));
   }
 
   /** A list that cannot be read must not pass for one that lacks a batch. */

@@ -56,11 +56,9 @@ record OpenAiBatches(BatchHttp http) implements BatchApi {
 
   @Override
   public RemoteBatch find(String tag, int requests, Instant since, Set<String> others) {
-    long oldest = since.minus(BatchHttp.CLOCK_SKEW).getEpochSecond();
     // A gateway that translates for another provider may drop the metadata.
     List<String> files = uploads(tag);
-    return http.list("batches?limit=100", "after")
-        .takeWhile(batch -> batch.path("created_at").asLong(oldest) >= oldest)
+    return http.listSince(since, "batches?limit=100", "after", batch -> Instant.ofEpochSecond(batch.path("created_at").asLong(since.getEpochSecond())))
         .filter(
             batch ->
                 batch.path("metadata").path(TAG).asText().equals(tag)

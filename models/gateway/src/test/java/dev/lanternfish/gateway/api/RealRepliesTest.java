@@ -301,6 +301,10 @@ class RealRepliesTest extends ProviderFixture {
     String summary = "The </think> tag shows, and </think> should not.";
     assertThat(values(summarize, answer(summarize, row, summary))).containsExactly(summary);
 
+    String unspaced = "用户看到了</think>标签。";
+    assertThat(values(summarize, answer(summarize, row, unspaced))).containsExactly(unspaced);
+    assertThat(values(summarize, answer(summarize, row, "so be it</think>A tag."))).containsExactly("A tag.");
+
     Prompt redact = prompt(ModelFunction.REDACT);
     assertThat(values(redact, answer(redact, row, "Hide Ann </think>[NAME] saw </think> twice.")))
         .containsExactly("[NAME] saw </think> twice.");
@@ -352,17 +356,38 @@ class RealRepliesTest extends ProviderFixture {
     assertThat(values(rate, answer(rate, texts(row), reply))).containsExactly("Polite");
   }
 
-  @Test
-  @KnownBug("Z3146")
-  void aPromptMayAskForAMarkerByAnExampleBesideInstructions() {
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "Start with <reasoning>why</reasoning>.",
+    "It is late. Please answer as <reasoning>your grounds</reasoning> and a verdict.",
+    "Use this format:\n<reasoning>step by step</reasoning>"})
+  void aPromptMayAskForAMarkerByAnExampleBesideInstructions(String row) {
     Prompt brief = instructed("Be brief.");
     String both = "<reasoning>It is late.</reasoning> Refund.";
-    assertThat(values(brief, answer(brief, texts("Start with <reasoning>why</reasoning>."), both)))
-        .containsExactly(both);
+    assertThat(values(brief, answer(brief, texts(row), both))).containsExactly(both);
   }
 
   @Test
-  @KnownBug("Z3202")
+  @KnownBug("Z3146")
+  void anExampleMayBeGivenInAnyLanguage() {
+    aPromptMayAskForAMarkerByAnExampleBesideInstructions("Beginne mit <reasoning>warum</reasoning>.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "Polite", "a</think> b", "It logs <think>a</think> b", "It has <think>...</think> tags.",
+    "The </think> tag shows.", "It has `</think>`.", "Last tag: </think>"})
+  void anAnswerMayQuoteItsRowsTagsAfterAnyThought(String text) {
+    List<byte[]> row = texts("log: <think>a</think> b");
+    for (Prompt prompt : List.of(instructed("Rate the tone."), instructed(""), summarize)) {
+      for (String thought : List.of("", "my own chain</think>", "so it is 4 </think>\n")) {
+        assertThat(values(prompt, answer(prompt, row, thought + text))).containsExactly(text);
+      }
+    }
+  }
+
+  @Test
+  
   void aThoughtThatEndsWithinALineIsCutThoughTheRowHasSuchTags() {
     Prompt rate = instructed("Rate the tone.");
     assertThat(

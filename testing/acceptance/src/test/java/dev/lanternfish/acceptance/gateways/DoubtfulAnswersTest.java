@@ -75,6 +75,25 @@ class DoubtfulAnswersTest {
     askAll(CLASSIFY, LABEL);
   }
 
+  @Test
+  void everyAnswerOfAFailedCheckIsTakenBack() throws Exception {
+    define("pack_rows = 16");
+    String earlier = "SELECT count(%s) FROM generate_series(-60000, -1) i".formatted(CLASSIFY);
+    sql.rows(earlier);
+    long requests = gateway.client().stats().arrivals;
+    sql.run("SET model_cache = 'only'; SET model_error_policy = 'null'");
+    assertThat(sql.rows(earlier)).containsExactly(List.of("60000"));
+
+    gateway.client().configure(Map.of("share_swapped", 1, "safe_pack_rows", 8));
+    sql.run("SET model_cache = 'on'");
+    sql.rows("SELECT count(%s) FROM generate_series(1, 40000) i".formatted(CLASSIFY));
+
+    sql.run("SET model_cache = 'only'");
+    assertThat(Long.parseLong(sql.rows(earlier).getFirst().getFirst()))
+        .as("answers that are left, each of which had a request to itself")
+        .isLessThan(requests);
+  }
+
   @ParameterizedTest
   @CsvSource({"PNG", "PDF"})
   void aGatewayThatDropsAttachmentsIsToldFromOneThatCountsNone(MediaType type) throws Exception {
@@ -120,9 +139,10 @@ class DoubtfulAnswersTest {
     assertThat(sql.rows(aboutPictures(20))).hasSize(20);
   }
 
-  @Test
-  void valuesStayHeldWhileTheCheckOfSightIsThrottled() throws Exception {
-    var arrivals = new AtomicInteger();
+  @ParameterizedTest
+@CsvSource({"429", "500"})
+void valuesStayHeldWhileTheCheckOfSightIsTurnedAway(int status) throws Exception {
+var arrivals = new AtomicInteger();
     var windowEnd = new AtomicLong();
     var billedRows = new AtomicInteger();
     try (var limited =
@@ -132,7 +152,7 @@ class DoubtfulAnswersTest {
               boolean probe = request.body().toString().contains("One file should");
               windowEnd.compareAndSet(0, System.nanoTime() + Duration.ofSeconds(8).toNanos());
               if ((probe || number > 5) && System.nanoTime() < windowEnd.get()) {
-                return new Reply(429, Map.of("error", Map.of("message", "rate limit")));
+                return new Reply(status, Map.of("error", Map.of("message", "not now")));
               }
               billedRows.addAndGet(probe ? 0 : 1);
               return billingText(request, "answer " + number, 0);
@@ -144,11 +164,56 @@ class DoubtfulAnswersTest {
   }
 
   @Test
-  @KnownBug("Z3147")
   void aBlindGatewayIsFoundThoughItBillsALongTemplate() throws Exception {
-    try (var blind = new ScriptedGateway(request -> billingText(request, "NONE", 100))) {
+    assertFoundBlind(request -> billingText(request, "NONE", 100));
+  }
+
+  @Test
+  @KnownBug("Z3147")
+  void aBlindGatewayIsFoundThoughItsTemplateIsAsDearAsAPicture() throws Exception {
+    assertFoundBlind(request -> billingText(request, "NONE", 1000));
+  }
+
+  @Test
+  void aBlindGatewayIsFoundThoughItVariesItsWording() throws Exception {
+    var replies = new AtomicInteger();
+    assertFoundBlind(request -> billingText(request, "None (%d).".formatted(replies.incrementAndGet()), 0));
+  }
+
+  @Test
+  void aBlindGatewayIsFoundThoughItReportsNoUsage() throws Exception {
+    assertFoundBlind(_ -> new Reply(200, Map.of("choices", choices("NONE"))));
+  }
+
+  @Test
+  void aGatewayThatFailsOnlyTheProbesOfSightHoldsNoRow() throws Exception {
+    try (var picky =
+        new ScriptedGateway(
+            request -> request.body().toString().contains("One file should")
+                    ? new Reply(500, Map.of()) : billingText(request, "a scan", 0))) {
+      defineAt(picky);
+      assertThat(sql.rows(aboutPictures(5))).hasSize(5);
+    }
+  }
+
+  private void assertFoundBlind(Function<ScriptedGateway.Request, Reply> script) throws Exception {
+    try (var blind = new ScriptedGateway(script::apply)) {
       defineAt(blind);
       assertThatThrownBy(() -> sql.run(aboutPictures(5))).hasMessageContaining("does not see");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BLURRED, 0", "NONE, 85"})
+  void aModelThatGetsTheProbesAndCannotReadThemIsTrusted(String answer, int tokens) throws Exception {
+    try (var weak =
+        new ScriptedGateway(
+            request ->
+                request.body().findValue("image_url") == null
+                    ? billingText(request, "NONE", 0)
+                    : billingText(request, answer, tokens))) {
+      defineAt(weak);
+      assertThat(sql.rows(aboutPictures(5))).hasSize(5);
     }
   }
 
@@ -290,6 +355,7 @@ class DoubtfulAnswersTest {
   }
 
   private void defineAt(ScriptedGateway scripted) throws SQLException {
+sql.run("SET statement_timeout = '90s'");
     sql.run(
         "ALTER GATEWAY %s SET (url = '%s', http = '1.1')"
             .formatted(define("temperature = 0"), scripted.url()));
@@ -310,8 +376,12 @@ class DoubtfulAnswersTest {
         200,
         Map.of(
             "choices",
-                List.of(Map.of("message", Map.of("content", answer), "finish_reason", "stop")),
+                choices(answer),
             "usage", Map.of("prompt_tokens", letters / 4 + 8 + template, "completion_tokens", 2)));
+  }
+
+  private static List<?> choices(String answer) {
+    return List.of(Map.of("message", Map.of("content", answer), "finish_reason", "stop"));
   }
 
   /** Checks every row, and returns the notices. */
