@@ -1,6 +1,10 @@
 # Z2452. With a deadline, a join to no rows buys the whole table
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on stored answers, pools and deadlines
-Test: `DeadlinesTest.aJoinToNoRowsSendsNoBatch`
+Test: `DeadlinesTest.aJoinToNoRowsSendsNoBatch`, `GeneratedDeadlinesTest`
 
-A survey is the plan cut off at the call, so it lacks the join that would stop the calls. It would have to keep that join's other side, across fragments. No fix was tried.
+A survey is the plan cut off at the call, so it lacked the join that would stop the calls.
+
+Before each round, `NeededSurveys` walks down the plan. At a join that would drop the round's rows if its other side were empty, it runs that side to its first row. A side with calls is run whole, and only once its own rounds have ended. Surveys that no path reaches are left out. Rounds keep their keys, so unfinished jobs find their orders. If the side has rows after all when the job runs, the calls are bought live.
+
+**Cost.** Each such side is read once more. The first test was an expected failure before. No tester has tried this.

@@ -10,6 +10,7 @@ import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.calls.batch.Delivery;
 import dev.lanternfish.calls.batch.OwnerDeliveries;
 import dev.lanternfish.calls.batch.RepeatRemoval;
+import dev.lanternfish.calls.batch.SharedInputs;
 import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpace;
@@ -171,10 +172,13 @@ public final class CallService implements ModelCalls, AutoCloseable {
                         .exceptionally(_ -> false)
                         .join()));
     rpc.handleBlocking(RepeatRemoval.RUN, (_, removal) -> removal.run(store));
+    rpc.handleBlocking(SharedInputs.REMOVE, (_, inputs) -> inputs.remove(store));
     rpc.handle(Shortfalls.FINISH, (_, survey) -> onLoop(() -> shortfalls.finish(survey)));
     rpc.handle(
         Delivery.KEEP, (_, delivery) -> onLoop(() -> requireNonNull(path.owner).keep(delivery)));
-    loop.repeat(shortfalls::closeAbandoned, Duration.ofMinutes(1).toNanos());
+    loop.repeat(
+        () -> shortfalls.closeAbandoned(requireNonNull(path.owner).surveys()),
+        Duration.ofMinutes(1).toNanos());
   }
 
   private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> start) {

@@ -285,7 +285,6 @@ class OutcomesTest extends CallsFixture {
     await().ignoreExceptions().until(() -> askOnce(Cache.ONLY).equals(stored));
   }
 
-
   @Test
   void aSmallStatementOutwaitsASilentStoreAndBuysNoStoredAnswer() {
     List<Answer> stored = askOnce(Cache.ON);

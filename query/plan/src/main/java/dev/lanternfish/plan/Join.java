@@ -30,6 +30,14 @@ public record Join(
     };
   }
 
+  /** If not, it reads no further on its left once its right has turned out empty. */
+  public boolean keepsUnmatchedLeft() {
+    return switch (kind) {
+      case LEFT, FULL, SINGLE, ANTI, MARK, IN_MARK -> true;
+      case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI -> false;
+    };
+  }
+
   @Override
   public List<PlanNode> inputs() {
     return List.of(left, right);

@@ -67,7 +67,7 @@ enum ThoughtMarker {
           """);
 
   private static final Pattern PLACEHOLDER = Pattern.compile("(?U)\\W*+(?:and\\W*+)?");
-  
+
   /** A sentence that says how to answer, and has not ended yet. */
   private static final Pattern REQUEST =
       Pattern.compile(
@@ -126,8 +126,9 @@ enum ThoughtMarker {
       return false;
     }
     int end = text.indexOf(closing, start);
-    return end < 0 || PLACEHOLDER.matcher(text).region(start + opening.length(), end).matches()
-   || REQUEST.matcher(text).region(Math.max(0, start - LONGEST_REQUEST), start).find();
+    return end < 0
+        || PLACEHOLDER.matcher(text).region(start + opening.length(), end).matches()
+        || REQUEST.matcher(text).region(Math.max(0, start - LONGEST_REQUEST), start).find();
   }
 
   /** The end of a thought that opens at {@code start}, if any. An unclosed one takes the rest. */
@@ -155,7 +156,8 @@ enum ThoughtMarker {
               || (matchesAt(SENTENCE_IS_OPEN, text, found.start())
                   && matchesAt(SENTENCE_GOES_ON, text, found.end(1)));
       String lead = text.substring(Math.max(from, found.start() - LEAD_LENGTH), found.start());
-      all.add(new Closing(found.end(), place(text, found.start(), found.end(1)), opened, named, lead));
+      all.add(
+          new Closing(found.end(), place(text, found.start(), found.end(1)), opened, named, lead));
     }
     return all;
   }

@@ -30,7 +30,12 @@ public final class Thoughts {
 
   /** How a request holds one marker. */
   private record Use(
-      boolean inPrompt, int leadingOpenings, int ownLines, int afterSentences, List<Closing> closings, boolean closingAskedFor) {}
+      boolean inPrompt,
+      int leadingOpenings,
+      int ownLines,
+      int afterSentences,
+      List<Closing> closings,
+      boolean closingAskedFor) {}
 
   private final Map<ThoughtMarker, Use> uses;
 
@@ -71,7 +76,7 @@ public final class Thoughts {
                 at(Place.OWN_LINE, closings).size(),
                 at(Place.AFTER_SENTENCE, closings).size(),
                 closings,
- marker.closings(prompt, 0).stream().anyMatch(each -> !each.opened())));
+                marker.closings(prompt, 0).stream().anyMatch(each -> !each.opened())));
       }
     }
     return uses;
@@ -159,7 +164,7 @@ public final class Thoughts {
       if (first.place() == Place.OTHER
           && !first.opened()
           && !first.named()
- && (first.followsAWord() || use.closings().stream().allMatch(Closing::opened))
+          && (first.followsAWord() || use.closings().stream().allMatch(Closing::opened))
           && first.end() < text.length()
           && use.closings().stream().noneMatch(first::isCopyOf)) {
         return first.end();

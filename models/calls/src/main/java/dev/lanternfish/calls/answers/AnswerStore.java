@@ -208,7 +208,9 @@ public final class AnswerStore implements AutoCloseable {
     return disk.hasRoom();
   }
 
-  /** Whether its index has lately failed or cannot load, so that another had better own its shards. */
+  /**
+   * Whether its index has lately failed or cannot load, so that another had better own its shards.
+   */
   public boolean isImpaired() {
     return disk.isImpaired() || namespaces.values().stream().anyMatch(open -> open.gate.isStuck());
   }

@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
@@ -10,6 +8,8 @@ import dev.lanternfish.net.Peer;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** The answers of one generation of one model, which are loaded and erased together. */
 public record CacheNamespace(long id, String gateway, String pool) {
@@ -17,7 +17,8 @@ public record CacheNamespace(long id, String gateway, String pool) {
   static final String RUNS = "answers/v2/";
 
   /** Whether a key is in some namespace's folder. */
-  static final Predicate<String> HOLDS_FILE = Pattern.compile("(%s|%s)\\p{XDigit}{16}/[^/]+".formatted(ROOT, RUNS)).asMatchPredicate();
+  static final Predicate<String> HOLDS_FILE =
+      Pattern.compile("(%s|%s)\\p{XDigit}{16}/[^/]+".formatted(ROOT, RUNS)).asMatchPredicate();
 
   public static CacheNamespace of(Model model) {
     return new CacheNamespace(

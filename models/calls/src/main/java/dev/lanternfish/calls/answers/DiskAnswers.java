@@ -29,7 +29,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -148,7 +147,8 @@ public final class DiskAnswers implements AnswerDisk {
         case Found.Nowhere _ -> {}
       }
     }
-    List<Known> here = keys.stream().map(key -> new Known(known.get(key), !unread.contains(key))).toList();
+    List<Known> here =
+        keys.stream().map(key -> new Known(known.get(key), !unread.contains(key))).toList();
     if (unread.isEmpty()) {
       return CompletableFuture.completedFuture(here);
     }
@@ -156,7 +156,7 @@ public final class DiskAnswers implements AnswerDisk {
             () -> Maps.filterValues(runs.of(namespace).read(unread, known), each -> !each.isLost()),
             Thread::startVirtualThread)
         .thenApply(all -> keys.stream().map(key -> new Known(all.get(key), true)).toList())
-.completeOnTimeout(here, READ_FOR_A_PEER_MILLIS, TimeUnit.MILLISECONDS)
+        .completeOnTimeout(here, READ_FOR_A_PEER_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(_ -> here);
   }
 

@@ -125,7 +125,14 @@ record Entry(byte[] bytes) {
     }
     Stored old = stored();
     return of(
-        key(), new Stored(old.storedAtMillis(), expiry, old.writer(), old.value(), old.replaces(), old.packCheck()));
+        key(),
+        new Stored(
+            old.storedAtMillis(),
+            expiry,
+            old.writer(),
+            old.value(),
+            old.replaces(),
+            old.packCheck()));
   }
 
   boolean replaces() {
@@ -137,7 +144,9 @@ record Entry(byte[] bytes) {
         storedAtMillis(),
         expiresAtMillis(),
         longAt(WRITER),
-        Arrays.copyOfRange(bytes, VALUE, bytes.length), replaces(), (int) (longAt(STORED_AT) >>> DATE_BITS));
+        Arrays.copyOfRange(bytes, VALUE, bytes.length),
+        replaces(),
+        (int) (longAt(STORED_AT) >>> DATE_BITS));
   }
 
   private long longAt(int offset) {

@@ -1,10 +1,9 @@
 package dev.lanternfish.calls.answers;
 
-import java.nio.file.Files;
-import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
@@ -124,7 +123,9 @@ record Manifest(List<String> files, List<Long> removed, boolean notesExpiry) {
     List<String> versions = keys.stream().filter(Manifest::isOurs).toList();
     try {
       return (versions.isEmpty() ? Optional.of(EMPTY) : read(store, versions.getLast()))
-          .map(manifest -> manifest.expected(System.currentTimeMillis() + RunListing.CLOCK_SKEW.toMillis()));
+          .map(
+              manifest ->
+                  manifest.expected(System.currentTimeMillis() + RunListing.CLOCK_SKEW.toMillis()));
     } catch (SqlException e) {
       if (e.state() != SqlState.DATA_CORRUPTED) {
         throw e;
@@ -171,11 +172,16 @@ record Manifest(List<String> files, List<Long> removed, boolean notesExpiry) {
             .distinct()
             .filter(key -> !hashes.contains(ShardAssignment.hash(key)))
             .toList(),
-        hashes.stream().skip(Math.max(0, hashes.size() - MOST_REMOVED)).toList(), true);
+        hashes.stream().skip(Math.max(0, hashes.size() - MOST_REMOVED)).toList(),
+        true);
   }
 
   private List<String> expected(long nowMillis) {
-    return notesExpiry ? files : files.stream().filter(key -> !isExpired(key, AnswerLifetime.AS_WRITTEN, nowMillis)).toList();
+    return notesExpiry
+        ? files
+        : files.stream()
+            .filter(key -> !isExpired(key, AnswerLifetime.AS_WRITTEN, nowMillis))
+            .toList();
   }
 
   static boolean isExpired(String key, AnswerLifetime lifetime, long nowMillis) {

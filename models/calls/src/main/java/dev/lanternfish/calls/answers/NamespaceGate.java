@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * goes on without the load cannot tell a miss, nor whether what it finds has been replaced while
  * this node was away.
  *
- * <p>So if the load stands still, a look-up hears that its answer is unknown, and may come again. If
- * that is only because some files are unreadable, the others' answers are used, unless those files'
- * names say that they replace answers.
+ * <p>So if the load stands still, a look-up hears that its answer is unknown, and may come again.
+ * If that is only because some files are unreadable, the others' answers are used, unless those
+ * files' names say that they replace answers.
  */
 final class NamespaceGate {
   static final Duration ROUND = Duration.ofMillis(250);
@@ -309,7 +309,9 @@ final class NamespaceGate {
         loader
             .unreadReplacement(key().shard(), stored)
             .ifPresentOrElse(lookup::unreadable, () -> lookup.found(stored));
-      } else { lookup.unknown(); }
+      } else {
+        lookup.unknown();
+      }
     }
   }
 

@@ -187,7 +187,6 @@ final class OpenNamespace implements Flusher.Flushable {
     }
   }
 
-
   /** A look-up whose miss may be due to a damaged file. */
   private static final class BesideDamage extends ForwardingLookup {
     BesideDamage(Lookup lookup) {

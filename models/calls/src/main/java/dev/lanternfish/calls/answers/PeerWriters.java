@@ -1,13 +1,11 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Maps;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.calls.wire.CallKey;
@@ -51,7 +49,6 @@ final class PeerWriters implements Flusher.Flushable {
 
   /** More questions would leave a slow peer no time to upload its answers and end its claim. */
   private static final int MOST_REQUESTS_IF_SLOW = 4;
-
 
   static final Method<Claim, Void> CLAIM =
       new Method<>("answers.claim", Claim.class, Void.class, PATIENCE);
@@ -511,5 +508,4 @@ final class PeerWriters implements Flusher.Flushable {
     claimedByOthers.clear();
     peerWriters.values().forEach(peerWriter -> claimedByOthers.or(peerWriter.shards));
   }
-
 }

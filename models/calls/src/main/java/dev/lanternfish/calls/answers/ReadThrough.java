@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Holds one namespace's look-ups whose answers are only in the store, while those are read.
  * Look-ups of one series share a read. If the store does not answer, other workers try. If they
- * cannot read it either, a small statement's look-ups soon end as unknown, and a large one's after ten minutes. It lives on the loop.
+ * cannot read it either, a small statement's look-ups soon end as unknown, and a large one's after
+ * ten minutes. It lives on the loop.
  */
 final class ReadThrough {
   private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);

@@ -1,11 +1,11 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.core.SqlState;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
@@ -54,9 +54,9 @@ final class SegmentLoader implements NamespaceGate.Loader {
   private final Map<Segment.Name, SqlException> unreadReplacements = new ConcurrentHashMap<>();
 
   /** The segments that the store has given in this pass, with damage. */
-private final Set<Segment.Name> damaged = ConcurrentHashMap.newKeySet();
+  private final Set<Segment.Name> damaged = ConcurrentHashMap.newKeySet();
 
-private volatile String lastFailure = "";
+  private volatile String lastFailure = "";
   private volatile boolean closed;
 
   SegmentLoader(
@@ -129,7 +129,7 @@ private volatile String lastFailure = "";
       List<Listed> listed = refresh();
       List<Listed> unread = listed.stream().filter(each -> isUnread(each, shards)).toList();
       segmentsLeft.set(unread.size());
-damaged.clear();
+      damaged.clear();
       unreadReplacements.keySet().retainAll(Lists.transform(unread, Listed::name));
       unread.stream()
           .gather(Gatherers.mapConcurrent(READS_AT_ONCE, each -> read(each, shards)))
@@ -139,7 +139,7 @@ damaged.clear();
         return true;
       }
       if (unread.stream().anyMatch(RunListing::isMissing)
- || damaged.containsAll(Lists.transform(unread, Listed::name))
+          || damaged.containsAll(Lists.transform(unread, Listed::name))
           || givesAny(listed.stream().filter(each -> !isUnread(each, shards)))) {
         ifSomeAreUnreadable.run();
       }
@@ -182,10 +182,10 @@ damaged.clear();
     } catch (RuntimeException e) {
       lastFailure = String.valueOf(e.getMessage());
       if (SqlException.from(e).state() == SqlState.DATA_CORRUPTED) {
-damaged.add(segment.name());
-}
-if (segment.name().replaces()) {
- unreadReplacements.put(segment.name(), doubt(segment, SqlException.from(e)));
+        damaged.add(segment.name());
+      }
+      if (segment.name().replaces()) {
+        unreadReplacements.put(segment.name(), doubt(segment, SqlException.from(e)));
       }
       return Optional.empty();
     }

@@ -59,7 +59,7 @@ final class SegmentWriter {
   private final BlockingQueue<Part> replacedParts = new LinkedBlockingQueue<>();
   private final Object deleting = new Object();
   private final Map<String, Long> unrecorded = new ConcurrentHashMap<>();
-  
+
   /** For each unrecorded segment of replacements, when the last upload before it began. */
   private final Map<String, Long> unprotectedSince = new ConcurrentHashMap<>();
 
@@ -225,7 +225,7 @@ final class SegmentWriter {
     }
     local.index.noteTaken(namespace, name, Segment.allShards(), generation);
     if (name.replaces()) {
-unprotectedSince.put(CacheNamespace.prefix(namespace) + name, uploadedAtNanos);
+      unprotectedSince.put(CacheNamespace.prefix(namespace) + name, uploadedAtNanos);
       unrecorded.put(CacheNamespace.prefix(namespace) + name, namespace);
     }
     segments.incrementAndGet();
@@ -246,7 +246,8 @@ unprotectedSince.put(CacheNamespace.prefix(namespace) + name, uploadedAtNanos);
             .forEach(
                 (namespace, keys) -> {
                   // What they were merged into takes their place in the same version.
-                  List<String> added = List.copyOf(Maps.filterValues(unrecorded, namespace::equals).keySet());
+                  List<String> added =
+                      List.copyOf(Maps.filterValues(unrecorded, namespace::equals).keySet());
                   manifest.accept(new ManifestWriter.Change(namespace, added, keys));
                   added.forEach(this::noteRecorded);
                 });

@@ -1,14 +1,13 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Collections;
 import dev.lanternfish.calls.wire.CallKey;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 
 /** One namespace under all the gateways that this node has used it with, and its other writers. */
 final class SharedNamespace implements PeerWriters.Host {

@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param packCheck the id of the check that vouched for its pack, or 0 if it was asked about alone
  */
 public record Stored(
-    long storedAtMillis, long expiresAtMillis, long writer, byte[] value, boolean replaces, int packCheck) {
- public static final int LARGEST_PACK_CHECK = (1 << 17) - 1;
+    long storedAtMillis,
+    long expiresAtMillis,
+    long writer,
+    byte[] value,
+    boolean replaces,
+    int packCheck) {
+  public static final int LARGEST_PACK_CHECK = (1 << 17) - 1;
 
   /** Stands for whatever a store that did not answer may have. */
   public static final Stored UNKNOWN = lost(0);
@@ -22,7 +27,8 @@ public record Stored(
     this(storedAtMillis, expiresAtMillis, writer, value, false);
   }
 
-  public Stored(long storedAtMillis, long expiresAtMillis, long writer, byte[] value, boolean replaces) {
+  public Stored(
+      long storedAtMillis, long expiresAtMillis, long writer, byte[] value, boolean replaces) {
     this(storedAtMillis, expiresAtMillis, writer, value, replaces, 0);
   }
 

@@ -10,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -50,7 +48,6 @@ public final class Succession {
       return shards.isEmpty();
     }
   }
-
 
   private final ObjectStore store;
   private final Lifetimes lifetimes;

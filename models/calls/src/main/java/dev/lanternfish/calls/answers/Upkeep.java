@@ -1,9 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.net.Timers;
 import dev.lanternfish.store.ObjectStore;
@@ -12,11 +8,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -149,11 +149,17 @@ final class Upkeep implements AutoCloseable {
   }
 
   /** Those that are missing already leave their manifest too. */
-  static void deleteExpired(ObjectStore store, Lifetimes lifetimes, long nowMillis, Consumer<ManifestWriter.Change> manifest) {
+  static void deleteExpired(
+      ObjectStore store,
+      Lifetimes lifetimes,
+      long nowMillis,
+      Consumer<ManifestWriter.Change> manifest) {
     Map<Long, List<String>> byNamespace =
         AnswerFiles.FOLDERS.stream()
-            .flatMap(folder -> store.list(folder).stream()).map(ObjectStore.Listed::key).filter(CacheNamespace.HOLDS_FILE)
-.collect(Collectors.groupingBy(CacheNamespace::ofFile));
+            .flatMap(folder -> store.list(folder).stream())
+            .map(ObjectStore.Listed::key)
+            .filter(CacheNamespace.HOLDS_FILE)
+            .collect(Collectors.groupingBy(CacheNamespace::ofFile));
     byNamespace.forEach(
         (namespace, listed) -> {
           List<String> expired =

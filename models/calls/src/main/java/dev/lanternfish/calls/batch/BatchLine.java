@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.wire.CallKey;
@@ -32,8 +31,9 @@ record BatchLine(
     int cap,
     String operation,
     String remoteName,
-    Slice body,  int packCheck) {
- static BatchLine of(Prompt prompt, List<CallKey> keys, List<byte[]> texts, int packCheck) {
+    Slice body,
+    int packCheck) {
+  static BatchLine of(Prompt prompt, List<CallKey> keys, List<byte[]> texts, int packCheck) {
     int cap = fullCap(prompt, texts);
     Post post = prompt.encode(texts, cap, Tier.BATCH).post();
     return new BatchLine(
@@ -43,7 +43,8 @@ record BatchLine(
         cap,
         post.operation(),
         prompt.model().remoteName(),
-        Slices.wrappedBuffer(post.body()), keys.size() > 1 ? packCheck : 0);
+        Slices.wrappedBuffer(post.body()),
+        keys.size() > 1 ? packCheck : 0);
   }
 
   static int fullCap(Prompt prompt, List<byte[]> texts) {
@@ -66,7 +67,8 @@ record BatchLine(
             : of(
                 prompt,
                 kept.stream().map(keys::get).toList(),
-                kept.stream().map(texts::get).toList(), packCheck));
+                kept.stream().map(texts::get).toList(),
+                packCheck));
   }
 
   TokenLoad load(Prompt prompt) {

@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.batch;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.SqlException;
@@ -32,7 +32,11 @@ final class BatchLines {
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
   /** What neighbouring lines mostly share. A block repeats it only where it changes. */
-  private record Form(Question question, String operation, String remoteName, @JsonInclude(JsonInclude.Include.NON_DEFAULT) int packCheck) {}
+  private record Form(
+      Question question,
+      String operation,
+      String remoteName,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int packCheck) {}
 
   private BatchLines() {}
 
@@ -123,7 +127,8 @@ final class BatchLines {
               in.readInt(),
               form.operation(),
               form.remoteName(),
-              readField(in), form.packCheck()));
+              readField(in),
+              form.packCheck()));
     }
     return lines;
   }

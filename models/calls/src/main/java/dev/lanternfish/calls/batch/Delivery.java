@@ -32,7 +32,8 @@ public record Delivery(
       CallKey key,
       byte @Nullable [] value,
       Result.@Nullable Failure failure,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allFailed, @JsonInclude(JsonInclude.Include.NON_DEFAULT) int packCheck) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allFailed,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int packCheck) {}
 
   /** Takes one batch's deliveries. Its methods block. */
   public interface Sink {

@@ -53,14 +53,22 @@ public record RepeatRemoval(
             }
           }
         }
-        files.addAll(repeats.isEmpty() ? List.of(file) : without(repeats, file, store));
+        files.addAll(
+            without(repeats, file, requireNonNull(models.get(file.site())), survey, store));
       }
     }
     return files.toArray(BatchFile[]::new);
   }
 
-  private List<BatchFile> without(Set<CallKey> repeats, BatchFile file, ObjectStore store) {
-    Model model = requireNonNull(models.get(file.site()));
+  static List<BatchFile> without(
+      Set<CallKey> repeats,
+      BatchFile file,
+      Model model,
+      Deferral.Survey survey,
+      ObjectStore store) {
+    if (repeats.isEmpty()) {
+      return List.of(file);
+    }
     Provider provider = Providers.create();
     Map<Question, Prompt> prompts = new HashMap<>();
     var writer = new BatchWriter(store, survey, file.site(), model);

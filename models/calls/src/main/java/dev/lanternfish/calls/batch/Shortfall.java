@@ -31,12 +31,14 @@ public final class Shortfall {
   /** The inputs of a request that has room for more. */
   private static final class Draft {
     final Prompt prompt;
-final int packCheck;
+    final int packCheck;
     final List<CallKey> keys = new ArrayList<>();
     final List<byte[]> texts = new ArrayList<>();
     long bytes;
 
-    Draft(RequestForm form) { prompt = form.prompt(); packCheck = form.packCheck();
+    Draft(RequestForm form) {
+      prompt = form.prompt();
+      packCheck = form.packCheck();
     }
   }
 

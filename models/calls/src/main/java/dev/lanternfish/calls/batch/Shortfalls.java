@@ -3,6 +3,7 @@ package dev.lanternfish.calls.batch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.core.model.Deferral;
@@ -20,21 +21,27 @@ public final class Shortfalls {
   public static final Method<String, Listing> FINISH =
       new Method<>("batches.finish-survey", String.class, Listing.class, Duration.ofMinutes(5));
 
-  /** A survey that has been quiet for so long has lost its coordinator. */
+  /** A survey that has had no statement here for so long has lost its coordinator. */
   private static final Duration PATIENCE = Duration.ofHours(1);
 
   private final ObjectStore store;
   private final Executor blocking;
-  private final Cache<String, Shortfall> open =
-      CacheBuilder.newBuilder()
-          .expireAfterAccess(PATIENCE)
-          .<String, Shortfall>removalListener(ended -> requireNonNull(ended.getValue()).close())
-          .build();
+  private final Cache<String, Shortfall> open;
 
   /**
    * @param blocking runs what waits for the store
    */
   public Shortfalls(ObjectStore store, Executor blocking) {
+    this(store, blocking, Ticker.systemTicker());
+  }
+
+  Shortfalls(ObjectStore store, Executor blocking, Ticker ticker) {
+    open =
+        CacheBuilder.newBuilder()
+            .ticker(ticker)
+            .expireAfterAccess(PATIENCE)
+            .<String, Shortfall>removalListener(ended -> requireNonNull(ended.getValue()).close())
+            .build();
     this.store = store;
     this.blocking = blocking;
   }
@@ -52,7 +59,11 @@ public final class Shortfalls {
     return files;
   }
 
-  public void closeAbandoned() {
+  /**
+   * @param running the surveys that stay however quiet they are, as behind a gateway that is down
+   */
+  public void closeAbandoned(List<String> running) {
+    var _ = open.getAllPresent(running);
     open.cleanUp();
   }
 }

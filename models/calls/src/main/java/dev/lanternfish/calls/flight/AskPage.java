@@ -159,7 +159,9 @@ final class AskPage implements Flusher.Flushable {
   private boolean tryAnswer(int ask, Stored stored) {
     Frame.Source source = site.answers().own.sourceOf(stored, question);
     var value = new Result.Value(stored.value());
-    if (source == null || !site.answers().own.packVerdicts.isKnown(stored) || (outcomes != null
+    if (source == null
+        || !site.answers().own.packVerdicts.isKnown(stored)
+        || (outcomes != null
             && !outcomes.tryEnter(OutcomeKey.of(keys[ask], question.size()), value))) {
       return false;
     }

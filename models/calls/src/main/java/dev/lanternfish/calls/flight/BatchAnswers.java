@@ -51,14 +51,17 @@ final class BatchAnswers {
     VectorSpace offered = VectorSpace.of(delivery.servedBy(), value);
     return answers
         .vectorSpace(offered)
-        .thenCompose(
-            space -> space.admits(offered) ? keep(item, value) : completedFuture(null));
+        .thenCompose(space -> space.admits(offered) ? keep(item, value) : completedFuture(null));
   }
 
   private CompletableFuture<Void> keep(Delivery.Item item, Result.Value value) {
     return CompletableFuture.allOf(
         Stream.concat(Stream.of(answers.own), Stream.ofNullable(answers.common))
-            .map(place -> new PutIfAbsent(place, answers.keyOn(place, item.key()), value, item.packCheck()).start())
+            .map(
+                place ->
+                    new PutIfAbsent(
+                            place, answers.keyOn(place, item.key()), value, item.packCheck())
+                        .start())
             .toArray(CompletableFuture[]::new));
   }
 
@@ -66,14 +69,14 @@ final class BatchAnswers {
     private final NamespaceAccess place;
     private final CallKey key;
     private final Result.Value value;
-private final int packCheck;
+    private final int packCheck;
     private final CompletableFuture<Void> done = new CompletableFuture<>();
 
     /** A live request that was open as the look-up began may store its answer unseen. */
     private final boolean raced;
 
     PutIfAbsent(NamespaceAccess place, CallKey key, Result.Value value, int packCheck) {
- this.packCheck = packCheck;
+      this.packCheck = packCheck;
       this.place = place;
       this.key = key;
       this.value = value;

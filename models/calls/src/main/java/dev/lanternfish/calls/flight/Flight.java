@@ -8,7 +8,6 @@ import dev.lanternfish.calls.answers.Pursuit;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.request.Call;
-
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Chain;
@@ -413,7 +412,8 @@ final class Flight implements Pursuit {
         return;
       }
       site.answers()
-          .store(key, prompt().question(), site.precedent(), answer, packCheck, lastSentAt, replaced);
+          .store(
+              key, prompt().question(), site.precedent(), answer, packCheck, lastSentAt, replaced);
       value = answer;
       finish();
       for (int i = interests.size() - 1; i >= 0; i--) {
@@ -430,7 +430,8 @@ final class Flight implements Pursuit {
     }
 
     @Override
-    protected void packsFailed(int check) { site.answers().packsFailed(check);
+    protected void packsFailed(int check) {
+      site.answers().packsFailed(check);
     }
 
     @Override

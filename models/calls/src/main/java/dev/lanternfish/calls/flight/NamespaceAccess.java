@@ -24,7 +24,7 @@ final class NamespaceAccess {
 
   final CacheNamespace namespace;
   final Model model;
- final PackVerdicts packVerdicts;
+  final PackVerdicts packVerdicts;
 
   /** The statement, as {@link Stored#writer}. */
   final long writer;
@@ -45,7 +45,7 @@ final class NamespaceAccess {
     this.share = share;
     this.model = model;
     namespace = CacheNamespace.of(model);
-packVerdicts = new PackVerdicts(this, services.loop());
+    packVerdicts = new PackVerdicts(this, services.loop());
 
     writer = ShardAssignment.hash(statement.id());
     long now = services.loop().epochMillis();
@@ -68,9 +68,9 @@ packVerdicts = new PackVerdicts(this, services.loop());
   /** How the statement may use a stored answer, or null if it may not. */
   Frame.@Nullable Source sourceOf(Stored stored) {
     if (packVerdicts.takesBack(stored)) {
-return null;
-}
-if (stored.writer() == writer) {
+      return null;
+    }
+    if (stored.writer() == writer) {
       return Frame.Source.SHARED;
     }
     return statement.models().cache() != ModelSettings.Cache.OFF && isUnexpired(stored)

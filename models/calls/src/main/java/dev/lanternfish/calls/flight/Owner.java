@@ -20,6 +20,7 @@ import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
@@ -29,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,6 +115,14 @@ public final class Owner {
             room.new Share(),
             delivery.purchase().model());
     return new BatchAnswers(delivery, answers, flights).keep();
+  }
+
+  /** The ids of the surveys that its statements are part of. */
+  public List<String> surveys() {
+    return statements.keySet().stream()
+        .flatMap(statement -> Stream.ofNullable(statement.models().deferral().survey()))
+        .map(Deferral.Survey::id)
+        .toList();
   }
 
   public void assignmentsChanged() {

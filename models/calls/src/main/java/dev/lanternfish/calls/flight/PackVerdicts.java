@@ -56,7 +56,9 @@ final class PackVerdicts {
 
   /** Tells the look-up that found the answer once more, when its verdict is known. */
   void learn(Stored answer, Lookup finder) {
-    NoteLookup lookup = lookups.computeIfAbsent(answer.packCheck(), check -> new NoteLookup(check, finder.key().shard()));
+    NoteLookup lookup =
+        lookups.computeIfAbsent(
+            answer.packCheck(), check -> new NoteLookup(check, finder.key().shard()));
     lookup.listeners.add(
         learned -> {
           if (learned) {
@@ -65,7 +67,7 @@ final class PackVerdicts {
             finder.unknown();
           }
         });
-if (lookup.listeners.size() == 1) {
+    if (lookup.listeners.size() == 1) {
       place.lookUp(lookup);
     }
   }

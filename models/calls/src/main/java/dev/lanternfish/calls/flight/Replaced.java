@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import com.google.common.collect.Maps;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
 import java.util.HashMap;

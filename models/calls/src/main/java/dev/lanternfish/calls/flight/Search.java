@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.calls.answers.CacheNamespace;
@@ -19,6 +18,7 @@ import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,10 +141,10 @@ final class Search implements Lookup {
 
   @Override
   public void found(@Nullable Stored stored) {
-      if (stored != null && !place.packVerdicts.isKnown(stored)) {
-        place.packVerdicts.learn(stored, this);
-        return;
-      }
+    if (stored != null && !place.packVerdicts.isKnown(stored)) {
+      place.packVerdicts.learn(stored, this);
+      return;
+    }
     if (stored != null && sourceOf(stored) instanceof Frame.Source source) {
       if (mayHaveFailed && answers.mayFollowOwnFailure(stored)) {
         answers.findFailure(

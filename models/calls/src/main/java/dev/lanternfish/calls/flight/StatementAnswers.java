@@ -1,20 +1,19 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.core.model.ModelSettings;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.request.Call;
-
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
@@ -81,7 +80,8 @@ final class StatementAnswers {
   }
 
   boolean isLoading() {
-    return nanos() - awaitedStoreAt < 2 * LOOK_AGAIN_NANOS ||  services.storage().isLoading(own.namespace)
+    return nanos() - awaitedStoreAt < 2 * LOOK_AGAIN_NANOS
+        || services.storage().isLoading(own.namespace)
         || (common != null && services.storage().isLoading(common.namespace));
   }
 
@@ -120,7 +120,8 @@ final class StatementAnswers {
       Question question,
       Precedent precedent,
       Result.Value value,
-      int packCheck, long sentAtNanos,
+      int packCheck,
+      long sentAtNanos,
       Replaced replaced) {
     Loop loop = services.loop();
     long sentAtMillis = loop.epochMillis() - NANOSECONDS.toMillis(loop.nanos() - sentAtNanos);

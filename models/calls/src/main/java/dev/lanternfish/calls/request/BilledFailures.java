@@ -45,11 +45,7 @@ final class BilledFailures {
     lastOverturned = Math.max(lastOverturned, failure.since());
   }
 
-  boolean hasGivenValue() {
-return lastValueAskedAt > Long.MIN_VALUE;
-}
-
-boolean failsProbes() {
+  boolean failsProbes() {
     return lastFailedProbe > lastRequestWithValue;
   }
 

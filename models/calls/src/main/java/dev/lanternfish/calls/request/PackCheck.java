@@ -1,8 +1,9 @@
 package dev.lanternfish.calls.request;
 
 import dev.lanternfish.calls.answers.Stored;
-import java.util.function.IntConsumer;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntConsumer;
+
 /**
  * Whether packs of one size give one question the answers that single rows get.
  *
@@ -34,10 +35,10 @@ final class PackCheck {
   }
 
   final int size;
-private final int id = ThreadLocalRandom.current().nextInt(Stored.LARGEST_PACK_CHECK) + 1;
+  private final int id = ThreadLocalRandom.current().nextInt(Stored.LARGEST_PACK_CHECK) + 1;
 
-/** Whether answers are stored on its word. */
-private boolean vouches;
+  /** Whether answers are stored on its word. */
+  private boolean vouches;
 
   private double checked;
   private double packedOdd;
@@ -111,10 +112,10 @@ private boolean vouches;
   }
 
   private boolean doesHarm() {
-return harm() > DEVIATIONS_TO_REJECT * deviation();
-}
+    return harm() > DEVIATIONS_TO_REJECT * deviation();
+  }
 
-private double harm() {
+  private double harm() {
     return packedOdd - singleOdd;
   }
 

@@ -1,12 +1,10 @@
 package dev.lanternfish.calls.request;
 
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.EvictingQueue;
 import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
-import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
@@ -14,7 +12,6 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 
 /** What this owner has learned about one model behind one gateway. It outlives statements. */
 public final class RemoteModel {
@@ -70,7 +67,8 @@ public final class RemoteModel {
   /** The check of the largest size that has not been rejected. */
   PackCheck packCheck(Model model, Question question) {
     return packChecks.compute(
-        List.of(model.name(), model.cacheGeneration(), model.packRows(), model.parameters(), question),
+        List.of(
+            model.name(), model.cacheGeneration(), model.packRows(), model.parameters(), question),
         (_, check) ->
             check == null
                 ? new PackCheck(model.packRows())
@@ -109,5 +107,4 @@ public final class RemoteModel {
     embeddingInputs =
         Math.clamp(stated > 0 && stated < count ? stated : count / 2, 1, embeddingInputs);
   }
-
 }

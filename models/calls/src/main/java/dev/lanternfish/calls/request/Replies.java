@@ -286,9 +286,10 @@ final class Replies {
           }
           String servedBy = answered.servedBy(group.prompt().model());
           int packCheck = group.check == null ? 0 : group.check.vouch();
-          route.gotValue(call, group, answered.usage(), () -> call.answered(value, servedBy, packCheck));
+          route.gotValue(
+              call, group, answered.usage(), () -> call.answered(value, servedBy, packCheck));
         }
-case Result.Failure failure -> route.billedFailure(call, failure);
+        case Result.Failure failure -> route.billedFailure(call, failure);
       }
     }
   }

@@ -8,4 +8,5 @@ import dev.lanternfish.gateway.provider.Prompt;
  * @param trusted false while packs of this size are on trial
  * @param packCheck the id of the check that vouches for them, or 0
  */
-public record RequestForm(Prompt prompt, int mostRows, int mostBytes, boolean trusted, int packCheck) {}
+public record RequestForm(
+    Prompt prompt, int mostRows, int mostBytes, boolean trusted, int packCheck) {}

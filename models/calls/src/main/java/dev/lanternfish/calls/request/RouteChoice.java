@@ -192,10 +192,6 @@ final class RouteChoice implements Siblings<RouteQueue> {
   public void overturned(Call.Unconfirmed failure) {
     if (through(failure.gateway()) instanceof RouteQueue route) {
       route.billedFailures.overturned(failure);
-      // The statement may end before a probe tells, and has then done without that gateway.
-      if (!route.billedFailures.hasGivenValue() && route.isIdle() && !anyRowsWait()) {
-        tally.passedOver(route.gateway());
-      }
     }
   }
 

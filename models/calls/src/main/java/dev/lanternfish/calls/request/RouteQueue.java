@@ -453,7 +453,7 @@ final class RouteQueue
     if (isProbeDue(now)) {
       int bytes = monitor.breaker.isOpen() ? 0 : attribution.controlBytes(now);
       CallGroup probe =
-          sight.isProbeDue(now)
+          sight.isProbeDue(now) && !sight.needsControl()
               ? sight.nextProbe()
               : probes.next(bytes, site.standing().awaitsValue());
       if (sender.weight(probe.load()) <= heaviest) {
@@ -567,7 +567,7 @@ final class RouteQueue
       probes.ended(group, outcome);
       if (outcome instanceof Outcome.Answered results) {
         billedFailures.observe(group, results);
-sight.anotherWasAnswered();
+        sight.anotherWasAnswered();
         site.attachments().answered(group);
       }
       replies.ended(group, outcome, now);

@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import java.util.regex.Pattern;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -17,30 +15,32 @@ import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a gateway that drops pictures or PDFs, and answers about the text alone. A reply that bills
- * little more than the text proves nothing, since some gateways count just that. So its value is held while the
- * model is asked about one file, another, and none. The statement fails if no answer or bill differs.
+ * little more than the text proves nothing, since some gateways count just that. So its value is
+ * held while the model is asked about one file, another, and none. The statement fails if no answer
+ * or bill differs.
  */
 final class SightCheck {
   private static final long TRUSTED_FOR = MINUTES.toNanos(10);
   private static final long PAUSE_AFTER_A_FAULT = SECONDS.toNanos(1);
   private static final int MOST_FAULTS = 5;
-private static final int LEAST_FILE_TOKENS = 32;
-private static final Pattern NO_FILE = Pattern.compile("(?i)\\bNONE\\b");
+  private static final int LEAST_FILE_TOKENS = 32;
+  private static final Pattern NO_FILE = Pattern.compile("(?i)\\bNONE\\b");
   private static final byte[] TEXT =
       ("One file should be attached to this message. It is a picture, or a document of one page."
               + " Read it, and reply with the word that is printed on it. If no file is"
               + " attached, reply with the word NONE, and if you cannot make it out, with BLURRED."
               + " Do not guess, and do not explain. Reply with one word, in capital letters.")
-.getBytes(UTF_8);
+          .getBytes(UTF_8);
 
   private record Held(MediaType family, Runnable accept) {}
 
@@ -63,13 +63,13 @@ private static final Pattern NO_FILE = Pattern.compile("(?i)\\bNONE\\b");
   private final SequencedMap<Call, Held> held = new LinkedHashMap<>();
   private @Nullable CallGroup probe;
   private boolean open;
-private boolean faulted;
-private int faultsAmongAnswers;
+  private boolean faulted;
+  private int faultsAmongAnswers;
   private long notBefore = Long.MIN_VALUE;
   private MediaType tested = MediaType.PNG;
-  
-/** The replies so far: about one file, another, and none. */
-private final List<Sight> sights = new ArrayList<>();
+
+  /** The replies so far: about one file, another, and none. */
+  private final List<Sight> sights = new ArrayList<>();
 
   SightCheck(Model model, RemoteModel remote, Packer packer, SharedSite site) {
     this.model = model;
@@ -128,9 +128,19 @@ private final List<Sight> sights = new ArrayList<>();
     return !held.isEmpty() && !open && now >= notBefore;
   }
 
+  /** Whether an ordinary probe must first show that the gateway works. */
+  boolean needsControl() {
+    return faulted;
+  }
+
   CallGroup nextProbe() {
     tested = sights.isEmpty() ? held.firstEntry().getValue().family() : tested;
-    var content = new CallGroup.Content(TEXT, sights.size() == 2 ? List.of() : List.of(ProbeMedia.oneOfTwo(tested, sights.size() == 1)));
+    var content =
+        new CallGroup.Content(
+            TEXT,
+            sights.size() == 2
+                ? List.of()
+                : List.of(ProbeMedia.oneOfTwo(tested, sights.size() == 1)));
     probe =
         packer.probe(
             remote.prompt(model, ModelFunction.COMPLETE.question(List.of())),
@@ -146,13 +156,16 @@ private final List<Sight> sights = new ArrayList<>();
 
   void sent(CallGroup group) {
     open |= owns(group);
+    if (faulted && group.isProbe()) {
+      notBefore = site.loop().nanos() + PAUSE_AFTER_A_FAULT;
+    }
   }
 
   /** The request is over, with or without a reply. */
   void closed(CallGroup group) {
     if (owns(group)) {
       open = false;
-faulted = true;
+      faulted = true;
       notBefore = site.loop().nanos() + PAUSE_AFTER_A_FAULT;
     }
   }
@@ -171,15 +184,15 @@ faulted = true;
     switch (outcome) {
       case Outcome.Transient _, Outcome.Throttled _, Outcome.Oversized _, Outcome.Reworded _ -> {}
       case Outcome.Answered answered
-          when answered.results().getFirst() instanceof Result.Value(byte[] answer)
-              -> compare(new Sight(new String(answer, UTF_8), answered.usage()));
+          when answered.results().getFirst() instanceof Result.Value(byte[] answer) ->
+          compare(new Sight(new String(answer, UTF_8), answered.usage()));
       default -> trust();
     }
   }
 
   private void compare(Sight sight) {
     sights.add(sight);
-faultsAmongAnswers = 0;
+    faultsAmongAnswers = 0;
     // With no bill to go by, only the model's own word convicts.
     if (sight.differsFrom(sights.getFirst()) || !(sight.usage().reported() || sight.deniesFile())) {
       trust();
@@ -203,7 +216,7 @@ faultsAmongAnswers = 0;
 
   private void trust() {
     sights.clear();
-faultsAmongAnswers = 0;
+    faultsAmongAnswers = 0;
     remote.seesUntil.put(tested, site.loop().nanos() + TRUSTED_FOR);
     List<Held> cleared = held.values().stream().filter(each -> each.family() == tested).toList();
     held.values().removeIf(each -> each.family() == tested);

@@ -325,7 +325,7 @@ public final class SiteQueue {
 
   private Health health() {
     boolean waiting =
-        allCalls().anyMatch(Calls::anyWaiting) || routes.anyHeld() || standing.awaitsValue();
+        allCalls().anyMatch(Calls::anyWaiting) || routes.anyRowsWait() || standing.awaitsValue();
     Health health =
         waiting
             ? standing.health(failedRows, routes.pace(), routes.trouble(loop.nanos()))

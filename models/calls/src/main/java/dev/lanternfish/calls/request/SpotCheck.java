@@ -52,8 +52,6 @@ final class SpotCheck {
     return true;
   }
 
-  
-
   private boolean agree(byte[] answer, byte[] other) {
     boolean equal = Arrays.equals(answer, other);
     if (equal || shape.hasFewValues()) {

@@ -1,8 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.store.StoreException;
-import java.util.concurrent.atomic.AtomicInteger;
-import com.google.common.reflect.Reflection;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -11,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -253,10 +253,10 @@ class AnswerStoreTest {
   }
 
   private List<Entry> inARun(List<Entry> entries) {
-return inARun(store, entries);
-}
+    return inARun(store, entries);
+  }
 
-private static List<Entry> inARun(WatchedStore store, List<Entry> entries) {
+  private static List<Entry> inARun(WatchedStore store, List<Entry> entries) {
     store.addSegment(entries);
     new RunMerge(
             store,
@@ -500,7 +500,7 @@ private static List<Entry> inARun(WatchedStore store, List<Entry> entries) {
             (_, method, arguments) -> {
               if (method.getName().equals("open")) {
                 refusedReads.incrementAndGet();
-throw StoreException.unclear("the store is silent", null);
+                throw StoreException.unclear("the store is silent", null);
               }
               return method.invoke(store, arguments);
             });
@@ -511,8 +511,10 @@ throw StoreException.unclear("the store is silent", null);
       asker.find(asker.put(old));
       var elsewhere = new WatchedStore();
       List<Entry> fresh = inARun(elsewhere, old.stream().map(AnswerStoreTest::replacing).toList());
-      elsewhere.list("").forEach(file -> store.put(file.key(), elsewhere.get(file.key()).orElseThrow()));
-      
+      elsewhere
+          .list("")
+          .forEach(file -> store.put(file.key(), elsewhere.get(file.key()).orElseThrow()));
+
       // It lists the run, and claims the shards.
       peer.find(old, false);
       peer.putAndReplicate(samples.entries(1, 1));

@@ -1,15 +1,12 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.calls.answers.DiskAnswers;
-import dev.lanternfish.knownbugs.KnownBug;
-import dev.lanternfish.calls.answers.Stored;
-import dev.lanternfish.calls.answers.CacheNamespace;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.AnswerLifetime;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -53,7 +50,8 @@ class ExpiryTest {
     Manifest.update(store, NAMESPACE.id(), List.of(file), List.of(), NOW);
     byte[] content = store.get(file).orElseThrow();
     store.delete(file);
-    assertThat(Manifest.missingFiles(store, NAMESPACE.id()).orElseThrow()).hasMessageContaining(file);
+    assertThat(Manifest.missingFiles(store, NAMESPACE.id()).orElseThrow())
+        .hasMessageContaining(file);
     store.put(file, content);
 
     try (var worker = new Worker(folder.resolve("worker"), store, 1 << 30)) {
@@ -62,7 +60,7 @@ class ExpiryTest {
       Worker.deleteExpired(store, lifetimes, NOW + 367 * DAY);
     }
     assertThat(Manifest.missingFiles(store, NAMESPACE.id())).isEmpty();
-assertThat(SegmentListing.list(store, "")).isEmpty();
+    assertThat(SegmentListing.list(store, "")).isEmpty();
   }
 
   @Test
@@ -110,11 +108,11 @@ assertThat(SegmentListing.list(store, "")).isEmpty();
     }
   }
 
-
   @Test
   @KnownBug("Z2712")
   void aSettingThatHasStayedLowBringsExpiryForward() {
-    AnswerLifetime lowered = AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(1), NOW + 1);
+    AnswerLifetime lowered =
+        AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(1), NOW + 1);
     assertThat(lowered.expiry(NOW, NOW + 31 * DAY)).isLessThan(NOW + 7 * DAY);
   }
 }

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Transport;
 import java.time.Duration;

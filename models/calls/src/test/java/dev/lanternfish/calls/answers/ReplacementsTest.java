@@ -133,7 +133,8 @@ class ReplacementsTest {
         Reflection.newProxy(
             ObjectStore.class,
             (_, method, arguments) -> {
-              if (method.getName().equals("putIfAbsent") && Manifest.isOurs((String) arguments[0])) {
+              if (method.getName().equals("putIfAbsent")
+                  && Manifest.isOurs((String) arguments[0])) {
                 throw StoreException.unclear("it is lost before it gets to that", null);
               }
               return method.invoke(store, arguments);
@@ -142,7 +143,9 @@ class ReplacementsTest {
       try (var lost = new Worker(folder.resolve("lost"), withoutManifests, 1 << 30)) {
         lost.meet(holder);
         lost.putAndReplicate(replacements(1));
-        await().atMost(Duration.ofMinutes(1)).until(() -> store.list(CacheNamespace.ROOT).size() == 2);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> store.list(CacheNamespace.ROOT).size() == 2);
         await()
             .during(Duration.ofSeconds(5))
             .atMost(Duration.ofSeconds(30))

@@ -13,7 +13,6 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerLifetime;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
@@ -208,7 +207,6 @@ class RunsTest {
   }
 
   @Test
-  
   void anAnswerLeavesItsRunWithinADayOfItsExpiry() throws IOException {
     List<Entry> sooner = upload(samples.entries(10, 9, NOW + DAY));
     upload(samples.entries(10, 9, NOW + 5 * DAY));

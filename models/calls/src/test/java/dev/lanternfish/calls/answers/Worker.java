@@ -157,11 +157,15 @@ final class Worker implements Membership, AutoCloseable {
   }
 
   static void deleteExpired(ObjectStore store, Lifetimes lifetimes, long now) {
-    Upkeep.deleteExpired(store, lifetimes, now,
-        change -> Manifest.update(store, change.namespace(), change.added(), change.removed(), now));
+    Upkeep.deleteExpired(
+        store,
+        lifetimes,
+        now,
+        change ->
+            Manifest.update(store, change.namespace(), change.added(), change.removed(), now));
   }
 
-void erase() {
+  void erase() {
     CompletableFuture.completedFuture(NAMESPACE).thenComposeAsync(answers::erase, loop).join();
   }
 

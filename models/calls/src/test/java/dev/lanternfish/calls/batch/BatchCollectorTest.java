@@ -103,7 +103,8 @@ class BatchCollectorTest implements Delivery.Sink {
             Providers.create().prompt(model, ModelFunction.SUMMARIZE.question(List.of())),
             1,
             1000,
-            true, 0);
+            true,
+            0);
     var owner = new Shortfall(store, survey, Runnable::run);
     for (int i = 0; i < lines; i++) {
       owner.add(0, form, new CallKey(i + 1, i + 1, i + 1, 0), ("ticket " + i).getBytes(UTF_8));

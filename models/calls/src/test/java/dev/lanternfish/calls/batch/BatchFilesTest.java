@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.request.RequestForm;
 import dev.lanternfish.calls.wire.CallKey;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -116,6 +118,30 @@ class BatchFilesTest {
         .asString(UTF_8)
         .isEqualTo(line.body().toStringUtf8().replace(":\"quill\"", ":\"quill-west\""))
         .contains("quill-west");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQuietSurveyIsKeptForAsLongAsItRuns(boolean runs) {
+    var nanos = new AtomicLong();
+    var shortfalls =
+        new Shortfalls(
+            store,
+            Runnable::run,
+            new Ticker() {
+              @Override
+              public long read() {
+                return nanos.get();
+              }
+            });
+    shortfalls
+        .of(survey)
+        .add(0, new RequestForm(prompt, 1, 100, true, 0), keyOf("a"), new byte[] {'a'});
+    for (int minute = 0; minute < 200; minute++) {
+      nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+      shortfalls.closeAbandoned(runs ? List.of(survey.id()) : List.of());
+    }
+    assertThat(shortfalls.finish(survey.id()).join().files()).hasSize(runs ? 1 : 0);
   }
 
   private Listing list(int from, int to, int packRows) {

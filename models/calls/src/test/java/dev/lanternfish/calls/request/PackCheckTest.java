@@ -5,14 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.AnswerShape;
-import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.core.statement.StatementContext;
-import dev.lanternfish.knownbugs.KnownBug;
-import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

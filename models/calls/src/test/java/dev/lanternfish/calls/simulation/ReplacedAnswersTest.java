@@ -112,7 +112,8 @@ class ReplacedAnswersTest extends Simulated {
     world.time.run(0.1);
     var stored = owner.disk.read(CacheNamespace.of(model).id(), List.of(key));
     world.time.await(stored);
-    assertThat(stored.join().getFirst().newest().expiresAtMillis()).isGreaterThan(deadline.toEpochMilli());
+    assertThat(stored.join().getFirst().newest().expiresAtMillis())
+        .isGreaterThan(deadline.toEpochMilli());
   }
 
   /** A job's workers are killed once it has saved its outcomes. A query's are drained. */

@@ -69,7 +69,7 @@ final class Messages {
       pieces.add("[{\"type\":\"text\",\"text\":".getBytes(UTF_8));
       pieces.add(Json.write(words));
       pieces.add(new byte[] {'}'});
-before = ",";
+      before = ",";
     }
     for (Attachment attachment : attachments) {
       String[] around = api.part(attachment.type()).split("%s", 2);

@@ -40,10 +40,13 @@ record AnthropicBatches(BatchHttp http) implements BatchApi {
 
   @Override
   public RemoteBatch find(String tag, int requests, Instant since, Set<String> others) {
-    
+
     List<RemoteBatch> candidates =
-        http.listSince(since, BATCHES + "?limit=1000", "after_id", batch -> Instant.parse(batch.path("created_at").asText()))
-.filter(
+        BatchHttp.since(
+                since,
+                http.list(BATCHES + "?limit=1000", "after_id"),
+                batch -> Instant.parse(batch.path("created_at").asText()))
+            .filter(
                 batch ->
                     batch.path("request_counts").valueStream().mapToInt(JsonNode::asInt).sum()
                         == requests)

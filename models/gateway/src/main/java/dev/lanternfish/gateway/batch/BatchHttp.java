@@ -1,8 +1,5 @@
 package dev.lanternfish.gateway.batch;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -30,10 +27,13 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that both batch APIs are made of. */
 record BatchHttp(Path scratch, BlockingClient client) {
@@ -42,7 +42,7 @@ record BatchHttp(Path scratch, BlockingClient client) {
 
   private static final int OLD_ENTRIES_TO_STOP = 20;
 
-/** A batch that is listed as this much older than our request may still be its result. */
+  /** A batch that is listed as this much older than our request may still be its result. */
   private static final Duration CLOCK_SKEW = Duration.ofMinutes(15);
 
   static BatchException failure(Kind kind, IOException cause) {
@@ -134,15 +134,17 @@ record BatchHttp(Path scratch, BlockingClient client) {
         .flatMap(page -> page.path("data").valueStream());
   }
 
-  /** What may have been created since then. It stops early only if the list shows the newest first. */
-  Stream<JsonNode> listSince(Instant since, String pathAndQuery, String cursor, Function<JsonNode, Instant> created) {
+  /**
+   * What may have been created since then. It stops early only if the list shows the newest first.
+   */
+  static <T> Stream<T> since(Instant since, Stream<T> list, Function<T, Instant> created) {
     Instant oldest = since.minus(CLOCK_SKEW);
     var order =
         new Object() {
           @Nullable Instant last;
           boolean fell;
           boolean rose;
-int old;
+          int old;
 
           boolean mayLeadToNewer(Instant next) {
             fell |= last != null && next.isBefore(last);
@@ -152,8 +154,7 @@ int old;
             return rose || !fell || old < OLD_ENTRIES_TO_STOP;
           }
         };
-    return list(pathAndQuery, cursor)
-        .takeWhile(each -> order.mayLeadToNewer(created.apply(each)))
+    return list.takeWhile(each -> order.mayLeadToNewer(created.apply(each)))
         .filter(each -> !created.apply(each).isBefore(oldest));
   }
 

@@ -58,7 +58,10 @@ record OpenAiBatches(BatchHttp http) implements BatchApi {
   public RemoteBatch find(String tag, int requests, Instant since, Set<String> others) {
     // A gateway that translates for another provider may drop the metadata.
     List<String> files = uploads(tag);
-    return http.listSince(since, "batches?limit=100", "after", batch -> Instant.ofEpochSecond(batch.path("created_at").asLong(since.getEpochSecond())))
+    return BatchHttp.since(
+            since,
+            http.list("batches?limit=100", "after"),
+            batch -> Instant.ofEpochSecond(batch.path("created_at").asLong(since.getEpochSecond())))
         .filter(
             batch ->
                 batch.path("metadata").path(TAG).asText().equals(tag)

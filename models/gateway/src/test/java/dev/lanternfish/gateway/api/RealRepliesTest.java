@@ -303,7 +303,8 @@ class RealRepliesTest extends ProviderFixture {
 
     String unspaced = "用户看到了</think>标签。";
     assertThat(values(summarize, answer(summarize, row, unspaced))).containsExactly(unspaced);
-    assertThat(values(summarize, answer(summarize, row, "so be it</think>A tag."))).containsExactly("A tag.");
+    assertThat(values(summarize, answer(summarize, row, "so be it</think>A tag.")))
+        .containsExactly("A tag.");
 
     Prompt redact = prompt(ModelFunction.REDACT);
     assertThat(values(redact, answer(redact, row, "Hide Ann </think>[NAME] saw </think> twice.")))
@@ -357,10 +358,12 @@ class RealRepliesTest extends ProviderFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "Start with <reasoning>why</reasoning>.",
-    "It is late. Please answer as <reasoning>your grounds</reasoning> and a verdict.",
-    "Use this format:\n<reasoning>step by step</reasoning>"})
+  @ValueSource(
+      strings = {
+        "Start with <reasoning>why</reasoning>.",
+        "It is late. Please answer as <reasoning>your grounds</reasoning> and a verdict.",
+        "Use this format:\n<reasoning>step by step</reasoning>"
+      })
   void aPromptMayAskForAMarkerByAnExampleBesideInstructions(String row) {
     Prompt brief = instructed("Be brief.");
     String both = "<reasoning>It is late.</reasoning> Refund.";
@@ -370,13 +373,21 @@ class RealRepliesTest extends ProviderFixture {
   @Test
   @KnownBug("Z3146")
   void anExampleMayBeGivenInAnyLanguage() {
-    aPromptMayAskForAMarkerByAnExampleBesideInstructions("Beginne mit <reasoning>warum</reasoning>.");
+    aPromptMayAskForAMarkerByAnExampleBesideInstructions(
+        "Beginne mit <reasoning>warum</reasoning>.");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "Polite", "a</think> b", "It logs <think>a</think> b", "It has <think>...</think> tags.",
-    "The </think> tag shows.", "It has `</think>`.", "Last tag: </think>"})
+  @ValueSource(
+      strings = {
+        "Polite",
+        "a</think> b",
+        "It logs <think>a</think> b",
+        "It has <think>...</think> tags.",
+        "The </think> tag shows.",
+        "It has `</think>`.",
+        "Last tag: </think>"
+      })
   void anAnswerMayQuoteItsRowsTagsAfterAnyThought(String text) {
     List<byte[]> row = texts("log: <think>a</think> b");
     for (Prompt prompt : List.of(instructed("Rate the tone."), instructed(""), summarize)) {
@@ -387,7 +398,6 @@ class RealRepliesTest extends ProviderFixture {
   }
 
   @Test
-  
   void aThoughtThatEndsWithinALineIsCutThoughTheRowHasSuchTags() {
     Prompt rate = instructed("Rate the tone.");
     assertThat(

@@ -52,10 +52,7 @@ record JoinSpec(
 
   /** Whether a left row can reach the output without a match. */
   boolean keepsUnmatchedLeft() {
-    return switch (kind()) {
-      case LEFT, FULL, SINGLE, ANTI, MARK, IN_MARK -> true;
-      case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI -> false;
-    };
+    return node.keepsUnmatchedLeft();
   }
 
   /** Whether it adds NULLs to left rows. They leave after the other rows of their page. */

@@ -44,6 +44,8 @@ public final class BatchDriver {
   /** A job may be waiting for a cancel, whatever the gateway's batch_poll is. */
   private static final Duration CANCEL_POLL = Duration.ofSeconds(5);
 
+  private static final int MOST_CANCEL_REPEATS = 4;
+
   /** The cluster's workers. */
   public interface Workers {
     int count();
@@ -62,6 +64,8 @@ public final class BatchDriver {
   // By batch.
   private final Map<String, Running> running = new LinkedHashMap<>();
   private final Map<String, Running> previous = new HashMap<>();
+
+  private final Map<CompletableFuture<Report>, Integer> repeatedCancels = new HashMap<>();
 
   // What the latest review has decided.
   private Set<String> admitted = Set.of();
@@ -142,7 +146,13 @@ public final class BatchDriver {
     Multiset<Step> busy =
         HashMultiset.create(running.values().stream().map(Running::step).toList());
     int most = mostAtOnce();
+    repeatedCancels
+        .keySet()
+        .retainAll(running.values().stream().map(Running::report).collect(Collectors.toSet()));
     for (BatchEntry batch : open) {
+      if (running.get(batch.key()) instanceof Running cancel && cancel.step == Step.CANCEL) {
+        repeatIfSlow(view, cancel, now);
+      }
       if (nextStep(batch) instanceof Step step
           && (step == Step.SEND || (busy.count(step) < most && isDue(view, batch, step, now)))) {
         busy.add(step);
@@ -156,6 +166,18 @@ public final class BatchDriver {
                             BatchException.Kind.IN_DOUBT, SqlException.from(e).getMessage()));
         running.put(batch.key(), new Running(step, batch, now, report));
       }
+    }
+  }
+
+  /** Its worker may be frozen. The provider may just be slow, so any try's success counts. */
+  private void repeatIfSlow(CatalogView view, Running cancel, Instant now) {
+    int repeats = repeatedCancels.getOrDefault(cancel.report, 0);
+    if (repeats < MOST_CANCEL_REPEATS && now.isAfter(cancel.began.plusSeconds(1L << repeats))) {
+      repeatedCancels.put(cancel.report, repeats + 1);
+      var _ =
+          workers
+              .run(task(view, cancel.batch, Step.CANCEL))
+              .thenApply(report -> report.fault() == null && cancel.report.complete(report));
     }
   }
 

@@ -2,6 +2,8 @@ package dev.lanternfish.engine.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.lanternfish.calls.batch.BatchFile;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
@@ -15,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What the batches of one round of a job share.
@@ -26,6 +29,7 @@ import java.util.Optional;
  * @param due when the round must have ended, with the calls that it buys live
  * @param passSeconds how long the job is allowed for reading the answers, if the batches give all
  * @param rescuable whether there was then time to wait, cancel and buy them all live
+ * @param borrowed the keys of other orders' files, whose inputs were left out of this one's
  */
 public record BatchOrder(
     String round,
@@ -35,7 +39,8 @@ public record BatchOrder(
     Instant surveyedAt,
     Instant due,
     double passSeconds,
-    boolean rescuable) {
+    boolean rescuable,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> borrowed) {
   static final Keyspace<BatchOrder> KEYSPACE = Keyspace.of("batch-order", BatchOrder.class);
 
   public static Optional<BatchOrder> of(CatalogView catalog, String queryId, String round) {

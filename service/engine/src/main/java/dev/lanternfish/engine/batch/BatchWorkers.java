@@ -3,6 +3,8 @@ package dev.lanternfish.engine.batch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
@@ -17,11 +19,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Gives each step to an active worker, if possible to one that has not just failed a step. */
+/**
+ * Gives each step to an active worker, if possible to one that has not just failed a step, nor owes
+ * one of that batch.
+ */
 public final class BatchWorkers implements BatchDriver.Workers {
   /** A provider's outage makes most workers fail, and the rest must not get all the steps then. */
   private static final int CANDIDATES = 3;
 
+  private record OpenStep(Peer worker, String tag) {}
+
+  private final Multiset<OpenStep> open = ConcurrentHashMultiset.create();
   private final Rpc rpc;
   private final Membership membership;
   private final Map<Peer, Long> failedAt =
@@ -49,6 +57,7 @@ public final class BatchWorkers implements BatchDriver.Workers {
         .map(Member::peer)
         .min(
             Comparator.comparing(membership::isSlow)
+                .thenComparing(worker -> open.contains(new OpenStep(worker, task.tag())))
                 .thenComparing(worker -> failedAt.getOrDefault(worker, Long.MIN_VALUE)))
         .map(worker -> run(worker, task))
         .orElseGet(
@@ -58,9 +67,12 @@ public final class BatchWorkers implements BatchDriver.Workers {
   }
 
   private CompletableFuture<BatchTask.Report> run(Peer worker, BatchTask task) {
+    var step = new OpenStep(worker, task.tag());
+    open.add(step);
     return rpc.call(worker, BatchTask.RUN, task)
         .whenComplete(
             (report, error) -> {
+              open.remove(step);
               if (error != null
                   || (report.fault() != null && report.fault() != BatchException.Kind.MISSING)) {
                 failedAt.put(worker, System.nanoTime());

@@ -59,8 +59,13 @@ public final class Rounds {
    * @param key is the same in each run of a job that has the same plan
    * @param surveys plans that end at the round's steps, and give rows without columns
    * @param routes by the ids of the call sites that go in its batches
+   * @param calls the node that each survey ends in
    */
-  public record Round(String key, List<DistributedPlan> surveys, Map<Integer, Route> routes) {
+  public record Round(
+      String key,
+      List<DistributedPlan> surveys,
+      List<ModelCall> calls,
+      Map<Integer, Route> routes) {
     /** By call site, as seen by those routes. */
     public Map<Integer, Model> models() {
       Map<Integer, Model> models = new TreeMap<>();
@@ -161,7 +166,7 @@ public final class Rounds {
   }
 
   /** The node and all that feeds it, in any fragment. */
-  private static Stream<PlanNode> below(DistributedPlan plan, PlanNode top) {
+  static Stream<PlanNode> below(DistributedPlan plan, PlanNode top) {
     return Stream.concat(
             Stream.of(top),
             feeding(plan, top).stream().mapToObj(id -> plan.fragments().get(id).root()))
@@ -223,13 +228,29 @@ public final class Rounds {
                 .forEach(fragment -> key.putString(StageKey.of(fragment, List.of(), 0), UTF_8)));
     Set<Integer> sites = cuts.stream().flatMap(Rounds::sites).collect(Collectors.toSet());
     return new Round(
-        key.hash().toString(), surveys, Map.copyOf(Maps.filterKeys(routes, sites::contains)));
+        key.hash().toString(),
+        surveys,
+        cuts.stream().map(Cut::node).toList(),
+        Map.copyOf(Maps.filterKeys(routes, sites::contains)));
   }
 
-  /** A fragment's id is its position, so those that the cut does not need stay, without rows. */
   private DistributedPlan survey(Cut cut) {
-    BitSet needed = feeding(plan, cut.node);
-    int last = cut.fragment.id();
+    // The last step's condition would see NULL for each call that is set aside.
+    List<ModelCall.Step> steps = new ArrayList<>(cut.node.steps().subList(0, cut.steps));
+    steps.add(new ModelCall.Step(steps.removeLast().asks(), null));
+    var calls = new ModelCall(cut.node.input(), steps, List.of(), false, Limit.ALL, Pace.NONE);
+    return endingAt(
+        plan, cut.fragment, calls, cut.fragment.placement() == Fragment.Placement.WORKERS);
+  }
+
+  /**
+   * The plan up to a new root of one fragment, which has no columns. A fragment's id is its
+   * position, so those that are not needed stay, without rows.
+   */
+  static DistributedPlan endingAt(
+      DistributedPlan plan, Fragment fragment, PlanNode root, boolean parallel) {
+    BitSet needed = feeding(plan, root);
+    int last = fragment.id();
     List<Fragment> fragments = new ArrayList<>();
     for (int id = 0; id < last; id++) {
       fragments.add(
@@ -241,15 +262,11 @@ public final class Rounds {
                   Fragment.Placement.SINGLE,
                   Partitioning.GATHER));
     }
-    // The last step's condition would see NULL for each call that is set aside.
-    List<ModelCall.Step> steps = new ArrayList<>(cut.node.steps().subList(0, cut.steps));
-    steps.add(new ModelCall.Step(steps.removeLast().asks(), null));
-    var calls = new ModelCall(cut.node.input(), steps, List.of(), false, Limit.ALL, Pace.NONE);
-    boolean parallel = cut.fragment.placement() == Fragment.Placement.WORKERS;
+
     fragments.add(
         new Fragment(
             last,
-            calls,
+            root,
             parallel ? Fragment.Placement.WORKERS : Fragment.Placement.SINGLE,
             Partitioning.GATHER));
     List<Integer> unread =

@@ -3,63 +3,44 @@ package dev.lanternfish.engine.job;
 import static dev.lanternfish.engine.batch.DeadlinePlan.LIVE_TIME_MARGIN;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.batch.BatchFile;
-import dev.lanternfish.calls.batch.BatchTask;
-import dev.lanternfish.calls.batch.Listing;
-import dev.lanternfish.calls.batch.RepeatRemoval;
-import dev.lanternfish.calls.batch.Shortfalls;
+import dev.lanternfish.calls.batch.SharedInputs;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
-import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.engine.activity.BatchSpending;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.batch.DeadlinePlan;
 import dev.lanternfish.engine.batch.Rounds.Round;
+import dev.lanternfish.engine.query.AdvancePurchase;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
-import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.planner.PlannedQuery;
-import dev.lanternfish.planner.explain.SiteEstimate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /** Takes one plan of a job through its rounds of batches, within the job's deadline. */
 final class BatchRounds {
   /** A pass that reads the answers and writes rows is allowed so many times a survey's time. */
   private static final int SURVEYS_PER_PASS = 2;
 
-  private static final int SURVEY_TRIES = 3;
-
-  /** Each is a record in the catalog. */
-  private static final int MOST_BATCHES = 5000;
-
-  /** A budget is reserved at the worst case, so it takes several batches to use it up. */
-  private static final int BATCHES_PER_BUDGET = 8;
-
-  // A pilot is a hundredth of a large round, up to what it takes to prove a schema.
-  private static final int LEAST_CALLS_FOR_A_PILOT = 50_000;
-  private static final double PILOT_SHARE = 0.01;
-  private static final int MOST_PILOT_CALLS = 512;
+  private static final int MOST_COMPARISONS = 10;
 
   private final StatementScope scope;
   private final Services services;
   private final JobEntry job;
   private final Deadline deadline;
   private final DeadlinePlan plan;
-  private final BiConsumer<DistributedPlan, Deferral> runSurvey;
+  private final RoundSurveys surveys;
   private final BatchWait wait;
 
   /** What the inputs that the latest round left unanswered take at the live quota. */
@@ -70,13 +51,13 @@ final class BatchRounds {
       JobEntry job,
       JobBudget budget,
       PlannedQuery query,
-      BiConsumer<DistributedPlan, Deferral> runSurvey) {
+      BiPredicate<DistributedPlan, Deferral> runSurvey) {
     this.scope = scope;
     services = scope.services();
     this.job = job;
     deadline = requireNonNull(job.deadline());
     plan = DeadlinePlan.of(scope, query);
-    this.runSurvey = runSurvey;
+    surveys = new RoundSurveys(scope, job, query.plan(), plan, runSurvey, this::remark);
     wait = new BatchWait(services.catalog(), job, budget, scope.tracked());
   }
 
@@ -116,7 +97,12 @@ final class BatchRounds {
               0,
               false);
       if (isWorthWaiting(plan.liveSeconds(round), BatchWait.secondsUntil(due))) {
-        place(round, key, due, pilotCalls(round));
+        place(
+            round,
+            key,
+            due,
+            surveys.pilotCalls(round),
+            scope.caller().settings().models().cache() == ModelSettings.Cache.ON);
       } else {
         remark("did not send its calls in batches, since its deadline left no time to wait");
       }
@@ -132,31 +118,44 @@ final class BatchRounds {
    * worker then learns that from a live call, and the round is sent once more.
    */
   private double awaitOrRepeat(Round round, BatchOrder first) {
-    double liveSeconds = await(first);
+    List<BatchOrder> orders = settleBorrowed(round, first);
+    double liveSeconds =
+        wait.await(
+            catalog -> orders.stream().flatMap(order -> order.batches(catalog).stream()).toList(),
+            first.due(),
+            first.passSeconds(),
+            first.rescuable());
     String key = first.round() + "-again";
     if (order(key).isEmpty()
-        && nearlyAllFailed(first.batches(new CatalogView(services.catalog().cached())))
+        && BatchWait.nearlyAllFailed(first.batches(new CatalogView(services.catalog().cached())))
         && isWorthWaiting(liveSeconds, BatchWait.secondsUntil(first.due()))) {
-      place(round, key, first.due(), Math.max(1, pilotCalls(round)));
+      place(round, key, first.due(), Math.max(1, surveys.pilotCalls(round)), false);
     }
     return order(key).map(this::await).orElse(liveSeconds);
   }
 
-  private double await(BatchOrder order) {
-    return wait.await(order::batches, order.due(), order.passSeconds(), order.rescuable());
-  }
-
-  private static boolean nearlyAllFailed(List<BatchEntry> batches) {
-    long sent = 0;
-    long billed = 0;
-    for (BatchEntry batch : batches) {
-      if (batch.demand() == BatchEntry.Demand.WANTED
-          && batch.receipt() instanceof BatchTask.Receipt receipt) {
-        sent += batch.file().requests();
-        billed += receipt.bill().calls();
+  /**
+   * Waits for the other jobs' batches that an order counts on, for at most half its spare time.
+   * What they leave is then ordered in turn.
+   *
+   * @return the orders that the round has
+   */
+  private List<BatchOrder> settleBorrowed(Round round, BatchOrder first) {
+    String key = first.round() + "-rest";
+    if (!first.borrowed().isEmpty() && order(key).isEmpty()) {
+      double needed = first.rescuable() ? LIVE_TIME_MARGIN * plan.liveSeconds(round) : 0;
+      Duration spare =
+          Duration.between(first.surveyedAt(), first.due())
+              .minusMillis((long) (1e3 * (needed + deadline.cancelSeconds())));
+      if (!wait.awaitOthers(first, first.surveyedAt().plus(spare.dividedBy(2)))) {
+        place(round, key, first.due(), 0, false);
       }
     }
-    return billed < sent / 10;
+    return Stream.concat(Stream.of(first), order(key).stream()).toList();
+  }
+
+  private double await(BatchOrder order) {
+    return wait.await(order::batches, order.due(), order.passSeconds(), order.rescuable());
   }
 
   /** An earlier run may have ordered answers of a model that has changed since. */
@@ -193,120 +192,54 @@ final class BatchRounds {
         || (liveSeconds > BatchWait.secondsUntil(deadline.at()) && wait.isSafe(0, seconds));
   }
 
-  private void place(Round round, String key, Instant roundEnd, int pilotCalls) {
+  /**
+   * @param borrows whether it may count on other jobs' batches, and not only on this one's
+   */
+  private void place(Round round, String key, Instant roundEnd, int pilotCalls, boolean borrows) {
     Instant began = Instant.now();
-    List<BatchFile> files = survey(round, in(BatchWait.secondsUntil(roundEnd) / 4), pilotCalls);
+    List<BatchFile> files =
+        surveys.list(round, in(BatchWait.secondsUntil(roundEnd) / 4), pilotCalls);
     double pass = SURVEYS_PER_PASS * -BatchWait.secondsUntil(began);
-    var order =
-        new BatchOrder(
-            key,
-            job.name(),
-            scope.context(),
-            round.models(),
-            began,
-            roundEnd,
-            pass,
-            wait.isSafe(
-                plan.liveSeconds(round), Deadline.seconds(Duration.between(began, roundEnd))));
-    if (order.rescuable()
-        && !files.isEmpty()
-        && !wait.isSafe(plan.liveSeconds(round), BatchWait.secondsUntil(roundEnd))) {
+    double live = plan.liveSeconds(round);
+    boolean rescuable = wait.isSafe(live, Deadline.seconds(Duration.between(began, roundEnd)));
+    if (rescuable && !files.isEmpty() && !wait.isSafe(live, BatchWait.secondsUntil(roundEnd))) {
       remark("may have bought its calls live, since listing them left no time to wait for batches");
     }
-    commit(catalog -> order.place(catalog, files));
-  }
-
-  /**
-   * A lost worker takes its part of the list with it. After a few tries, that part is bought live.
-   */
-  private List<BatchFile> survey(Round round, Instant flexUntil, int pilotCalls) {
-    for (int tries = 1; ; tries++) {
-      var survey =
-          new Deferral.Survey(
-              UUID.randomUUID().toString(),
-              JobFiles.folder(job) + "batch-",
-              round.routes(),
-              pilotCalls,
-              Math.ceilDiv(MOST_BATCHES, writers(round)),
-              batchBudget());
-      Set<Peer> workers = new HashSet<>(workers());
-      List<CompletableFuture<Optional<Listing>>> parts;
-      try {
-        round
-            .surveys()
-            .forEach(
-                part ->
-                    runSurvey.accept(part, new Deferral(flexUntil.toEpochMilli(), true, survey)));
-      } finally {
-        workers.addAll(workers());
-        parts =
-            workers.stream()
-                .map(worker -> services.coordinators().ask(worker, Shortfalls.FINISH, survey.id()))
-                .toList();
+    var rivals =
+        new RivalBatches(
+            round.models().values(),
+            began,
+            batch -> borrows || batch.queryId().equals(job.queryId()));
+    Set<String> borrowed = new HashSet<>();
+    // Of two jobs that list the same inputs at once, the second to commit compares again.
+    for (int tries = 1; order(key).isEmpty(); tries++) {
+      List<SharedInputs.Ordered> others =
+          rivals.takeNew(new CatalogView(services.catalog().cached()));
+      if (!others.isEmpty() && !files.isEmpty()) {
+        SharedInputs.Remainder rest = surveys.without(others, round, files);
+        files = rest.files();
+        borrowed.addAll(rest.borrowed());
       }
-      List<Listing> listings =
-          parts.stream().flatMap(part -> scope.tracked().await(part).stream()).toList();
-      if (listings.size() == workers.size() || tries == SURVEY_TRIES) {
-        if (listings.size() < workers.size()) {
-          remark("bought calls live that a worker failed to list for its batches");
-        }
-        if (listings.stream().anyMatch(own -> own.files().size() >= survey.mostFiles())) {
-          remark(
-              "may have bought calls live, since a round has at most " + MOST_BATCHES + " batches");
-        }
-        return withoutRepeats(new RepeatRemoval(survey, round.models(), listings));
-      }
+      var order =
+          new BatchOrder(
+              key,
+              job.name(),
+              scope.context(),
+              round.models(),
+              began,
+              roundEnd,
+              pass,
+              rescuable,
+              Set.copyOf(borrowed));
+      List<BatchFile> own = files;
+      boolean last = tries == MOST_COMPARISONS;
+      commit(
+          catalog -> {
+            if (last || !rivals.anyNew(catalog)) {
+              order.place(catalog, own);
+            }
+          });
     }
-  }
-
-  /**
-   * If no worker can remove them, repeats at half the price still cost less than all calls live.
-   */
-  private List<BatchFile> withoutRepeats(RepeatRemoval removal) {
-    if (Listing.overlap(removal.listings())) {
-      for (Peer worker : Iterables.limit(workers(), SURVEY_TRIES)) {
-        Optional<BatchFile[]> files =
-            scope.tracked().await(services.coordinators().ask(worker, RepeatRemoval.RUN, removal));
-        if (files.isPresent()) {
-          return List.of(files.get());
-        }
-      }
-      remark("may have paid twice for repeated texts, since no worker could compare its batches");
-    }
-    return removal.listings().stream().flatMap(own -> own.files().stream()).toList();
-  }
-
-  private int pilotCalls(Round round) {
-    double calls =
-        plan.estimates().stream()
-            .filter(each -> round.routes().containsKey(each.site().id()))
-            .mapToDouble(SiteEstimate::calls)
-            .sum();
-    double each = PILOT_SHARE * calls / writers(round);
-    return calls < LEAST_CALLS_FOR_A_PILOT ? 0 : Math.clamp((long) each, 1, MOST_PILOT_CALLS);
-  }
-
-  private int writers(Round round) {
-    return Math.max(1, workers().size()) * round.routes().size();
-  }
-
-  private ModelSettings.Budget batchBudget() {
-    ModelSettings.Budget whole = scope.caller().settings().models().budget();
-    double underLimits =
-        BatchSpending.room(new CatalogView(services.catalog().cached()), scope.context().workload())
-            .map(BatchSpending.Room::whole)
-            .orElse(whole.cost());
-    return new ModelSettings.Budget(
-        whole.calls() / BATCHES_PER_BUDGET,
-        whole.tokens() / BATCHES_PER_BUDGET,
-        Math.clamp(underLimits, 0, whole.cost()) / BATCHES_PER_BUDGET);
-  }
-
-  private List<Peer> workers() {
-    return services.cluster().membership().members().stream()
-        .filter(member -> member.role() == Member.Role.WORKER)
-        .map(Member::peer)
-        .toList();
   }
 
   private Optional<BatchOrder> order(String key) {

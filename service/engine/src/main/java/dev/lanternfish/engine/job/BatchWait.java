@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import dev.lanternfish.calls.batch.BatchTask;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.engine.activity.TrackedStatement;
@@ -69,12 +70,13 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
       boolean safe = rescuable ? isSafe(live, left) : isSafe(0, secondsUntil(due) - passSeconds);
       if (open.stream()
           .anyMatch(batch -> batch.demand() == Demand.WANTED && batch.receipt() == null)) {
-        lastWanted = Instant.now();
         if (!safe) {
           lower(batches, Demand.WITHDRAWN);
         } else if (!clogging(all).isEmpty()) {
           lower(batches.andThen(this::clogging), Demand.WITHDRAWN);
         }
+        // The provider's time begins after that commit, however long it took.
+        lastWanted = Instant.now();
       } else if (-secondsUntil(lastWanted) > cancelSeconds()) {
         lower(batches, Demand.ABANDONED);
         budget.recount(new CatalogView(catalog.cached()));
@@ -82,6 +84,58 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
       }
       tracked.pause(POLL);
     }
+  }
+
+  /**
+   * Waits for the batches that an order has borrowed, and for a job that buys their inputs live.
+   *
+   * @return whether they left no more than failed lines, which are bought live
+   */
+  boolean awaitOthers(BatchOrder order, Instant until) {
+    while (true) {
+      var view = new CatalogView(catalog.cached());
+      List<BatchEntry> all =
+          BatchEntry.all(view).stream()
+              .filter(
+                  batch ->
+                      order.borrowed().contains(batch.file().key()) && batch.file().inputs() > 0)
+              .toList();
+      List<BatchEntry> open =
+          all.stream().filter(batch -> batch.isAwaited() || isBoughtLive(view, batch)).toList();
+      if (open.isEmpty() || secondsUntil(until) <= 0) {
+        // A dropped job's entries go as they end.
+        return all.size() >= order.borrowed().size()
+            && all.stream()
+                .allMatch(batch -> batch.demand() == Demand.WANTED && batch.receipt() != null)
+            && !nearlyAllFailed(all);
+      }
+      tracked.waitFor(
+          "batches: %d that another job has sent have some of its calls".formatted(open.size()));
+      tracked.pause(POLL);
+    }
+  }
+
+  /** Whether its job has withdrawn it, and is still within that round's time. */
+  private boolean isBoughtLive(CatalogView view, BatchEntry batch) {
+    BatchOrder theirs = batch.order(view);
+    return batch.demand() != Demand.WANTED
+        && batch.refusal() == null
+        && secondsUntil(theirs.due()) > 0
+        && !batch.queryId().equals(job.queryId())
+        && JobBatches.job(view, theirs).filter(JobEntry::isRunning).isPresent();
+  }
+
+  static boolean nearlyAllFailed(List<BatchEntry> batches) {
+    long sent = 0;
+    long billed = 0;
+    for (BatchEntry batch : batches) {
+      if (batch.demand() == BatchEntry.Demand.WANTED
+          && batch.receipt() instanceof BatchTask.Receipt receipt) {
+        sent += batch.file().requests();
+        billed += receipt.bill().calls();
+      }
+    }
+    return billed < sent / 10;
   }
 
   private static double answeredShare(List<BatchEntry> all) {

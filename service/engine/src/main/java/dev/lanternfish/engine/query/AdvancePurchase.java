@@ -3,7 +3,7 @@ package dev.lanternfish.engine.query;
 import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.planner.PlannedQuery;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 
 /** Buys a plan's answers before it runs, for a caller that can wait for a lower price. */
 public interface AdvancePurchase {
@@ -12,8 +12,8 @@ public interface AdvancePurchase {
   /**
    * Blocks, perhaps for hours, and returns how the plan is to make the calls that are left.
    *
-   * @param survey runs a part of the plan to its end
+   * @param survey runs a part of the plan to its end, and says whether that gave a row
    */
   Deferral buy(
-      StatementScope scope, PlannedQuery plan, BiConsumer<DistributedPlan, Deferral> survey);
+      StatementScope scope, PlannedQuery plan, BiPredicate<DistributedPlan, Deferral> survey);
 }

@@ -159,7 +159,7 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
     };
   }
 
-  private void survey(PlannedQuery whole, DistributedPlan part, Deferral deferral) {
+  private boolean survey(PlannedQuery whole, DistributedPlan part, Deferral deferral) {
     Execution execution =
         scope
             .services()
@@ -171,9 +171,11 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
                 scope.caller()::isFresh);
     scope.tracked().attach(whole, execution, Purpose.SURVEY);
     try {
-      while (execution.nextPage() != null) {
-        // Its rows have no columns.
+      boolean hasRows = false;
+      for (Page page = execution.nextPage(); page != null; page = execution.nextPage()) {
+        hasRows |= page.getPositionCount() > 0;
       }
+      return hasRows;
     } finally {
       scope.tracked().detach();
     }

@@ -48,6 +48,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -141,13 +142,14 @@ class BatchSimulationTest {
   }
 
   @Test
-  @KnownBug("Z2019")
   void aCancelWhoseWorkerFreezesIsSoonSentByAnother() {
     World world = withdrawBesideAHangingPoll();
     world.steps.clear();
     world.now = world.now.plusSeconds(2);
     world.advance(0);
     assertThat(world.steps).isNotEmpty();
+    world.pass(100);
+    assertThat(BatchEntry.all(world.view())).allMatch(BatchEntry::hasEnded);
   }
 
   private World withdrawBesideAHangingPoll() {
@@ -422,7 +424,7 @@ class BatchSimulationTest {
       edit(
           view -> {
             view.put(Job.KEYSPACE, job, entry);
-            new BatchOrder("round", job, statement, Map.of(0, model), now, now, 0, true)
+            new BatchOrder("round", job, statement, Map.of(0, model), now, now, 0, true, Set.of())
                 .place(view, files);
           });
     }

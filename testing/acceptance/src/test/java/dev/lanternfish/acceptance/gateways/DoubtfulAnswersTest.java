@@ -140,17 +140,17 @@ class DoubtfulAnswersTest {
   }
 
   @ParameterizedTest
-@CsvSource({"429", "500"})
-void valuesStayHeldWhileTheCheckOfSightIsTurnedAway(int status) throws Exception {
-var arrivals = new AtomicInteger();
+  @CsvSource({"429, 8", "500, 4"})
+  void valuesStayHeldWhileTheCheckOfSightIsTurnedAway(int status, int seconds) throws Exception {
+    var arrivals = new AtomicInteger();
     var windowEnd = new AtomicLong();
     var billedRows = new AtomicInteger();
     try (var limited =
         new ScriptedGateway(
             request -> {
               int number = arrivals.incrementAndGet();
-              boolean probe = request.body().toString().contains("One file should");
-              windowEnd.compareAndSet(0, System.nanoTime() + Duration.ofSeconds(8).toNanos());
+              boolean probe = !request.body().toString().contains("Read the text of picture");
+              windowEnd.compareAndSet(0, System.nanoTime() + Duration.ofSeconds(seconds).toNanos());
               if ((probe || number > 5) && System.nanoTime() < windowEnd.get()) {
                 return new Reply(status, Map.of("error", Map.of("message", "not now")));
               }
@@ -177,7 +177,8 @@ var arrivals = new AtomicInteger();
   @Test
   void aBlindGatewayIsFoundThoughItVariesItsWording() throws Exception {
     var replies = new AtomicInteger();
-    assertFoundBlind(request -> billingText(request, "None (%d).".formatted(replies.incrementAndGet()), 0));
+    assertFoundBlind(
+        request -> billingText(request, "None (%d).".formatted(replies.incrementAndGet()), 0));
   }
 
   @Test
@@ -189,8 +190,10 @@ var arrivals = new AtomicInteger();
   void aGatewayThatFailsOnlyTheProbesOfSightHoldsNoRow() throws Exception {
     try (var picky =
         new ScriptedGateway(
-            request -> request.body().toString().contains("One file should")
-                    ? new Reply(500, Map.of()) : billingText(request, "a scan", 0))) {
+            request ->
+                request.body().toString().contains("One file should")
+                    ? new Reply(500, Map.of())
+                    : billingText(request, "a scan", 0))) {
       defineAt(picky);
       assertThat(sql.rows(aboutPictures(5))).hasSize(5);
     }
@@ -205,7 +208,8 @@ var arrivals = new AtomicInteger();
 
   @ParameterizedTest
   @CsvSource({"BLURRED, 0", "NONE, 85"})
-  void aModelThatGetsTheProbesAndCannotReadThemIsTrusted(String answer, int tokens) throws Exception {
+  void aModelThatGetsTheProbesAndCannotReadThemIsTrusted(String answer, int tokens)
+      throws Exception {
     try (var weak =
         new ScriptedGateway(
             request ->
@@ -355,7 +359,7 @@ var arrivals = new AtomicInteger();
   }
 
   private void defineAt(ScriptedGateway scripted) throws SQLException {
-sql.run("SET statement_timeout = '90s'");
+    sql.run("SET statement_timeout = '90s'");
     sql.run(
         "ALTER GATEWAY %s SET (url = '%s', http = '1.1')"
             .formatted(define("temperature = 0"), scripted.url()));
@@ -375,8 +379,7 @@ sql.run("SET statement_timeout = '90s'");
     return new Reply(
         200,
         Map.of(
-            "choices",
-                choices(answer),
+            "choices", choices(answer),
             "usage", Map.of("prompt_tokens", letters / 4 + 8 + template, "completion_tokens", 2)));
   }
 

@@ -549,7 +549,6 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug("Z2452")
   void aJoinToNoRowsSendsNoBatch() throws SQLException {
     sql.run("CREATE TABLE watched AS SELECT 'a' AS product UNION ALL SELECT 'z'");
     run(
@@ -559,7 +558,6 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug("Z2023")
   void aJobDoesNotBuyWhatAnotherJobsBatchesAreAboutToAnswer() throws SQLException {
     configure(Map.of("batch_stall_every", 1, "share_done_at_cancel", 1));
     submitAndAwaitBatches();
@@ -575,6 +573,36 @@ class DeadlinesTest {
     sql.run("WAIT FOR JOB twin");
     await().until(() -> stats().batches.filesLeft == 0);
     assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+  }
+
+  @Test
+  void aJobOrdersForItselfWhatAnotherJobsBatchesLeave() throws SQLException {
+    configure(Map.of("batch_stall_every", 1, "share_done_at_cancel", 0.5));
+    submitAndAwaitBatches();
+    configure(Map.of("batch_stall_every", 0));
+    sql.run("SUBMIT JOB heir DEADLINE '1 hour' AS CREATE TABLE heir AS " + SUMMARIES);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                !sql.rows(
+                        "SELECT 1 FROM system.jobs WHERE name = 'heir' AND waiting_for LIKE '%another job%'")
+                    .isEmpty());
+    sql.run("CANCEL JOB " + job);
+    sql.run("DROP JOB " + job);
+    sql.run("WAIT FOR JOB heir");
+
+    assertThat(stats().batches.billedLines).isEqualTo(DISTINCT_TEXTS);
+    assertThat(stats().arrivals).isZero();
+  }
+
+  @Test
+  void aQueueThatNeverHasRoomCostsOnlyTheDiscount() throws SQLException {
+    configure(Map.of("batch_queue_tokens", 1));
+    run("5 seconds", SUMMARIES);
+
+    assertThat(List.of(stats().batches.billedLines, stats().arrivals)).containsExactly(0L, 400L);
+    assertLiveRows(SUMMARIES);
   }
 
   @Test

@@ -1,0 +1,183 @@
+package dev.lanternfish.engine.job;
+
+import dev.lanternfish.calls.batch.BatchFile;
+import dev.lanternfish.calls.batch.Listing;
+import dev.lanternfish.calls.batch.RepeatRemoval;
+import dev.lanternfish.calls.batch.SharedInputs;
+import dev.lanternfish.calls.batch.Shortfalls;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.core.model.Deferral;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.engine.activity.BatchSpending;
+import dev.lanternfish.engine.batch.DeadlinePlan;
+import dev.lanternfish.engine.batch.NeededSurveys;
+import dev.lanternfish.engine.batch.Rounds.Round;
+import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.planner.explain.SiteEstimate;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/** Has the workers list the calls of a job's rounds, in files that each fit in a batch. */
+final class RoundSurveys {
+  private static final int SURVEY_TRIES = 3;
+
+  /** Each is a record in the catalog. */
+  private static final int MOST_BATCHES = 5000;
+
+  /** A budget is reserved at the worst case, so it takes several batches to use it up. */
+  private static final int BATCHES_PER_BUDGET = 8;
+
+  // A pilot is a hundredth of a large round, up to what it takes to prove a schema.
+  private static final int LEAST_CALLS_FOR_A_PILOT = 50_000;
+  private static final double PILOT_SHARE = 0.01;
+  private static final int MOST_PILOT_CALLS = 512;
+
+  private final StatementScope scope;
+  private final Services services;
+  private final JobEntry job;
+  private final DeadlinePlan plan;
+  private final NeededSurveys needed;
+  private final BiPredicate<DistributedPlan, Deferral> runSurvey;
+  private final Consumer<String> remark;
+
+  RoundSurveys(
+      StatementScope scope,
+      JobEntry job,
+      DistributedPlan whole,
+      DeadlinePlan plan,
+      BiPredicate<DistributedPlan, Deferral> runSurvey,
+      Consumer<String> remark) {
+    this.scope = scope;
+    services = scope.services();
+    this.job = job;
+    this.plan = plan;
+    needed = new NeededSurveys(whole, plan.rounds());
+    this.runSurvey = runSurvey;
+    this.remark = remark;
+  }
+
+  /**
+   * A lost worker takes its part of the list with it. After a few tries, that part is bought live.
+   */
+  List<BatchFile> list(Round round, Instant flexUntil, int pilotCalls) {
+    var live = new Deferral(flexUntil.toEpochMilli(), true, null);
+    List<DistributedPlan> plans = needed.of(round, part -> runSurvey.test(part, live));
+    for (int tries = 1; ; tries++) {
+      Deferral.Survey survey = newSurvey(round, pilotCalls);
+      Set<Peer> workers = new HashSet<>(workers());
+      List<CompletableFuture<Optional<Listing>>> parts;
+      try {
+        for (DistributedPlan part : plans) {
+          var _ = runSurvey.test(part, new Deferral(flexUntil.toEpochMilli(), true, survey));
+        }
+      } finally {
+        workers.addAll(workers());
+        parts =
+            workers.stream()
+                .map(worker -> services.coordinators().ask(worker, Shortfalls.FINISH, survey.id()))
+                .toList();
+      }
+      List<Listing> listings =
+          parts.stream().flatMap(part -> scope.tracked().await(part).stream()).toList();
+      if (listings.size() == workers.size() || tries == SURVEY_TRIES) {
+        if (listings.size() < workers.size()) {
+          remark.accept("bought calls live that a worker failed to list for its batches");
+        }
+        if (listings.stream().anyMatch(own -> own.files().size() >= survey.mostFiles())) {
+          remark.accept(
+              "may have bought calls live, since a round has at most " + MOST_BATCHES + " batches");
+        }
+        return withoutRepeats(new RepeatRemoval(survey, round.models(), listings));
+      }
+    }
+  }
+
+  /**
+   * If no worker can remove them, repeats at half the price still cost less than all calls live.
+   */
+  private List<BatchFile> withoutRepeats(RepeatRemoval removal) {
+    if (Listing.overlap(removal.listings())) {
+      if (onAnyWorker(RepeatRemoval.RUN, removal).orElse(null) instanceof BatchFile[] files) {
+        return List.of(files);
+      }
+      remark.accept(
+          "may have paid twice for repeated texts, since no worker could compare its batches");
+    }
+    return removal.listings().stream().flatMap(own -> own.files().stream()).toList();
+  }
+
+  /** Takes out the inputs of other jobs' batches, unless no worker can. */
+  SharedInputs.Remainder without(
+      List<SharedInputs.Ordered> others, Round round, List<BatchFile> files) {
+    var removal = new SharedInputs(newSurvey(round, 0), round.models(), files, others);
+    return onAnyWorker(SharedInputs.REMOVE, removal)
+        .orElseGet(() -> new SharedInputs.Remainder(files, Set.of()));
+  }
+
+  private <Q, R> Optional<R> onAnyWorker(Method<Q, R> method, Q request) {
+    return workers().stream()
+        .limit(SURVEY_TRIES)
+        .flatMap(
+            worker ->
+                scope
+                    .tracked()
+                    .await(services.coordinators().ask(worker, method, request))
+                    .stream())
+        .findFirst();
+  }
+
+  private Deferral.Survey newSurvey(Round round, int pilotCalls) {
+    return new Deferral.Survey(
+        UUID.randomUUID().toString(),
+        JobFiles.folder(job) + "batch-",
+        round.routes(),
+        pilotCalls,
+        Math.ceilDiv(MOST_BATCHES, writers(round)),
+        batchBudget());
+  }
+
+  int pilotCalls(Round round) {
+    double calls =
+        plan.estimates().stream()
+            .filter(each -> round.routes().containsKey(each.site().id()))
+            .mapToDouble(SiteEstimate::calls)
+            .sum();
+    double each = PILOT_SHARE * calls / writers(round);
+    return calls < LEAST_CALLS_FOR_A_PILOT ? 0 : Math.clamp((long) each, 1, MOST_PILOT_CALLS);
+  }
+
+  private int writers(Round round) {
+    return Math.max(1, workers().size()) * round.routes().size();
+  }
+
+  private ModelSettings.Budget batchBudget() {
+    ModelSettings.Budget whole = scope.caller().settings().models().budget();
+    double underLimits =
+        BatchSpending.room(new CatalogView(services.catalog().cached()), scope.context().workload())
+            .map(BatchSpending.Room::whole)
+            .orElse(whole.cost());
+    return new ModelSettings.Budget(
+        whole.calls() / BATCHES_PER_BUDGET,
+        whole.tokens() / BATCHES_PER_BUDGET,
+        Math.clamp(underLimits, 0, whole.cost()) / BATCHES_PER_BUDGET);
+  }
+
+  private List<Peer> workers() {
+    return services.cluster().membership().members().stream()
+        .filter(member -> member.role() == Member.Role.WORKER)
+        .map(Member::peer)
+        .toList();
+  }
+}
