@@ -13,7 +13,7 @@ A tester then found three more: [a damaged file](bugs/Z2550-backup-copies-damage
 - **Before the inventory is written,** each sound file that it would drop needs a reason: the catalog no longer knows it, it has expired, or the new backup has its successors. Otherwise the run fails.
 - **Jobs' versions are named by their content,** and the audit's last files lie in the inventory. So neither overwrites what the last backup needs.
 
-No file of answers names its inputs. `Succession` goes by what names and manifests do say. A successor has the input's shards, and expires no earlier. A run must be new since the last backup, unless the manifest remembers the merge.
+No file of answers names its inputs. `Succession` goes by what names and manifests do say. A successor has the input's shards, and expires no earlier. Unless the manifest remembers the merge, a run must also [hold a sample of its answers](bugs/Z3445-backup-takes-new-answers-for-lost-ones.md).
 And no file that could be a successor may have been lost or damaged since.
 
 | option | why it lost |

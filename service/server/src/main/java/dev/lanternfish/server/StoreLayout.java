@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.base.Splitter;
 import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.answers.Succession;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.catalog.CatalogView;
@@ -101,7 +102,11 @@ public final class StoreLayout implements BackupLayout {
     var answers =
         new Succession(
             store,
-            Erasures.lifetimes(new CatalogView(turnover.catalog())),
+            turnover.backup(),
+            // Older releases deleted an answer by the expiry that it was written with.
+            turnover.upgraded()
+                ? Lifetimes.AS_WRITTEN
+                : Erasures.lifetimes(new CatalogView(turnover.catalog())),
             turnover.earlier(),
             turnover.sound(),
             turnover.damaged());

@@ -1,6 +1,7 @@
 package dev.lanternfish.scheduler.exchange;
 
 import dev.lanternfish.scheduler.protocol.PieceSpec;
+import dev.lanternfish.store.InsistentReader;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
@@ -33,7 +34,7 @@ public final class StagedReader implements PageSource {
   public StagedReader(ObjectStore store, Split split, PieceSpec.Input input) {
     this.split = split;
     uri = store.uri(split.file().uri());
-    file = store.open(split.file().uri());
+    file = new InsistentReader(store, split.file().uri());
     try {
       select(StagedFile.readIndex(file, split.file().bytes(), uri), input);
     } catch (RuntimeException e) {

@@ -9,11 +9,14 @@ import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.connector.SourcePage;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,7 +26,25 @@ import org.junit.jupiter.api.io.TempDir;
 class StagedFileTest {
   private static final List<SqlType> TYPES = List.of(SqlType.BIGINT);
 
-  private final InMemoryStore store = new InMemoryStore();
+  private boolean denied;
+
+  private final InMemoryStore store =
+      new InMemoryStore() {
+        @Override
+        public Reader open(String key) {
+          if (denied) {
+            denied = false;
+            throw StoreException.missing(key);
+          }
+          return super.open(key);
+        }
+
+        @Override
+        public <T> T require(String key, Supplier<Optional<T>> read) {
+          return super.require(key, () -> read.get().or(read));
+        }
+      };
+
   private Split whole;
 
   /** Pages of ten numbers from 0 to 59, which go to three buckets in turn. */
@@ -59,6 +80,13 @@ class StagedFileTest {
   void aBucketHasItsOwnRowsInOrder() {
     assertThat(read(whole, new PieceSpec.Input(null, 1, 1)))
         .isEqualTo(Stream.concat(numbers(10, 20).stream(), numbers(40, 50).stream()).toList());
+  }
+
+  @Test
+  void aFileThatTheStoreDeniesForAMomentIsRead() {
+    denied = true;
+
+    assertThat(read(whole, PieceSpec.Input.allBucketsOf(null))).hasSize(60);
   }
 
   @Test

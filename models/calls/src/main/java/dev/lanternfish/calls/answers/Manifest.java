@@ -147,8 +147,9 @@ record Manifest(List<String> files, List<Long> removed, boolean notesExpiry) {
     throw StoreException.unclear("workers keep changing the manifest in " + prefix, null);
   }
 
-  boolean mayHaveMerged(String key) {
-    return removed.size() >= MOST_REMOVED || removed.contains(ShardAssignment.hash(key));
+  /** It remembers only the latest. */
+  boolean hasRemoved(String key) {
+    return removed.contains(ShardAssignment.hash(key));
   }
 
   /** Once removals are being forgotten, only a listing can tell that a file was merged away. */

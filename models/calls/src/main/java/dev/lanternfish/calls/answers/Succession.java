@@ -3,7 +3,10 @@ package dev.lanternfish.calls.answers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,8 +17,8 @@ import java.util.stream.Stream;
 
 /**
  * Tells a backup whether a file of answers that has left the store was merged into files that it
- * has copied. No file names its inputs, so this goes by names and manifests. See
- * journal/backups-by-proof.md.
+ * has copied. No file names its inputs, so this goes by names and manifests, and else looks for
+ * some of its answers. See journal/backups-by-proof.md.
  */
 public final class Succession {
   private record File(String key, long namespace, Segment.Name name) {
@@ -43,19 +46,28 @@ public final class Succession {
     }
 
     boolean isCoveredBy(Stream<File> others) {
+      return shardsBeyond(others).isEmpty();
+    }
+
+    BitSet shardsBeyond(Stream<File> others) {
       BitSet shards = name.possibleShards();
       others.forEach(other -> shards.andNot(other.name.possibleShards()));
-      return shards.isEmpty();
+      return shards;
     }
   }
 
+  private static final int SAMPLES = 8;
+  private static final int READ_BYTES = 256 << 10;
+
   private final ObjectStore store;
+  private final ObjectStore backup;
   private final Lifetimes lifetimes;
   private final Set<String> earlier;
   private final Set<String> sound;
   private final Set<String> damaged;
   private final ListMultimap<Long, File> copied;
   private final Map<Long, Namespace> namespaces = new HashMap<>();
+  private final Map<String, CopiedRun> runs = new HashMap<>();
 
   /**
    * @param earlier the keys that the last backup has, or knows to be missing
@@ -64,11 +76,13 @@ public final class Succession {
    */
   public Succession(
       ObjectStore store,
+      ObjectStore backup,
       Lifetimes lifetimes,
       Set<String> earlier,
       Set<String> sound,
       Set<String> damaged) {
     this.store = store;
+    this.backup = backup;
     this.lifetimes = lifetimes;
     this.earlier = earlier;
     this.sound = sound;
@@ -78,15 +92,77 @@ public final class Succession {
 
   /** Whether the backup can do without a file. Blocks. */
   public boolean accountsFor(String key) {
-    long mayBeExpired = System.currentTimeMillis() + RunListing.CLOCK_SKEW.toMillis();
     return File.among(List.of(key))
-        .filter(gone -> gone.name.expiry(lifetimes.of(gone.namespace)) > mayBeExpired)
-        // The others expired before their cache_ttl was raised.
         .filter(
-            gone -> gone.name.createdAtMillis() >= lifetimes.of(gone.namespace).usableSinceMillis())
+            gone ->
+                isNeeded(
+                    lifetimes.of(gone.namespace),
+                    gone.name.createdAtMillis(),
+                    gone.name.expiresAtMillis()))
         .allMatch(
             gone ->
                 namespaces.computeIfAbsent(gone.namespace, Namespace::new).hasSuccessorsOf(gone));
+  }
+
+  /** Any day's work makes a run whose name would fit, so a few answers are looked for in it. */
+  private boolean holdAnswersOf(File gone, List<File> heirs) {
+    AnswerLifetime lifetime = lifetimes.of(gone.namespace);
+    try {
+      var answers = new SortedAnswers(backup, copyOf(gone.key), READ_BYTES);
+      return Stream.of(Segment.allShards(), gone.shardsBeyond(heirs.stream()))
+          .flatMap(
+              shards ->
+                  Streams.stream(answers.of(shards))
+                      .filter(
+                          entry ->
+                              isNeeded(lifetime, entry.storedAtMillis(), entry.expiresAtMillis()))
+                      .limit(SAMPLES))
+          .allMatch(entry -> heirs.stream().anyMatch(heir -> holds(heir, entry)));
+    } catch (StoreException e) {
+      if (e.isUnclear()) {
+        throw e;
+      }
+      // The caller finds out whether the copy is sound, and so worth keeping.
+      return false;
+    }
+  }
+
+  private boolean holds(File run, Entry entry) {
+    return run.name.possibleShards().get(entry.key().shard())
+        && runs.computeIfAbsent(run.key, CopiedRun::new).holds(entry);
+  }
+
+  /** False if it has expired, also if that was before its cache_ttl was raised. */
+  private static boolean isNeeded(AnswerLifetime lifetime, long dateMillis, long expiryMillis) {
+    long mayBeExpired = System.currentTimeMillis() + RunListing.CLOCK_SKEW.toMillis();
+    return lifetime.expiry(dateMillis, expiryMillis) > mayBeExpired
+        && dateMillis >= lifetime.usableSinceMillis();
+  }
+
+  private ObjectStore.Listed copyOf(String key) {
+    return backup.require(key, () -> backup.stat(key));
+  }
+
+  private final class CopiedRun {
+    private final ObjectStore.Listed file;
+    private final RunDirectory directory;
+
+    CopiedRun(String key) {
+      file = copyOf(key);
+      directory = RunDirectory.read(backup, file);
+    }
+
+    /** Whether it has that answer, or a newer one to the same text. */
+    boolean holds(Entry entry) {
+      int number = directory.pageOf(entry.position());
+      if (number < 0) {
+        return false;
+      }
+      RunDirectory.Page page = directory.pages.get(number);
+      return Entry.salvage(Records.fetch(backup, file, page.offset(), page.bytes())).stream()
+          .anyMatch(
+              own -> own.compareKey(entry) == 0 && own.storedAtMillis() >= entry.storedAtMillis());
+    }
   }
 
   private final class Namespace {
@@ -121,10 +197,10 @@ public final class Succession {
           copied.get(gone.namespace).stream()
               .filter(file -> sound.contains(file.key) && file.mayReplace(gone))
               .toList();
-      if (!manifest.mayHaveMerged(gone.key)) {
+      if (!manifest.hasRemoved(gone.key)) {
         // A series is joined with no word in the manifest, and a restore starts that afresh.
-        return gone.isCoveredBy(
-            heirs.stream().filter(heir -> !heir.isRun() || !earlier.contains(heir.key)));
+        return gone.isCoveredBy(heirs.stream().filter(heir -> !heir.isRun()))
+            || holdAnswersOf(gone, heirs.stream().filter(File::isRun).toList());
       }
       // A merge writes no run for shards whose answers have all expired.
       return gone.isCoveredBy(heirs.stream())

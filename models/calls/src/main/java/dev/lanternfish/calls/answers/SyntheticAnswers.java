@@ -41,7 +41,7 @@ public final class SyntheticAnswers {
 
   private void addSegment(int count) {
     long now = System.currentTimeMillis();
-    var stored = new Stored(now, now + Duration.ofDays(30).toMillis(), 1, new byte[1]);
+    var stored = new Stored(now, now + Duration.ofDays(31).toMillis(), 1, new byte[1]);
     var random = ThreadLocalRandom.current();
     List<Entry> entries =
         Stream.generate(

@@ -8,6 +8,7 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.store.InsistentReader;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
@@ -56,7 +57,7 @@ final class BatchLines {
   /** Gives each line with its number. */
   static void read(ObjectStore store, BatchFile file, ObjIntConsumer<BatchLine> action) {
     long size = store.require(file.key(), () -> store.stat(file.key())).size();
-    try (ObjectStore.Reader in = store.open(file.key())) {
+    try (ObjectStore.Reader in = new InsistentReader(store, file.key())) {
       long position = 0;
       for (int number = 0; number < file.requests(); ) {
         long left = size - position - HEADER_BYTES;

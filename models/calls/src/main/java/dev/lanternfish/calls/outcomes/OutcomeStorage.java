@@ -11,6 +11,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
+import dev.lanternfish.store.InsistentReader;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
@@ -146,7 +147,7 @@ public final class OutcomeStorage {
         () -> {
           byte[] bytes = new byte[range.length()];
           if (bytes.length > 0) {
-            try (ObjectStore.Reader reader = store.open(checked(range.key()))) {
+            try (ObjectStore.Reader reader = new InsistentReader(store, checked(range.key()))) {
               reader.readFully(range.offset(), bytes, 0, bytes.length);
             } catch (StoreException e) {
               long end = (long) range.offset() + range.length();

@@ -26,6 +26,7 @@ class SuccessionTest {
     var succession =
         new Succession(
             new InMemoryStore(),
+            new InMemoryStore(),
             new Lifetimes(Map.of(id, raised)),
             Set.of(key),
             Set.of(),

@@ -13,6 +13,11 @@ public final class StoreFormat {
     return catalog.get(KEY, Integer.class).orElse(StoreIdentity.of(catalog).isPresent() ? 2 : 1);
   }
 
+  /** Whether only older releases have run on it, though a tool may have upgraded it in memory. */
+  public static boolean isOfOlderRelease(CatalogSnapshot catalog) {
+    return isOld(catalog) || catalog.version(KEY) >= catalog.version();
+  }
+
   static boolean isOld(CatalogSnapshot catalog) {
     return of(catalog) < Sealed.FORMAT;
   }

@@ -58,6 +58,9 @@ public final class Backup {
   /** Whether a restore of the last backup would bring a key back. */
   private Predicate<String> wasKnown = _ -> false;
 
+  /** Whether the last backup is of a store of an older format. */
+  private boolean upgraded;
+
   private Backup(Source source, ObjectStore target, BackupLayout layout) {
     this.source = source;
     this.target = target;
@@ -137,7 +140,8 @@ public final class Backup {
     Set<String> doubtful =
         layout.unaccountedFor(
             source.store(),
-            new BackupLayout.Turnover(source.catalog(), gone, earlier, sound, flaws.keySet()));
+            new BackupLayout.Turnover(
+                target, source.catalog(), upgraded, gone, earlier, sound, flaws.keySet()));
     if (doubtful.isEmpty()) {
       return;
     }
@@ -205,6 +209,7 @@ public final class Backup {
     last.files().forEach(file -> previous.put(file.key(), file));
     Retention.pins(catalog)
         .forEach(pin -> previousVersions.add(last.versionKey(catalog, pin.version())));
+    upgraded = StoreFormat.isOfOlderRelease(catalog);
     wasKnown = layout.knownTo(StoreFormat.upgraded(catalog, layout.upgrade()));
   }
 

@@ -13,14 +13,18 @@ public interface BackupLayout {
   /**
    * How the keys in the folders differ from one backup to the next.
    *
+   * @param backup has the files of both
    * @param catalog the next one's
+   * @param upgraded whether the last is of a store of an older format
    * @param gone the sound files of the last backup that the next would lack
    * @param earlier all that the last backup has, or knows to be missing
    * @param sound the sound files of the next
    * @param damaged its others
    */
   record Turnover(
+      ObjectStore backup,
       CatalogSnapshot catalog,
+      boolean upgraded,
       Set<String> gone,
       Set<String> earlier,
       Set<String> sound,

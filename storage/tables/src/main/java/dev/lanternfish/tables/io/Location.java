@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.Exports;
+import dev.lanternfish.store.InsistentReader;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.io.BufferedInputStream;
@@ -13,7 +14,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -65,22 +65,7 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
 
   /** Opens a file that must exist. */
   public ObjectStore.Reader open() {
-    ObjectStore.Reader reader = insist(this::openVersion);
-    return new ObjectStore.Reader() {
-      @Override
-      public void readFully(long position, byte[] buffer, int offset, int length) {
-        insist(
-            () -> {
-              reader.readFully(position, buffer, offset, length);
-              return true;
-            });
-      }
-
-      @Override
-      public void close() {
-        reader.close();
-      }
-    };
+    return new InsistentReader(store, key, this::openVersion);
   }
 
   /** The version is checked after each read, so no byte of another is ever passed on. */
@@ -113,21 +98,6 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
 
   private void requireUnchanged(FileVersion version) {
     version.require(file(store.require(key, () -> store.stat(key))));
-  }
-
-  private <T> T insist(Supplier<T> request) {
-    return store.require(
-        key,
-        () -> {
-          try {
-            return Optional.of(request.get());
-          } catch (StoreException e) {
-            if (e.state() != SqlState.UNDEFINED_FILE) {
-              throw e;
-            }
-            return Optional.empty();
-          }
-        });
   }
 
   public String uri() {

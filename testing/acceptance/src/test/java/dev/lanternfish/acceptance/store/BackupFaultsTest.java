@@ -12,6 +12,7 @@ import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.coordinator.SqlAssertions;
+import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.SyntheticAnswers;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.engine.job.JobRestore;
@@ -22,15 +23,21 @@ import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.RacingCheck;
 import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.backup.Backup;
+import dev.lanternfish.tables.backup.BackupLayout;
 import dev.lanternfish.tables.backup.Restore;
 import dev.lanternfish.tables.backup.Verification;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,6 +138,68 @@ class BackupFaultsTest {
 
     assertThatThrownBy(() -> backedUp(backup)).hasMessageContaining("answers/v1/");
     assertThat(contents(backup)).isEqualTo(last);
+  }
+
+  /** Whatever happened before, the next backup fails exactly if the store has lost answers. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aRunCountsAsASuccessorOnlyIfItHoldsTheAnswers(int seed) {
+    random.setSeed(seed * 7919L);
+    var answers = new SyntheticAnswers(store);
+    for (int step = random.nextInt(4); step > 0; step--) {
+      answers.add(1, false);
+      if (random.nextBoolean()) {
+        answers.compactAll();
+      }
+      backedUp(backup);
+    }
+    Map<String, HashCode> last = contents(backedUp(backup));
+    boolean lost = seed % 2 == 0;
+    if (lost) {
+      keys(store, "answers/").forEach(store::delete);
+    }
+    answers.add(1, false);
+    answers.compactAll();
+    forgetMerges();
+
+    if (lost) {
+      assertThatThrownBy(() -> backedUp(backup)).hasMessageContaining("has lost");
+      assertThat(contents(backup)).containsAllEntriesOf(last);
+    } else {
+      assertThat(keys(backedUp(backup), "answers/")).hasSize(1);
+    }
+  }
+
+  @Test
+  void aBackupThatHoldsBothARunAndItsInputsCanDropTheInputs() {
+    ObjectStore before = copy(store, new InMemoryStore());
+    new SyntheticAnswers(store).compactAll();
+    forgetMerges();
+    List<String> inputs = keys(before, "answers/v1/");
+    inputs.forEach(key -> store.put(key, before.get(key).orElseThrow()));
+    backedUp(backup);
+    inputs.forEach(store::delete);
+
+    assertThat(keys(backedUp(backup), "answers/")).hasSize(1);
+  }
+
+  @Test
+  void anOlderReleaseMayHaveDeletedAFileByItsOwnExpiry() {
+    String folder = keys(store, "answers/v1/").getFirst().replaceFirst("[^/]*$", "");
+    long expiry = Instant.now().minus(Duration.ofDays(2)).toEpochMilli();
+    Set<String> gone = Set.of("%s%d-%d-1-AQ".formatted(folder, expiry - 1, expiry));
+    CatalogSnapshot catalog = new Catalog(store).snapshot();
+
+    for (boolean upgraded : List.of(false, true)) {
+      var turnover =
+          new BackupLayout.Turnover(backup, catalog, upgraded, gone, gone, Set.of(), Set.of());
+      assertThat(StoreLayout.CURRENT.unaccountedFor(store, turnover)).hasSize(upgraded ? 0 : 1);
+    }
+  }
+
+  /** As the joining of a series and a restore do. */
+  private void forgetMerges() {
+    keys(store, "answers/").stream().filter(AnswerFiles::isManifest).forEach(store::delete);
   }
 
   @Test
