@@ -122,7 +122,7 @@ class ListOrderTest {
   }
 
   @Test
-  @KnownBug("Z3563")
+  @KnownBug(value = "Z3563", intermittent = true)
   void soItDoesForARecursionInAUnion() throws Exception {
     assertGives(
         "WITH RECURSIVE list (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM list WHERE n < 9 AND ai_filter('SLOWROW' || n, 'Is it?')) %s",
