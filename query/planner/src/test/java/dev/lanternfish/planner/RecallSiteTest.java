@@ -1,5 +1,7 @@
 package dev.lanternfish.planner;
 
+import org.junit.jupiter.api.Test;
+import dev.lanternfish.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,5 +119,23 @@ class RecallSiteTest {
         .filteredOn(node -> !(node instanceof Rel.Compute))
         .first()
         .isEqualTo(site.join().join());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "last_value(id) OVER (ORDER BY team)",
+        "max(id::numeric) OVER (ORDER BY team)",
+        "array_agg(id) OVER (PARTITION BY status ORDER BY team)"
+      })
+  void aSideMayHaveAWindowThatSeesTies(String window) {
+    assertThat(RecallSite.of(plan("SELECT w FROM (SELECT body, " + window + " AS w FROM tickets) t JOIN teams ON @")))
+        .containsInstanceOf(RecallSite.Eligible.class);
+  }
+
+  @KnownBug("Z3566")
+  @Test
+  void soItMayIfItsRangeHasAnOffset() {
+    aSideMayHaveAWindowThatSeesTies("last_value(id) OVER (ORDER BY team RANGE 1 PRECEDING)");
   }
 }

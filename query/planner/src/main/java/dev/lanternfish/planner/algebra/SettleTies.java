@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.algebra;
 
+import java.util.ArrayList;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.FunctionKind;
@@ -29,7 +30,10 @@ public final class SettleTies {
   /** These ignore their frame. */
   private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead");
 
-  private SettleTies() {}
+  private static final Rel.Frame WHOLE_PARTITION =
+ new Rel.Frame(Window.Unit.ROWS, Rel.Frame.DEFAULT.start(), new Rel.Bound(Window.BoundKind.UNBOUNDED_FOLLOWING, null), Window.Exclusion.NO_OTHERS);
+
+ private SettleTies() {}
 
   public static Rel apply(Rel plan, Predicate<Rel> isReadAgain) {
     return SharedQueries.everywhere(
@@ -51,7 +55,7 @@ public final class SettleTies {
               case Rel.Limit limit -> !Rels.order(limit).isEmpty();
               case Rel.Window window ->
                   window.calls().stream()
-                      .allMatch(call -> Sharing.isSameForTies(call) || ignoresPeers(call));
+                      .allMatch(call -> Sharing.isSameForTies(call) || ignoresPeers(call) || endsAtLastPeer(call));
               case Rel.Aggregate groups -> Sharing.haveOneSpelling(groups.keyValues());
               // Its numbers only tell the rows apart.
               case Rel.Numbered _ -> true;
@@ -73,21 +77,41 @@ public final class SettleTies {
                         || frame.end().kind() == Window.BoundKind.UNBOUNDED_FOLLOWING))));
   }
 
+  private static boolean endsAtLastPeer(Rel.WindowValue call) {
+    return call.frame().equals(Rel.Frame.DEFAULT) && !ignoresPeers(call);
+  }
+
+  /** Tied rows share a value that ends at their last peer, so they take it from that one. */
+  private static Rel settleWindow(Rel.Window window) {
+    RowOrigins.Traced rows = toldApart(window.input());
+    List<Rel.WindowValue> same = new ArrayList<>();
+    List<Rel.WindowValue> apart = new ArrayList<>();
+    List<Rel.WindowValue> fromLastPeer = new ArrayList<>();
+    for (Rel.WindowValue call : window.calls()) {
+      if (Sharing.isSameForTies(call)) {
+        same.add(call);
+      } else if (endsAtLastPeer(call)) {
+        Variable own = new Variable(call.variable().name(), call.variable().type());
+        apart.add(new Rel.WindowValue(own, call.function(), call.arguments(), call.filter(), call.frame()));
+        fromLastPeer.add(new Rel.WindowValue(call.variable(), "last_value", List.of(own), null, WHOLE_PARTITION));
+      } else {
+        apart.add(call);
+      }
+    }
+    Rel rel = over(rows.rel(), window.partitionBy(), window.orderBy(), same);
+    rel = over(rel, window.partitionBy(), then(window.orderBy(), rows), apart);
+    List<Term> peers = Stream.concat(window.partitionBy().stream(), window.orderBy().stream().map(Ordering::value)).distinct().toList();
+    return over(rel, peers, rows.order(), fromLastPeer);
+  }
+
+  private static Rel over(Rel rows, List<Term> partitionBy, List<Ordering> order, List<Rel.WindowValue> calls) {
+    return calls.isEmpty() ? rows : new Rel.Window(rows, partitionBy, order, List.copyOf(calls));
+  }
+
   private static Rel settle(Rel node) {
     return switch (node) {
       case Rel.Limit limit -> settleSort(limit);
-      case Rel.Window window -> {
-        RowOrigins.Traced rows = toldApart(window.input());
-        List<Rel.WindowValue> same =
-            window.calls().stream().filter(Sharing::isSameForTies).toList();
-        yield new Rel.Window(
-            same.isEmpty()
-                ? rows.rel()
-                : new Rel.Window(rows.rel(), window.partitionBy(), window.orderBy(), same),
-            window.partitionBy(),
-            then(window.orderBy(), rows),
-            window.calls().stream().filter(call -> !same.contains(call)).toList());
-      }
+case Rel.Window window -> settleWindow(window);
       case Rel.Aggregate groups -> {
         RowOrigins.Traced rows = toldApart(groups.input());
         yield new Rel.Aggregate(
