@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.execution;
 
+import java.util.function.IntFunction;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,12 +61,14 @@ class PlanningEffortTest {
   void nestedCallsOfAFunctionWithASubqueryArePlannedAtOnce() throws Exception {
     wire.ask(
         "CREATE FUNCTION parent(p int) RETURNS int STRICT RETURN coalesce((SELECT x FROM t WHERE id = p), p)");
-    wire.ask("SET statement_timeout = '3s'");
+    wire.waitAtMost(Duration.ofSeconds(60));
+    IntFunction<String> nested =
+        depth -> "SELECT " + "parent(".repeat(depth) + "id" + ")".repeat(depth) + " FROM t WHERE id = 150";
 
-    assertThat(
-            wire.ask(
-                "SELECT " + "parent(".repeat(7) + "id" + ")".repeat(7) + " FROM t WHERE id = 150"))
-        .startsWith("50");
+    assertThat(wire.ask("EXPLAIN " + nested.apply(7))).as("one scan for each call, and the query's").filteredOn(line -> line.contains("Scan t")).hasSize(8);
+    assertThat(wire.ask(nested.apply(7))).startsWith("50");
+    // Work that doubled with each call would not end.
+    assertThat(wire.ask(nested.apply(32))).startsWith("50");
   }
 
   @Test
