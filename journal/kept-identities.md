@@ -34,4 +34,4 @@ A full refresh of a million unchanged rows of about 200 bytes, with no call, too
 of a busy shared machine. It reads both versions, numbers and joins them, and sorts and writes the new rows again. Which step costs most was not measured.
 
 An independent tester (a model) measured more for 30,000 embeddings of 1,536 numbers (Z3383): 16.5 and 19.9 s, where 0.4.0 took 0.7 and 0.8 s.
-The likely cause, which was only read, is that a row's digest formats each float as text.
+A row's digest formatted each float as text. Taking their bits made that [five times as fast](bugs/Z3383-full-refresh-is-slow.md).

@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.execution;
 
+import dev.lanternfish.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -149,5 +150,20 @@ class StackedViewsTest {
     sql.run("CREATE MATERIALIZED VIEW lower AS " + query);
     sql.run("INSERT INTO notes VALUES (500); REFRESH MATERIALIZED VIEW lower");
     assertThat(sql.rows("TABLE lower")).isEqualTo(sql.rows(query));
+  }
+
+  @Test
+  @KnownBug(value = "Z3383", intermittent = true)
+  void aFullRefreshTakesAboutAsLongAsTheFirst() throws Exception {
+    sql.run("INSERT INTO notes SELECT n, 1, repeat(md5(n::text), 6), 0 FROM generate_series(1, 300000) n");
+    sql.run("CREATE MATERIALIZED VIEW lower AS SELECT * FROM notes JOIN teams USING (team) WITH NO DATA");
+    long start = System.nanoTime();
+    sql.run("REFRESH MATERIALIZED VIEW lower");
+    long first = System.nanoTime() - start;
+    sql.run("INSERT INTO teams VALUES (9, 'new')");
+
+    start = System.nanoTime();
+    sql.run("REFRESH MATERIALIZED VIEW lower");
+    assertThat(System.nanoTime() - start).isLessThan(2 * first);
   }
 }
