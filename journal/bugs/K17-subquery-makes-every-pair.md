@@ -1,7 +1,7 @@
 # K17. A subquery with no equality makes every pair
-Status: open
+Status: fixed
 Found by: an independent tester (a model), while reproducing what the journal and the manual admitted
-Test: `CornersTest.aSubqueryWithNoEqualityStopsAtItsLimit`; the fixed part: `CornersTest.aSubqueryWithNoEqualityStopsAtItsFirstMatch`
+Test: `CornersTest.aSubqueryWithNoEqualityStopsAtItsLimit`, `CornersTest.aSubqueryWithNoEqualityStopsAtAnyCount`, `CornersTest.aSubqueryWithNoEqualityStopsAtItsFirstMatch`
 
 **How it showed.** On 200,000 rows, an `EXISTS` with only `<>` conditions passed 15 s, where PostgreSQL takes under one. So did a correlated `LIMIT
 1`.
@@ -9,4 +9,7 @@ Test: `CornersTest.aSubqueryWithNoEqualityStopsAtItsLimit`; the fixed part: `Cor
 **Fixed.** `EXISTS`, `IN` and their negations. The join did drop a matched row, but only after it had tried a whole page of that row's pairs. The rows now take turns
 that start at four pairs and double. The test was cancelled after 6 s, and its query now takes under half a second.
 
-**Open.** A correlated `LIMIT` with no equality. The inner table is joined with all distinct outer values before the pairs are numbered. It needs a join that keeps each row's first matches.
+A correlated `LIMIT` still joined the inner table with all distinct outer values before it numbered the pairs. `FirstPartners` now tells such a join how many matches are enough for a row, and it takes the same turns.
+The numbering stays, so a join that gives more, as one that spills does, is still right. The first test was cancelled after 3 s, and six such queries now take 1 to 2 s each, PostgreSQL's run included. No tester has tried this part.
+
+With an `ORDER BY`, or a condition that few pairs pass, every pair is tried, as in PostgreSQL without an index. What is left is [Z3568](Z3568-limit-over-a-join-makes-every-pair.md).

@@ -1,5 +1,6 @@
 package dev.lanternfish.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
@@ -11,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  * are equal and the residual is true. With no keys, every pair is tried.
  *
  * @param residual over the left columns followed by the right ones, whatever the kind
+ * @param enough if not 0, an inner join may leave out the pairs of a left row after so many
  */
 public record Join(
-    JoinKind kind, PlanNode left, PlanNode right, List<Key> keys, @Nullable Expr residual)
-    implements PlanNode {
+    JoinKind kind, PlanNode left, PlanNode right, List<Key> keys, @Nullable Expr residual, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long enough) implements PlanNode {
+  public Join(JoinKind kind, PlanNode left, PlanNode right, List<Key> keys, @Nullable Expr residual) {
+    this(kind, left, right, keys, residual, 0);
+  }
+
   /** Two columns whose values hash and compare alike, each counted within its own side. */
   public record Key(int left, int right, boolean nullsEqual) {}
 

@@ -35,6 +35,10 @@ final class Matches extends AbstractIterator<Page> {
   private final Page left;
   private final byte[] outcomes;
   private final int[] candidates;
+  
+  /** How many matches each left row has, if a few are enough. */
+  private final int @Nullable [] found;
+
   private final int pairsPerPage;
   private final @Nullable PairSource near;
   private final long widestPairBytes;
@@ -60,7 +64,8 @@ final class Matches extends AbstractIterator<Page> {
     this.left = left;
     this.outcomes = outcomes;
     this.candidates = table.firstMatches(left);
-    int matching = 0;
+    this.found = spec.node().enough() > 0 ? new int[candidates.length] : null;
+ int matching = 0;
     for (int candidate : candidates) {
       matching += ~candidate >>> 31;
     }
@@ -108,8 +113,7 @@ final class Matches extends AbstractIterator<Page> {
             ? near.next(leftRows, rightRows)
             : oneEach
                 ? firstPairs(leftRows, rightRows)
-                : spec.putsOutPairs()
-                    ? allPairs(leftRows, rightRows)
+                : spec.putsOutPairs() && found == null ? allPairs(leftRows, rightRows)
                     : undecidedPairs(leftRows, rightRows);
     if (residual != null && count > 0) {
       count = filter(residual, leftRows, rightRows, count);
@@ -179,7 +183,7 @@ final class Matches extends AbstractIterator<Page> {
     return count;
   }
 
-  /** Leaves out the pairs that cannot change whether their row has a match. */
+  /** Leaves out the pairs that cannot change whether their row has enough matches. */
   private int undecidedPairs(int[] leftRows, int[] rightRows) {
     boolean aboutRight = spec.marksRight();
     int count = 0;
@@ -187,7 +191,7 @@ final class Matches extends AbstractIterator<Page> {
         row < candidates.length && count < leftRows.length && steps < Pages.MAX_ROWS * 8;
         steps++) {
       int right = candidates[row];
-      boolean decided = right == JoinTable.END || (!aboutRight && outcomes[row] == FOUND);
+      boolean decided = right == JoinTable.END || (!aboutRight && hasEnough(row));
       if (decided || (!aboutRight && triedInTurn == pairsPerTurn)) {
         turnsLeft |= !decided;
         triedInTurn = 0;
@@ -208,6 +212,10 @@ final class Matches extends AbstractIterator<Page> {
       pairsPerTurn *= 2;
     }
     return count;
+  }
+
+  private boolean hasEnough(int leftRow) {
+    return found == null ? outcomes[leftRow] == FOUND : found[leftRow] >= spec.node().enough();
   }
 
   private int filter(Node condition, int[] leftRows, int[] rightRows, int count) {
@@ -250,6 +258,9 @@ final class Matches extends AbstractIterator<Page> {
             "more than one row returned by a subquery used as an expression");
       }
       outcomes[leftRows[pair]] = FOUND;
+    }
+    for (int pair = 0; found != null && pair < count; pair++) {
+      found[leftRows[pair]]++;
     }
     for (int pair = 0; spec.marksRight() && pair < count; pair++) {
       table.markMatched(rightRows[pair]);

@@ -101,6 +101,21 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
     return join(join, left, right, needed, true);
   }
 
+  /** An inner join with no key, which may stop at so many pairs of each left row. */
+  Flow firstPartners(Rel.Join join, Flow left, Flow right, long count) {
+    Sides sides =
+        meet(
+            JoinKind.INNER,
+            side(join.left(), left, Set.copyOf(left.columns()), List.of()),
+            side(join.right(), right, Set.copyOf(right.columns()), List.of()),
+            List.of());
+    Flow probe = sides.probe.flow;
+    List<Variable> both = sides.columns();
+    return flows.start(
+        new Join(JoinKind.INNER, probe.node(), sides.build.flow.node(), List.of(), Terms.toExpr(join.condition(), both), count),
+        both, probe.placement(), probe.hashedOn());
+  }
+
   /**
    * An index helps to find each row's nearest only among held rows. So the searched side is held
    * even if it is the larger, unless so few rows search it that trying every pair is quicker.
@@ -142,7 +157,11 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
   }
 
   /** The streamed side and the held one, in one fragment. */
-  private record Sides(Side probe, Side build) {}
+  private record Sides(Side probe, Side build) {
+ List<Variable> columns() {
+  return Stream.concat(probe.flow.columns().stream(), build.flow.columns().stream()).toList();
+ }
+}
 
   private Sides meet(JoinKind kind, Side probe, Side build, List<Boolean> nullsEqual) {
     boolean hashable = !probe.keys.isEmpty() && kind != JoinKind.IN_MARK;
@@ -263,7 +282,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
     Flow build = sides.build.flow;
     List<Join.Key> keys = keys(sides, nullsEqual);
     List<Variable> both =
-        Stream.concat(probe.columns().stream(), build.columns().stream()).toList();
+        sides.columns();
     PlanNode node =
         new Join(
             kind,

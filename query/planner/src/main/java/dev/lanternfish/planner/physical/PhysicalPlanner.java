@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.physical;
 
+import java.util.IdentityHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -67,7 +68,8 @@ public final class PhysicalPlanner {
   private final TrialPlanner trials;
   private final Map<List<Object>, Supplier<Flow>> shared = new HashMap<>();
   private final Set<Rel.Calls> dealtToPieces = Sets.newIdentityHashSet();
-  private boolean makesCalls;
+  private final IdentityHashMap<Rel, FirstPartners> searches = new IdentityHashMap<>();
+ private boolean makesCalls;
 
   /** That of the recursion whose step is being planned. */
   private @Nullable Rounds rounds;
@@ -118,8 +120,12 @@ public final class PhysicalPlanner {
       return step.read(List.of(step.addInvariant(invariant)), invariant.columns());
     }
     Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(Rels.terms(rel))));
-    Flow flow =
-        switch (rel) {
+    FirstPartners.below(rel, estimator).ifPresent(first -> searches.put(first.replaced(), first));
+ Flow flow = switch (rel) {
+  case Rel _ when searches.remove(rel) instanceof FirstPartners(_, Rel.Join join, long count) -> {
+    below.addAll(Terms.variables(join.condition()));
+    yield joins.firstPartners(join, plan(join.left(), below, false), plan(join.right(), below, false), count);
+  }
           case Rel.Scan scan -> scan(scan, Logic.TRUE);
           case Rel.Rows rows -> values(rows);
           case Rel.Filter filter when filter.input() instanceof Rel.Scan scan ->
