@@ -15,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param enough if not 0, an inner join may leave out the pairs of a left row after so many
  */
 public record Join(
-    JoinKind kind, PlanNode left, PlanNode right, List<Key> keys, @Nullable Expr residual, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long enough) implements PlanNode {
-  public Join(JoinKind kind, PlanNode left, PlanNode right, List<Key> keys, @Nullable Expr residual) {
+    JoinKind kind,
+    PlanNode left,
+    PlanNode right,
+    List<Key> keys,
+    @Nullable Expr residual,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long enough)
+    implements PlanNode {
+  public Join(
+      JoinKind kind, PlanNode left, PlanNode right, List<Key> keys, @Nullable Expr residual) {
     this(kind, left, right, keys, residual, 0);
   }
 

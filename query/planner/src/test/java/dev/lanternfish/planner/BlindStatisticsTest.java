@@ -17,7 +17,10 @@ class BlindStatisticsTest {
 
   private static double rows(String condition) {
     return new Estimator(new BlindStatistics(new Quillfield()))
-        .of(Quillfield.bind("SELECT id FROM tickets WHERE " + condition, Quillfield.CONTEXT).query().rel())
+        .of(
+            Quillfield.bind("SELECT id FROM tickets WHERE " + condition, Quillfield.CONTEXT)
+                .query()
+                .rel())
         .rows();
   }
 }

@@ -1,15 +1,15 @@
 package dev.lanternfish.planner;
 
-import org.junit.jupiter.api.Test;
-import dev.lanternfish.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.Rels;
 import java.util.OptionalDouble;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -129,7 +129,12 @@ class RecallSiteTest {
         "array_agg(id) OVER (PARTITION BY status ORDER BY team)"
       })
   void aSideMayHaveAWindowThatSeesTies(String window) {
-    assertThat(RecallSite.of(plan("SELECT w FROM (SELECT body, " + window + " AS w FROM tickets) t JOIN teams ON @")))
+    assertThat(
+            RecallSite.of(
+                plan(
+                    "SELECT w FROM (SELECT body, "
+                        + window
+                        + " AS w FROM tickets) t JOIN teams ON @")))
         .containsInstanceOf(RecallSite.Eligible.class);
   }
 

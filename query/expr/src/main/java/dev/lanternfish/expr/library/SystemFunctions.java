@@ -1,6 +1,5 @@
 package dev.lanternfish.expr.library;
 
-import java.nio.ByteBuffer;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
@@ -18,6 +17,7 @@ import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
 import java.math.RoundingMode;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -96,13 +96,16 @@ final class SystemFunctions {
     for (int i = 0; i < row.count(); i++) {
       if (row.nullable(i) == null) {
         hash.putInt(-1);
- } else if (row.type(i).equals(SqlType.arrayOf(SqlType.REAL))) {
-   // An embedding is far too slow to print.
-   List<?> numbers = (List<?>) row.value(i);
-   ByteBuffer bits = ByteBuffer.allocate(numbers.size() * Float.BYTES);
-   numbers.forEach(number -> bits.putInt(number instanceof Double real ? Float.floatToIntBits(real.floatValue()) : -1));
-   hash.putInt(numbers.size()).putBytes(bits.array());
- } else {
+      } else if (row.type(i).equals(SqlType.arrayOf(SqlType.REAL))) {
+        // An embedding is far too slow to print.
+        List<?> numbers = (List<?>) row.value(i);
+        ByteBuffer bits = ByteBuffer.allocate(numbers.size() * Float.BYTES);
+        numbers.forEach(
+            number ->
+                bits.putInt(
+                    number instanceof Double real ? Float.floatToIntBits(real.floatValue()) : -1));
+        hash.putInt(numbers.size()).putBytes(bits.array());
+      } else {
         byte[] text =
             TextFormat.format(row.type(i), row.value(i), ZoneOffset.UTC)
                 .getBytes(StandardCharsets.UTF_8);

@@ -35,7 +35,7 @@ final class Matches extends AbstractIterator<Page> {
   private final Page left;
   private final byte[] outcomes;
   private final int[] candidates;
-  
+
   /** How many matches each left row has, if a few are enough. */
   private final int @Nullable [] found;
 
@@ -65,7 +65,7 @@ final class Matches extends AbstractIterator<Page> {
     this.outcomes = outcomes;
     this.candidates = table.firstMatches(left);
     this.found = spec.node().enough() > 0 ? new int[candidates.length] : null;
- int matching = 0;
+    int matching = 0;
     for (int candidate : candidates) {
       matching += ~candidate >>> 31;
     }
@@ -113,7 +113,8 @@ final class Matches extends AbstractIterator<Page> {
             ? near.next(leftRows, rightRows)
             : oneEach
                 ? firstPairs(leftRows, rightRows)
-                : spec.putsOutPairs() && found == null ? allPairs(leftRows, rightRows)
+                : spec.putsOutPairs() && found == null
+                    ? allPairs(leftRows, rightRows)
                     : undecidedPairs(leftRows, rightRows);
     if (residual != null && count > 0) {
       count = filter(residual, leftRows, rightRows, count);

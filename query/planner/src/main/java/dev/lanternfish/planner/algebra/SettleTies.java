@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.algebra;
 
-import java.util.ArrayList;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.FunctionKind;
@@ -11,6 +10,7 @@ import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,9 +31,13 @@ public final class SettleTies {
   private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead");
 
   private static final Rel.Frame WHOLE_PARTITION =
- new Rel.Frame(Window.Unit.ROWS, Rel.Frame.DEFAULT.start(), new Rel.Bound(Window.BoundKind.UNBOUNDED_FOLLOWING, null), Window.Exclusion.NO_OTHERS);
+      new Rel.Frame(
+          Window.Unit.ROWS,
+          Rel.Frame.DEFAULT.start(),
+          new Rel.Bound(Window.BoundKind.UNBOUNDED_FOLLOWING, null),
+          Window.Exclusion.NO_OTHERS);
 
- private SettleTies() {}
+  private SettleTies() {}
 
   public static Rel apply(Rel plan, Predicate<Rel> isReadAgain) {
     return SharedQueries.everywhere(
@@ -55,7 +59,11 @@ public final class SettleTies {
               case Rel.Limit limit -> !Rels.order(limit).isEmpty();
               case Rel.Window window ->
                   window.calls().stream()
-                      .allMatch(call -> Sharing.isSameForTies(call) || ignoresPeers(call) || endsAtLastPeer(call));
+                      .allMatch(
+                          call ->
+                              Sharing.isSameForTies(call)
+                                  || ignoresPeers(call)
+                                  || endsAtLastPeer(call));
               case Rel.Aggregate groups -> Sharing.haveOneSpelling(groups.keyValues());
               // Its numbers only tell the rows apart.
               case Rel.Numbered _ -> true;
@@ -92,26 +100,34 @@ public final class SettleTies {
         same.add(call);
       } else if (endsAtLastPeer(call)) {
         Variable own = new Variable(call.variable().name(), call.variable().type());
-        apart.add(new Rel.WindowValue(own, call.function(), call.arguments(), call.filter(), call.frame()));
-        fromLastPeer.add(new Rel.WindowValue(call.variable(), "last_value", List.of(own), null, WHOLE_PARTITION));
+        apart.add(
+            new Rel.WindowValue(
+                own, call.function(), call.arguments(), call.filter(), call.frame()));
+        fromLastPeer.add(
+            new Rel.WindowValue(
+                call.variable(), "last_value", List.of(own), null, WHOLE_PARTITION));
       } else {
         apart.add(call);
       }
     }
     Rel rel = over(rows.rel(), window.partitionBy(), window.orderBy(), same);
     rel = over(rel, window.partitionBy(), then(window.orderBy(), rows), apart);
-    List<Term> peers = Stream.concat(window.partitionBy().stream(), window.orderBy().stream().map(Ordering::value)).distinct().toList();
+    List<Term> peers =
+        Stream.concat(window.partitionBy().stream(), window.orderBy().stream().map(Ordering::value))
+            .distinct()
+            .toList();
     return over(rel, peers, rows.order(), fromLastPeer);
   }
 
-  private static Rel over(Rel rows, List<Term> partitionBy, List<Ordering> order, List<Rel.WindowValue> calls) {
+  private static Rel over(
+      Rel rows, List<Term> partitionBy, List<Ordering> order, List<Rel.WindowValue> calls) {
     return calls.isEmpty() ? rows : new Rel.Window(rows, partitionBy, order, List.copyOf(calls));
   }
 
   private static Rel settle(Rel node) {
     return switch (node) {
       case Rel.Limit limit -> settleSort(limit);
-case Rel.Window window -> settleWindow(window);
+      case Rel.Window window -> settleWindow(window);
       case Rel.Aggregate groups -> {
         RowOrigins.Traced rows = toldApart(groups.input());
         yield new Rel.Aggregate(

@@ -36,17 +36,22 @@ record FirstPartners(Rel replaced, Rel.Join join, long count) {
   private static final double MANY_SEARCHING_ROWS = 1000;
 
   static Optional<FirstPartners> below(Rel node, Estimator estimator) {
-    if (!(node instanceof Rel.Filter(Rel.Window window, Term condition)) || !window.orderBy().isEmpty() || window.partitionBy().isEmpty()) {
+    if (!(node instanceof Rel.Filter(Rel.Window window, Term condition))
+        || !window.orderBy().isEmpty()
+        || window.partitionBy().isEmpty()) {
       return Optional.empty();
     }
     long count = RowNumbers.highestKept(window, condition);
     Rel pairs = belowValues(window.input());
-    if (count == Limit.ALL || Rels.nodes(pairs).stream().anyMatch(each -> each instanceof Rel.Calls calls && calls.isStopped())) {
+    if (count == Limit.ALL
+        || Rels.nodes(pairs).stream()
+            .anyMatch(each -> each instanceof Rel.Calls calls && calls.isStopped())) {
       return Optional.empty();
     }
     return asJoin(pairs).filter(join -> !hasKey(join)).stream()
         .flatMap(join -> Stream.of(join, Rels.rejoin(join, join.right(), join.left())))
-        .filter(join -> Set.<Term>copyOf(Rels.variables(join.left())).containsAll(window.partitionBy()))
+        .filter(
+            join -> Set.<Term>copyOf(Rels.variables(join.left())).containsAll(window.partitionBy()))
         .filter(join -> pays(join, estimator))
         .map(join -> new FirstPartners(pairs, join, count))
         .findFirst();
@@ -61,20 +66,28 @@ record FirstPartners(Rel replaced, Rel.Join join, long count) {
     return switch (rel) {
       case Rel.Join join when join.kind() == JoinKind.INNER -> Optional.of(join);
       case Rel.Filter(Rel input, Term test) when !Terms.isAnchored(test) ->
-          asJoin(input).map(join -> Rels.rejoin(join, join.left(), join.right(), List.of(join.condition(), test)));
+          asJoin(input)
+              .map(
+                  join ->
+                      Rels.rejoin(
+                          join, join.left(), join.right(), List.of(join.condition(), test)));
       default -> Optional.empty();
     };
   }
 
   private static boolean hasKey(Rel.Join join) {
     return Logic.conjuncts(join.condition()).stream()
-        .anyMatch(test -> Equality.between(test, Rels.variables(join.left()), Rels.variables(join.right())).isPresent());
+        .anyMatch(
+            test ->
+                Equality.between(test, Rels.variables(join.left()), Rels.variables(join.right()))
+                    .isPresent());
   }
 
   private static boolean pays(Rel.Join join, Estimator estimator) {
     double searching = estimator.of(join.left()).rows();
     Estimate held = estimator.of(join.right());
     return searching * held.rows() > MANY_PAIRS
-        && (searching > MANY_SEARCHING_ROWS || held.bytes(Rels.variables(join.right())) <= Estimate.MAX_HELD_BYTES);
+        && (searching > MANY_SEARCHING_ROWS
+            || held.bytes(Rels.variables(join.right())) <= Estimate.MAX_HELD_BYTES);
   }
 }

@@ -112,8 +112,16 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
     Flow probe = sides.probe.flow;
     List<Variable> both = sides.columns();
     return flows.start(
-        new Join(JoinKind.INNER, probe.node(), sides.build.flow.node(), List.of(), Terms.toExpr(join.condition(), both), count),
-        both, probe.placement(), probe.hashedOn());
+        new Join(
+            JoinKind.INNER,
+            probe.node(),
+            sides.build.flow.node(),
+            List.of(),
+            Terms.toExpr(join.condition(), both),
+            count),
+        both,
+        probe.placement(),
+        probe.hashedOn());
   }
 
   /**
@@ -158,10 +166,10 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
 
   /** The streamed side and the held one, in one fragment. */
   private record Sides(Side probe, Side build) {
- List<Variable> columns() {
-  return Stream.concat(probe.flow.columns().stream(), build.flow.columns().stream()).toList();
- }
-}
+    List<Variable> columns() {
+      return Stream.concat(probe.flow.columns().stream(), build.flow.columns().stream()).toList();
+    }
+  }
 
   private Sides meet(JoinKind kind, Side probe, Side build, List<Boolean> nullsEqual) {
     boolean hashable = !probe.keys.isEmpty() && kind != JoinKind.IN_MARK;
@@ -281,8 +289,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
     Flow probe = sides.probe.flow;
     Flow build = sides.build.flow;
     List<Join.Key> keys = keys(sides, nullsEqual);
-    List<Variable> both =
-        sides.columns();
+    List<Variable> both = sides.columns();
     PlanNode node =
         new Join(
             kind,

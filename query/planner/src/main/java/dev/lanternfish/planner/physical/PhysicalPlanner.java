@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.physical;
 
-import java.util.IdentityHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -40,6 +39,7 @@ import dev.lanternfish.planner.algebra.Trials;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,7 +69,7 @@ public final class PhysicalPlanner {
   private final Map<List<Object>, Supplier<Flow>> shared = new HashMap<>();
   private final Set<Rel.Calls> dealtToPieces = Sets.newIdentityHashSet();
   private final IdentityHashMap<Rel, FirstPartners> searches = new IdentityHashMap<>();
- private boolean makesCalls;
+  private boolean makesCalls;
 
   /** That of the recursion whose step is being planned. */
   private @Nullable Rounds rounds;
@@ -121,11 +121,14 @@ public final class PhysicalPlanner {
     }
     Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(Rels.terms(rel))));
     FirstPartners.below(rel, estimator).ifPresent(first -> searches.put(first.replaced(), first));
- Flow flow = switch (rel) {
-  case Rel _ when searches.remove(rel) instanceof FirstPartners(_, Rel.Join join, long count) -> {
-    below.addAll(Terms.variables(join.condition()));
-    yield joins.firstPartners(join, plan(join.left(), below, false), plan(join.right(), below, false), count);
-  }
+    Flow flow =
+        switch (rel) {
+          case Rel _
+              when searches.remove(rel) instanceof FirstPartners(_, Rel.Join join, long count) -> {
+            below.addAll(Terms.variables(join.condition()));
+            yield joins.firstPartners(
+                join, plan(join.left(), below, false), plan(join.right(), below, false), count);
+          }
           case Rel.Scan scan -> scan(scan, Logic.TRUE);
           case Rel.Rows rows -> values(rows);
           case Rel.Filter filter when filter.input() instanceof Rel.Scan scan ->

@@ -151,8 +151,10 @@ record RemoteReads(StatementScope scope) {
 
   private ScanSource.Table[] copyAll(List<PostgresRead> planned, String location) {
     List<PostgresRead> reads = planned.stream().map(this::withPresentOptions).toList();
-    StaleViews.refuseInJob(scope, need -> need instanceof RequiredPrivilege.OnRelation on && on.relation().isOutside());
- List<Runnable> releases = new ArrayList<>();
+    StaleViews.refuseInJob(
+        scope,
+        need -> need instanceof RequiredPrivilege.OnRelation on && on.relation().isOutside());
+    List<Runnable> releases = new ArrayList<>();
     try {
       scope.tracked().waitFor("PostgreSQL: a snapshot of " + reads.getFirst().source().name());
       Map<ScanSource, ScanSource.Remote> sources = atSnapshots(reads, releases::add);

@@ -472,7 +472,9 @@ class PostgresCatalogTest {
         "CREATE TABLE scale AS SELECT 0 AS n; CREATE VIEW scaled AS SELECT 1 / n AS q FROM scale");
     admin.run(
         "CREATE USER cy PASSWORD 'his-long-password'; CREATE VIEW scaled AS TABLE ops.public.scaled; GRANT SELECT ON scaled TO cy");
-    try (var cy = new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "cy", "his-long-password"))) {
+    try (var cy =
+        new Sql(
+            DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "cy", "his-long-password"))) {
       cy.run("SUBMIT JOB scaling AS CREATE TABLE scaled_copy AS TABLE scaled");
       assertFails(cy, "WAIT FOR JOB scaling", "58030");
       admin.run("CREATE OR REPLACE VIEW scaled AS SELECT q FROM ops.public.scaled WHERE q > 1");
@@ -486,7 +488,8 @@ class PostgresCatalogTest {
     }
   }
 
-  @Test void grantsAndPermittedModelsHold() throws Exception {
+  @Test
+  void grantsAndPermittedModelsHold() throws Exception {
     server.run("CREATE TABLE ruled AS TABLE small");
     admin.run("CREATE USER ana PASSWORD 'her-long-password'; GRANT USAGE ON MODEL small TO ana");
     try (var ana =

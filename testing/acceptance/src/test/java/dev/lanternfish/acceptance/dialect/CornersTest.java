@@ -256,7 +256,9 @@ class CornersTest {
       })
   void aSubqueryWithNoEqualityStopsAtAnyCount(String rest) throws Exception {
     assertAgrees(
-        "SELECT count(*), count(n), sum(id) FROM big a LEFT JOIN LATERAL (SELECT b.id + a.x AS n FROM big b WHERE %s) s ON true".formatted(rest), "60s");
+        "SELECT count(*), count(n), sum(id) FROM big a LEFT JOIN LATERAL (SELECT b.id + a.x AS n FROM big b WHERE %s) s ON true"
+            .formatted(rest),
+        "60s");
   }
 
   @Test
@@ -269,7 +271,8 @@ class CornersTest {
   @KnownBug("Z3568")
   void aSubqueryWithNoEqualityStopsAtAComputedCount() throws Exception {
     assertAgrees(
-        "SELECT count(*) FROM big a, LATERAL (SELECT FROM big b WHERE b.id <> a.id LIMIT a.id % 3) s", "3s");
+        "SELECT count(*) FROM big a, LATERAL (SELECT FROM big b WHERE b.id <> a.id LIMIT a.id % 3) s",
+        "3s");
   }
 
   @ParameterizedTest

@@ -1,11 +1,11 @@
 package dev.lanternfish.acceptance.execution;
 
-import java.util.function.IntFunction;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.Wire;
 import java.time.Duration;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,9 +63,17 @@ class PlanningEffortTest {
         "CREATE FUNCTION parent(p int) RETURNS int STRICT RETURN coalesce((SELECT x FROM t WHERE id = p), p)");
     wire.waitAtMost(Duration.ofSeconds(60));
     IntFunction<String> nested =
-        depth -> "SELECT " + "parent(".repeat(depth) + "id" + ")".repeat(depth) + " FROM t WHERE id = 150";
+        depth ->
+            "SELECT "
+                + "parent(".repeat(depth)
+                + "id"
+                + ")".repeat(depth)
+                + " FROM t WHERE id = 150";
 
-    assertThat(wire.ask("EXPLAIN " + nested.apply(7))).as("one scan for each call, and the query's").filteredOn(line -> line.contains("Scan t")).hasSize(8);
+    assertThat(wire.ask("EXPLAIN " + nested.apply(7)))
+        .as("one scan for each call, and the query's")
+        .filteredOn(line -> line.contains("Scan t"))
+        .hasSize(8);
     assertThat(wire.ask(nested.apply(7))).startsWith("50");
     // Work that doubled with each call would not end.
     assertThat(wire.ask(nested.apply(32))).startsWith("50");

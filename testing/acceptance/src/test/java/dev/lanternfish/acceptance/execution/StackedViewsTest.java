@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.execution;
 
-import dev.lanternfish.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -8,6 +7,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.util.ArrayList;
@@ -155,8 +155,10 @@ class StackedViewsTest {
   @Test
   @KnownBug(value = "Z3383", intermittent = true)
   void aFullRefreshTakesAboutAsLongAsTheFirst() throws Exception {
-    sql.run("INSERT INTO notes SELECT n, 1, repeat(md5(n::text), 6), 0 FROM generate_series(1, 300000) n");
-    sql.run("CREATE MATERIALIZED VIEW lower AS SELECT * FROM notes JOIN teams USING (team) WITH NO DATA");
+    sql.run(
+        "INSERT INTO notes SELECT n, 1, repeat(md5(n::text), 6), 0 FROM generate_series(1, 300000) n");
+    sql.run(
+        "CREATE MATERIALIZED VIEW lower AS SELECT * FROM notes JOIN teams USING (team) WITH NO DATA");
     long start = System.nanoTime();
     sql.run("REFRESH MATERIALIZED VIEW lower");
     long first = System.nanoTime() - start;
