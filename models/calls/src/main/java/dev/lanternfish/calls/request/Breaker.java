@@ -64,7 +64,10 @@ final class Breaker {
     throttled++;
   }
 
-  void failed(long number, long sentAt) {
+  /**
+   * @param timedOut if so, younger requests have had no time to fail, and do not speak against it
+   */
+  void failed(long number, long sentAt, boolean timedOut) {
     if (number < lastReplied) {
       return;
     }
@@ -73,7 +76,7 @@ final class Breaker {
       failingSince = sentAt;
       throttled = 0;
     }
-    long judged = sent - firstFailed + 1 - throttled;
+    long judged = (timedOut ? number : sent) - firstFailed + 1 - throttled;
     open |= failures >= failuresToOpen() && failures >= FAILED_SHARE * judged;
   }
 

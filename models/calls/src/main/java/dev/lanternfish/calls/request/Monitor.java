@@ -26,7 +26,8 @@ final class Monitor {
 
   final Breaker breaker = new Breaker();
   private final String gateway;
-  private final Sender sender;
+  private final long timeoutNanos;
+private final Sender sender;
   private final Evidence evidence;
   private final Runnable onReply;
   private final BooleanSupplier rowsWait;
@@ -44,7 +45,8 @@ final class Monitor {
     this.onReply = onReply;
     this.rowsWait = rowsWait;
     this.gateway = gateway.name();
-    this.sender = sender;
+    timeoutNanos = gateway.timeout().toNanos();
+this.sender = sender;
     this.evidence = evidence;
   }
 
@@ -101,11 +103,15 @@ final class Monitor {
 
   /** Only the reply to a probe is quoted, since any other can quote a row. */
   private void failed(CallGroup group, String cause, String detail, boolean refused, long now) {
-    breaker.failed(group.number, group.sentAt);
+    breaker.failed(group.number, group.sentAt, mayHaveTimedOut(group, now));
     if (group.isProbe()) {
       evidence.probeFailed(group.sentIn());
       breaker.probeFailed(detail.isEmpty() ? cause : cause + ": " + detail, refused, now);
     }
+  }
+
+  boolean mayHaveTimedOut(CallGroup failed, long now) {
+    return now - failed.sentAt > timeoutNanos / 10 * 9;
   }
 
   /** The rows wait, since a limit that is too low is not their fault. */

@@ -149,6 +149,10 @@ final class RouteQueue
     if (!attribution.heldForLength().isEmpty()) {
       return trouble(now);
     }
+    // Of the lightest kind, since a slow answer is no outage.
+    if (!open.isEmpty() && remote.silence.isWorthTelling(habits.usualNanos(), now)) {
+      return new Health.Trouble(Health.Kind.THROTTLED, gateway(), "it takes requests and has answered none lately", 0);
+    }
     return backlog() == 0 ? null : monitor.heavyRow();
   }
 
@@ -556,7 +560,7 @@ final class RouteQueue
       remote.refusals.taken(group.sentAt);
     }
     // A replacement has no rival to beat, only the time after which it would straggle too.
-    closeOut(group, answered, answered && now - group.sentAt < tally().hedgeAfterNanos());
+    closeOut(group, breaksSilence(group, outcome, now), answered && now - group.sentAt < tally().hedgeAfterNanos());
     if (group.isInherited()) {
       Replies.inherited(group, outcome);
     } else if (sight.owns(group)) {
@@ -572,6 +576,15 @@ final class RouteQueue
       }
       replies.ended(group, outcome, now);
     }
+  }
+
+  /** An error may be the row's doing, so it does too, unless it is a timeout or a rate limit. */
+  private boolean breaksSilence(CallGroup group, Outcome outcome, long now) {
+    return switch (outcome) {
+      case Outcome.Throttled _ -> false;
+      case Outcome.Transient _ -> !monitor.mayHaveTimedOut(group, now);
+      default -> true;
+    };
   }
 
   @Override
@@ -598,9 +611,9 @@ final class RouteQueue
     }
   }
 
-  private void closeOut(CallGroup group, boolean answered, boolean won) {
+  private void closeOut(CallGroup group, boolean heard, boolean won) {
     open.unlink(group);
-    group.silence().ended(group.sentAt, answered);
+    group.silence().ended(group.sentAt, heard);
     probeTiming.ended(group);
     sight.closed(group);
     if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {

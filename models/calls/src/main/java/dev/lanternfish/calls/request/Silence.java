@@ -8,7 +8,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  */
 final class Silence {
   private static final long SHORTEST = SECONDS.toNanos(3);
-  private static final int TIMES_USUAL = 3;
+  private static final long SHORTEST_TOLD = SECONDS.toNanos(15);
+private static final int TIMES_USUAL = 3;
 
   /** Fewer may all be in the slow tail. */
   private static final int FEWEST_UNANSWERED = 8;
@@ -34,5 +35,9 @@ final class Silence {
   boolean hasLasted(long usualNanos, long now) {
     return unanswered >= FEWEST_UNANSWERED
         && now - since > Math.max(SHORTEST, TIMES_USUAL * usualNanos);
+  }
+
+  boolean isWorthTelling(long usualNanos, long now) {
+    return hasLasted(usualNanos, now) && now - since > SHORTEST_TOLD;
   }
 }

@@ -213,4 +213,18 @@ class WaitsTest extends Simulated {
       return admitted.size() < perSecond && admitted.add(world.time.seconds());
     }
   }
+
+  @Test
+  void aJobNamesAGatewayThatAnswersNothingAndAQueryOutwaitsIt() {
+    Run job = world.job(rows("row", 5000)).start();
+    world.time.run(1);
+    gateway.slowdown = _ -> 60;
+    Run query = world.query(rows("other", 50)).start();
+    world.time.run(20);
+    assertThat(job.ledger.waitingFor().orElseThrow()).contains("gateway \"main\"", "answered none");
+
+    gateway.slowdown = _ -> 0;
+    query.finish().assertRight();
+    job.finish().assertRight();
+  }
 }
