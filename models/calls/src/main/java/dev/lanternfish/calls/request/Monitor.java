@@ -27,7 +27,7 @@ final class Monitor {
   final Breaker breaker = new Breaker();
   private final String gateway;
   private final long timeoutNanos;
-private final Sender sender;
+  private final Sender sender;
   private final Evidence evidence;
   private final Runnable onReply;
   private final BooleanSupplier rowsWait;
@@ -46,7 +46,7 @@ private final Sender sender;
     this.rowsWait = rowsWait;
     this.gateway = gateway.name();
     timeoutNanos = gateway.timeout().toNanos();
-this.sender = sender;
+    this.sender = sender;
     this.evidence = evidence;
   }
 

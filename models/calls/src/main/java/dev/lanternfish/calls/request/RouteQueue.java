@@ -151,7 +151,8 @@ final class RouteQueue
     }
     // Of the lightest kind, since a slow answer is no outage.
     if (!open.isEmpty() && remote.silence.isWorthTelling(habits.usualNanos(), now)) {
-      return new Health.Trouble(Health.Kind.THROTTLED, gateway(), "it takes requests and has answered none lately", 0);
+      return new Health.Trouble(
+          Health.Kind.THROTTLED, gateway(), "it takes requests and has answered none lately", 0);
     }
     return backlog() == 0 ? null : monitor.heavyRow();
   }
@@ -560,7 +561,10 @@ final class RouteQueue
       remote.refusals.taken(group.sentAt);
     }
     // A replacement has no rival to beat, only the time after which it would straggle too.
-    closeOut(group, breaksSilence(group, outcome, now), answered && now - group.sentAt < tally().hedgeAfterNanos());
+    closeOut(
+        group,
+        breaksSilence(group, outcome, now),
+        answered && now - group.sentAt < tally().hedgeAfterNanos());
     if (group.isInherited()) {
       Replies.inherited(group, outcome);
     } else if (sight.owns(group)) {

@@ -9,7 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 final class Silence {
   private static final long SHORTEST = SECONDS.toNanos(3);
   private static final long SHORTEST_TOLD = SECONDS.toNanos(15);
-private static final int TIMES_USUAL = 3;
+  private static final int TIMES_USUAL = 3;
 
   /** Fewer may all be in the slow tail. */
   private static final int FEWEST_UNANSWERED = 8;

@@ -379,10 +379,10 @@ class PoolTest extends Simulated {
   }
 
   @Test
-void aLongRunOfRowsThatGetErrorsIsNoSilence() {
-world.control.quotas.get("main").quota = new Quota(300, 0, 0, 0);
-gateway.slowdown = _ -> 1;
-spare.slowdown = _ -> 1;
+  void aLongRunOfRowsThatGetErrorsIsNoSilence() {
+    world.control.quotas.get("main").quota = new Quota(300, 0, 0, 0);
+    gateway.slowdown = _ -> 1;
+    spare.slowdown = _ -> 1;
     List<String> texts =
         IntStream.range(0, 9000).mapToObj(i -> (i % 3 == 0 ? "HTTP400 " : "row ") + i).toList();
     pooled(world.job(texts)).finish().assertRight();

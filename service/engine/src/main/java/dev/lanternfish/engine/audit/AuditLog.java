@@ -326,6 +326,9 @@ public final class AuditLog {
         || !RecordBook.unsaved(newest, left).isEmpty()) {
       append(seen -> RecordBook.ofOthers(seen, writers, liveRuns.apply(seen), left));
     }
+    if (PostedRecords.anyIn(newest)) {
+      append(PostedRecords::takeAll);
+    }
     // A member that is only slow still needs its stand-ins.
     keptFiles.delete(
         files.stream().filter(file -> gone.test(file.writer())).map(KeptFile::key).toList());
@@ -354,7 +357,7 @@ public final class AuditLog {
       RecordBook.Append append = choice.apply(seen);
       if (!retention(seen).isZero()) {
         write(transaction, append.records());
-      } else if (!RecordBook.hasCopies(seen, _ -> true, Set.of())) {
+      } else if (!RecordBook.hasCopies(seen, _ -> true, Set.of()) && !PostedRecords.anyIn(seen)) {
         return;
       }
       transaction.commit(append.edit()::changeOf);

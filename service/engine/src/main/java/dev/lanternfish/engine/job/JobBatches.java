@@ -6,10 +6,15 @@ import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.engine.activity.BatchSpending;
+import dev.lanternfish.engine.activity.QueryInfo;
+import dev.lanternfish.engine.audit.AuditRecord;
+import dev.lanternfish.engine.audit.AuditRecord.Field;
+import dev.lanternfish.engine.audit.PostedRecords;
 import dev.lanternfish.engine.batch.BatchBuyers;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
@@ -25,6 +30,9 @@ import java.util.Optional;
 /** Jobs as the buyers of batches. Their batches spend as if they were one more run. */
 public final class JobBatches implements BatchBuyers {
   private static final Duration RECORDS_KEPT = Duration.ofDays(3);
+
+  /** In a record of a user who has been dropped, so that no namesake sees it. */
+  private static final long NOBODY = -1;
 
   /** A large job has hundreds of batches, which would fill the catalog if they stayed with it. */
   public static void forgetOld(CatalogView catalog) {
@@ -80,6 +88,34 @@ public final class JobBatches implements BatchBuyers {
             ? order.statement().models().userSalt()
             : RoleEntry.saltOf(catalog, payer.user());
     BatchSpending.bill(catalog, payer, salt, model, bill);
+    if (job(catalog, order).filter(JobEntry::isRunning).isEmpty() && !bill.equals(CallStats.ZERO)) {
+      PostedRecords.post(catalog, recordOf(catalog, order, payer.user(), salt, model, bill));
+    }
+  }
+
+  /** For a bill that no run's record will have. */
+  private static AuditRecord recordOf(
+      CatalogView catalog, BatchOrder order, String user, long salt, String model, CallStats bill) {
+    Optional<JobDefinition> definition =
+        job(catalog, order).flatMap(job -> catalog.get(JobDefinition.KEYSPACE, job.name()));
+    return new AuditRecord(
+            AuditRecord.Event.STATEMENT,
+            user,
+            salt == RoleEntry.saltOf(catalog, user) ? RoleEntry.idOf(catalog, user) : NOBODY)
+        .with(Field.QUERY_ID, order.statement().id())
+        .with(Field.JOB, order.job())
+        .with(Field.SQL, "-- a batch that was billed after its job's run")
+        .with(
+            Field.QUERY_TAG,
+            definition.map(job -> job.settings().get(Setting.QUERY_TAG)).orElse(null))
+        .with(Field.MODELS, List.of(model))
+        .with(Field.STATE, QueryInfo.State.FINISHED)
+        .with(Field.STARTED_AT, order.surveyedAt())
+        .with(Field.ENDED_AT, Instant.now())
+        .with(Field.CALLS, bill.calls())
+        .with(Field.INPUT_TOKENS, bill.inputTokens())
+        .with(Field.OUTPUT_TOKENS, bill.outputTokens())
+        .with(Field.COST, bill.cost());
   }
 
   @Override

@@ -107,7 +107,7 @@ final class JobBudget implements DailyLimits.JobLimit {
   static void reserveForBatches(CatalogView catalog, JobEntry job, Amount reserved) {
     if (job.state() != JobEntry.State.COMMITTED) {
       Map<Long, Amount> ceilings = Ceilings.of(catalog, job.name());
-      ceilings.put(JobEntry.BATCHES, Amount.of(job.batched()).plus(reserved));
+      ceilings.put(JobEntry.BATCHES, Amount.of(job.batchedInRuns()).plus(reserved));
       catalog.put(Ceilings.KEYSPACE, job.name(), new Ceilings(ceilings));
     }
   }

@@ -48,6 +48,9 @@ public record JobEntry(
   /** Stands for an epoch in the accounts of the job's batches, which belong to no one run. */
   static final long BATCHES = -1;
 
+  /** The same for what they are billed while the job is not running. */
+  private static final long LATE_BATCHES = -2;
+
   public static final Keyspace<JobEntry> KEYSPACE = Keyspace.of("job", JobEntry.class);
 
   public enum State {
@@ -173,12 +176,16 @@ public record JobEntry(
 
   /** What its batches were billed, which is a part of its spending. */
   public CallStats batched() {
+    return batchedInRuns().plus(spending().getOrDefault(LATE_BATCHES, CallStats.ZERO));
+  }
+
+  CallStats batchedInRuns() {
     return spending().getOrDefault(BATCHES, CallStats.ZERO);
   }
 
   JobEntry billedForBatches(CallStats bill) {
     Map<Long, CallStats> spent = spending();
-    spent.merge(BATCHES, bill, CallStats::plus);
+    spent.merge(isRunning() ? BATCHES : LATE_BATCHES, bill, CallStats::plus);
     return with(progress.withSpending(progress.calls().plus(bill)), spent);
   }
 

@@ -81,6 +81,7 @@ final class JobRun {
   private final Standstill standstill = new Standstill(Ticker.systemTicker());
   private final JobBudget budget;
   private final Thread thread;
+  private volatile CallStats batched = CallStats.ZERO;
   private ResolvedNameLog names = new ResolvedNameLog();
 
   JobRun(Services services, JobEntry job, JobDefinition definition, BooleanSupplier fresh) {
@@ -185,13 +186,13 @@ final class JobRun {
     }
   }
 
+  /** It keeps the last figure once the job is dropped. */
   private CallStats batchedInThisRun() {
-    return new CatalogView(services.catalog().cached())
+    new CatalogView(services.catalog().cached())
         .get(JobEntry.KEYSPACE, job.name())
         .filter(now -> now.queryId().equals(job.queryId()))
-        .orElse(job)
-        .batched()
-        .minus(job.batched());
+        .ifPresent(now -> batched = now.batchedInRuns().minus(job.batchedInRuns()));
+    return batched;
   }
 
   private AuditRecord asLost(AuditRecord ifCommitted) {

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cluster.Member;
 import dev.lanternfish.fakemodel.BatchStats;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.Stats;
@@ -236,6 +237,7 @@ class DeadlinesTest {
     sql.run("DROP JOB " + job);
     await()
         .until(() -> sql.rows("SELECT 1 FROM system.batches WHERE job = '" + job + "'").isEmpty());
+    assertThat(recordedCost()).isCloseTo(stats().bill, within(1e-9));
     assertThat(sql.rows(SUMMARIES)).hasSize(600);
     assertThat(stats().arrivals + stats().batches.filesLeft).isZero();
   }
@@ -318,7 +320,6 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug("Z1150")
   void theHistoryHasTheBillOfACancelledJobsBatches() throws SQLException {
     configure(
         Map.of("batch_stall_every", 1, "share_done_at_cancel", 1, "batch_cancel_delay", "2s"));
@@ -326,6 +327,51 @@ class DeadlinesTest {
     sql.run("CANCEL JOB " + job);
     await().until(() -> stats().batches.filesLeft == 0);
     assertThat(recordedCost()).isCloseTo(stats().bill, within(1e-9));
+  }
+
+  @Test
+  @KnownBug("Z1150")
+  void callSitesHaveTheBillOfBatches() throws SQLException {
+    run("1 hour", SUMMARIES);
+
+    assertThat(
+            sql.number(
+                "SELECT coalesce(sum(cost), 0) FROM system.call_sites WHERE query_id = '%s'"
+                    .formatted(column("query_id"))))
+        .isCloseTo(stats().bill, within(1e-9));
+  }
+
+  @Test
+  @KnownBug("Z2021")
+  void aLostWorkerMakesNoOtherListItsCallsAgain() throws Exception {
+    configure(Map.of("batch_stall_every", 1));
+    try (FakeModel live =
+        FakeModel.start(Map.of("stalled", true, "median", "2ms", "tail_share", 0))) {
+      sql.run(
+          "CREATE GATEWAY live WITH (url = '%s', requests_per_second = 1000)"
+              .formatted(live.url()));
+      sql.run("CREATE MODEL live WITH (gateway = 'live')");
+      // The survey waits for the inner calls.
+      submit(
+          "1 hour",
+          "SELECT ai_summarize(ai_summarize(body, model => 'live'), model => 'small') FROM tickets");
+      await().atMost(Duration.ofMinutes(1)).until(() -> live.client().stats().arrivals > 0);
+      CLUSTER.nodes().nodes(Member.Role.WORKER).getFirst().kill();
+      live.client().configure(Map.of("stalled", false));
+      await().atMost(Duration.ofMinutes(1)).until(() -> requestsAtProvider() > 0);
+
+      assertThat(
+              new DirectoryStore(CLUSTER.dir().resolve("store"))
+                  .list("jobs/" + column("query_id") + "/batch-"))
+          .filteredOn(file -> file.key().endsWith("-keys"))
+          .hasSize(
+              (int) sql.number("SELECT count(*) FROM system.batches WHERE job = '" + job + "'"));
+    } finally {
+      sql.run("CANCEL JOB " + job);
+      sql.run("DROP MODEL live; DROP GATEWAY live");
+      CLUSTER.nodes().up();
+      await().atMost(Duration.ofMinutes(1)).until(() -> stats().batches.filesLeft == 0);
+    }
   }
 
   @Test
