@@ -64,6 +64,7 @@ public final class S3Store implements ObjectStore {
 
   private static final int KEYS_PER_DELETE = 1000;
   private static final int FORBIDDEN = 403;
+  private static final int DISCONNECTED = 499;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -146,15 +147,15 @@ public final class S3Store implements ObjectStore {
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(ATTEMPTS)
                                 .circuitBreakerEnabled(false)
-                                .retryOnException(S3Store::isOverlap)
+                                .retryOnException(S3Store::isPassing)
                                 .build()));
     URI endpoint = settings.endpoint();
     return endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true);
   }
 
-  /** Amazon's answer to a conditional PUT while another for the same key is undecided. */
-  private static boolean isOverlap(Throwable failure) {
-    return failure instanceof S3Exception reply && reply.statusCode() == CONFLICT;
+  /** Amazon's answer to a conditional PUT while another for the same key is undecided, or MinIO's when it loses a node in a request. */
+  private static boolean isPassing(Throwable failure) {
+    return failure instanceof S3Exception reply && (reply.statusCode() == CONFLICT || reply.statusCode() == DISCONNECTED);
   }
 
   static Apache5HttpClient.Builder http() {

@@ -239,6 +239,13 @@ class S3FaultsTest {
   }
 
   @Test
+  void aRequestThatMinioGaveUpBetweenItsNodesIsSentAgain() {
+    replies.addAll(List.of(error(499, "ClientDisconnected"), OK));
+
+    assertThat(store.putIfAbsent("key", new byte[1])).isTrue();
+  }
+
+  @Test
   void aSwapOfACellThatIsGoneIsLost() {
     var seen = new ObjectStore.Cell("old", "tag ");
     replies.addAll(List.of(error(404, "NoSuchKey"), error(404, "NoSuchBucket")));

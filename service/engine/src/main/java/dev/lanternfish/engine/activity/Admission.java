@@ -152,6 +152,12 @@ public final class Admission {
     for (Applicant each : all) {
       each.judge(secondsByUser.merge(each.workload.user(), each.processorSeconds(), Double::sum));
     }
+    if (coordinators.isCutOff()) {
+      // The leader no longer counts this coordinator's statements.
+      all.stream()
+          .filter(each -> isLimited(each.workload))
+          .forEach(each -> each.loseItsPlace(reasonToWait(each.workload)));
+    }
     all.removeIf(each -> !each.lacksPlace());
     if (all.isEmpty()) {
       return;

@@ -111,6 +111,14 @@ final class Applicant {
     firstPlaced.complete(null);
   }
 
+  /** Holds a statement that has a place. A job's is kept for its successor. */
+  synchronized void loseItsPlace(String reason) {
+    if (state == State.PLACED && !workload.job()) {
+      state = State.CLAIMING;
+      hold(reason);
+    }
+  }
+
   /** Does nothing if it has got a place meanwhile. */
   synchronized void hold(String reason) {
     if (state == State.CLAIMING) {

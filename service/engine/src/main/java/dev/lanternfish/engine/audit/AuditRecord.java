@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.audit;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
@@ -86,6 +88,8 @@ public final class AuditRecord {
 
   private static final int MAX_TEXT_LENGTH = 20_000;
 
+  static final ImmutableSet<Field> USAGE = Sets.immutableEnumSet(EnumSet.range(Field.CALLS, Field.COST));
+
   private final Map<Field, @Nullable Object> values = new EnumMap<>(Field.class);
 
   public AuditRecord(Event event, String user, long userId) {
@@ -122,7 +126,7 @@ public final class AuditRecord {
   /** Without the usage that another record of the statement has, so that sums stay right. */
   AuditRecord minusUsageOf(AuditRecord other) {
     AuditRecord rest = copy();
-    for (Field field : EnumSet.range(Field.CALLS, Field.COST)) {
+    for (Field field : USAGE) {
       if (values.get(field) instanceof Long all && other.values.get(field) instanceof Long part) {
         rest.with(field, all - part);
       } else if (values.get(field) instanceof Double all

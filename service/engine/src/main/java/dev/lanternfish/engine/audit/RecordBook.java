@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.audit;
 
+import java.util.Optional;
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -45,13 +47,26 @@ final class RecordBook {
    * @param adopted the ids of later records, and of stand-ins, that another coordinator has
    *     appended
    * @param unqueued the ids of the records that had only a stand-in when the queue was last saved
+   * @param drafted the usage in those adopted records that were only drafts, by id
    */
   private record Writer(
       long id,
       long saved,
       Set<Long> adopted,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Long> unqueued,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, Map<Field, Object>> drafted,
       Instant changed) {
+    /** What the table still lacks of a queued record. */
+    Optional<AuditRecord> toSave(PendingRecord pending) {
+      if (!hasSaved(pending)) {
+        return pending.content().map(record -> unsavedPart(pending, record));
+      }
+      return Optional.ofNullable(drafted.get(pending.id()))
+          .flatMap(draft -> pending.content().map(all -> all.minusUsageOf(new AuditRecord(draft))))
+          .filter(rest -> rest.values().get(Field.CALLS) instanceof Long calls && calls > 0);
+    }
+
+
     boolean hasSaved(PendingRecord record) {
       return hasSaved(record.id(), record.position());
     }
@@ -128,9 +143,7 @@ final class RecordBook {
     }
     return new Append(
         records.stream()
-            .filter(each -> !before.hasSaved(each))
-            .flatMap(
-                each -> each.content().map(record -> before.unsavedPart(each, record)).stream())
+            .flatMap(each -> before.toSave(each).stream())
             .toList(),
         catalog -> {
           requireUnchanged(catalog, before);
@@ -145,7 +158,7 @@ final class RecordBook {
               self,
               records.getLast().position(),
               Sets.difference(before.adopted(), ids),
-              queue.unqueued());
+              queue.unqueued(), Maps.filterKeys(before.drafted(), id -> !ids.contains(id)));
         });
   }
 
@@ -200,8 +213,16 @@ final class RecordBook {
                       before.id(),
                       before.saved(),
                       Sets.union(before.adopted(), more),
-                      before.unqueued()));
+                      before.unqueued(), withDrafts(before, copies)));
         });
+  }
+
+  private static Map<Long, Map<Field, Object>> withDrafts(Writer writer, Collection<Copy> copies) {
+    Map<Long, Map<Field, Object>> drafted = new HashMap<>(writer.drafted());
+    copies.stream()
+        .filter(copy -> copy.writer() == writer.id() && copy.run() != null)
+        .forEach(copy -> drafted.put(copy.id(), Maps.filterKeys(copy.values(), AuditRecord.USAGE::contains)));
+    return drafted;
   }
 
   /** Forgets some processes, unless they have saved records since a time. */
@@ -231,12 +252,12 @@ final class RecordBook {
   private static Writer writer(CatalogView catalog, long id) {
     return catalog
         .get(WRITERS, name(id))
-        .orElse(new Writer(id, 0, Set.of(), Set.of(), Instant.EPOCH));
+        .orElse(new Writer(id, 0, Set.of(), Set.of(), Map.of(), Instant.EPOCH));
   }
 
   private static void put(
-      CatalogView catalog, long writer, long saved, Set<Long> adopted, Set<Long> unqueued) {
-    catalog.put(WRITERS, name(writer), new Writer(writer, saved, adopted, unqueued, Instant.now()));
+      CatalogView catalog, long writer, long saved, Set<Long> adopted, Set<Long> unqueued, Map<Long, Map<Field, Object>> drafted) {
+    catalog.put(WRITERS, name(writer), new Writer(writer, saved, adopted, unqueued, drafted, Instant.now()));
   }
 
   private static String key(long writer, long id) {

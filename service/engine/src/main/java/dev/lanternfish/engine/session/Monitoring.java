@@ -24,16 +24,18 @@ final class Monitoring {
   private static final Duration SILENCE = Duration.ofSeconds(2);
   private static final Pattern SIGNAL = Pattern.compile("(?i)pg_(cancel|terminate)_backend");
   private static final Set<String> LIVE_TABLES = Set.of("jobs", "job_time", "queries", "nodes");
+  private static final Pattern LIVE_TABLE =
+      Pattern.compile("(?i)\\b(" + String.join("|", LIVE_TABLES) + ")\\b");
 
   private Monitoring() {}
 
-  /** A statement that may stop another must not wait for a store that has only just gone silent. */
+  /** A statement that may show or stop another must not wait for a store that has only just gone silent. */
   static boolean isStoreSilent(StatementScope scope, Statement statement) {
     Catalog catalog = scope.services().catalog();
     if (catalog.silence().compareTo(SILENCE) > 0) {
       return true;
     }
-    return maySignal(statement)
+    return (maySignal(statement) || mayWatch(statement))
         && scope
             .tracked()
             .await(
@@ -46,6 +48,10 @@ final class Monitoring {
   static boolean needsNoStore(StatementScope scope, Statement statement) {
     return statement instanceof UtilityStatement.CancelQuery
         || (statement instanceof DataStatement.Query query && onlyWatches(scope, query));
+  }
+
+  private static boolean mayWatch(Statement statement) {
+    return statement instanceof DataStatement.Query query && LIVE_TABLE.matcher(query.sql()).find();
   }
 
   private static boolean maySignal(Statement statement) {

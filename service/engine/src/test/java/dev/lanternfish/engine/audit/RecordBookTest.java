@@ -61,6 +61,24 @@ class RecordBookTest {
   }
 
   @Test
+  void aRunThatWasTakenForLostAddsTheCallsThatItsDraftLacked() {
+    var run = new PendingRecord(1, () -> first);
+    Edit draft =
+        latest -> book.keepDraft(latest, run, second.with(AuditRecord.Field.CALLS, 3L), "run");
+    catalog.commit(draft::changeOf);
+    catalog.commit(RecordBook.ofOthers(seen(), _ -> true, Set.of(), List.of()).edit()::changeOf);
+
+    run.queue(first.with(AuditRecord.Field.CALLS, 10L), 1);
+    RecordBook.Append rest = book.ofQueue(seen(), queueOf(run));
+    catalog.commit(rest.edit()::changeOf);
+
+    assertThat(rest.records())
+        .extracting(record -> record.values().get(AuditRecord.Field.CALLS))
+        .containsExactly(7L);
+    assertThat(book.ofQueue(seen(), queueOf(run)).records()).isEmpty();
+  }
+
+  @Test
   void aStandInIsSavedOnlyWhileTheTableLacksItsRecord() {
     var reading = new PendingRecord(5, () -> first);
     reading.setStandIn(new PendingRecord.StandIn(6, 1, first));

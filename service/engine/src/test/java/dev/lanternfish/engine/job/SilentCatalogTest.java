@@ -94,6 +94,23 @@ class SilentCatalogTest {
   }
 
   @Test
+  void aQueryOfWhatRunsIsAnsweredThoughTheStoreHasOnlyJustGoneSilent() throws Exception {
+    try (var node = new ScriptedCoordinator("node", withHeldCatalog());
+        LocalSession session = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+      catalogAnswers = new CompletableFuture<>();
+      try {
+        var jobs = session.run("SELECT name, waiting_for FROM system.jobs", 10);
+        await().atMost(PATIENCE).until(node::hasStartedAPlan);
+        node.endNextPlan();
+
+        assertThat(jobs.join().error()).isNull();
+      } finally {
+        catalogAnswers.complete(null);
+      }
+    }
+  }
+
+  @Test
   void aQueryIsCancelledWithoutTheCatalog() throws Exception {
     assertCancelsWithoutTheCatalog("read committed");
   }
