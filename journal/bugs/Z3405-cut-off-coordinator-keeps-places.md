@@ -4,4 +4,4 @@ Found by: an independent tester (a model), on the record of promises under fault
 Test: `ApplicantTest.aStatementThatLosesItsPlaceIsHeldAndClaimsAnother`
 
 The leader counts only its members' statements, and a coordinator that was cut off let its own run on. It now holds those of groups with a limit, until the leader gives them a place again.
-The test was written with the fix, and covers one statement's states. Only the finder's script cuts a real link.
+The test was written with the fix, and covers one statement's states. In the finder's script, which cuts a real link, two statements made calls in the same second once, where they did for ten.

@@ -94,7 +94,11 @@ public final class RacingCheck {
             .filter(racer -> race.racers().get(racer).join())
             .mapToObj(String::valueOf)
             .toList();
-    String stored = store.find(race.key(), () -> store.get(race.key())).map(bytes -> new String(bytes, UTF_8)).orElse(null);
+    String stored =
+        store
+            .find(race.key(), () -> store.get(race.key()))
+            .map(bytes -> new String(bytes, UTF_8))
+            .orElse(null);
     store.delete(race.key());
     if (winners.size() > 1) {
       throw unsafe(store, winners.size() + " racing writers all won a put-if-absent of one key");

@@ -153,9 +153,13 @@ public final class S3Store implements ObjectStore {
     return endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true);
   }
 
-  /** Amazon's answer to a conditional PUT while another for the same key is undecided, or MinIO's when it loses a node in a request. */
+  /**
+   * Amazon's answer to a conditional PUT while another for the same key is undecided, or MinIO's
+   * when it loses a node in a request.
+   */
   private static boolean isPassing(Throwable failure) {
-    return failure instanceof S3Exception reply && (reply.statusCode() == CONFLICT || reply.statusCode() == DISCONNECTED);
+    return failure instanceof S3Exception reply
+        && (reply.statusCode() == CONFLICT || reply.statusCode() == DISCONNECTED);
   }
 
   static Apache5HttpClient.Builder http() {

@@ -12,7 +12,10 @@ import dev.lanternfish.server.Secrets;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogCopies;
 import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.store.catalog.Migration;
+import dev.lanternfish.store.catalog.RestoredStore;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -138,7 +141,8 @@ public final class LocalCluster {
   public boolean withdrawWrongPassword() throws IOException {
     Saved saved = saved();
     try (ObjectStore store = open(saved.shape.store())) {
-      if (Bootstrap.isAdministratorsPassword(new Catalog(store), saved.adminPassword)) {
+      Catalog catalog = CatalogCopies.read(RestoredStore.orPlace(store), Migration.NONE);
+      if (Bootstrap.isAdministratorsPassword(catalog, saved.adminPassword)) {
         return false;
       }
     }

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.audit;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
@@ -88,7 +88,8 @@ public final class AuditRecord {
 
   private static final int MAX_TEXT_LENGTH = 20_000;
 
-  static final ImmutableSet<Field> USAGE = Sets.immutableEnumSet(EnumSet.range(Field.CALLS, Field.COST));
+  static final ImmutableSet<Field> USAGE =
+      Sets.immutableEnumSet(EnumSet.range(Field.CALLS, Field.COST));
 
   private final Map<Field, @Nullable Object> values = new EnumMap<>(Field.class);
 

@@ -1,11 +1,10 @@
 package dev.lanternfish.engine.audit;
 
-import java.util.Optional;
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
@@ -22,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -65,7 +65,6 @@ final class RecordBook {
           .flatMap(draft -> pending.content().map(all -> all.minusUsageOf(new AuditRecord(draft))))
           .filter(rest -> rest.values().get(Field.CALLS) instanceof Long calls && calls > 0);
     }
-
 
     boolean hasSaved(PendingRecord record) {
       return hasSaved(record.id(), record.position());
@@ -142,9 +141,7 @@ final class RecordBook {
       each.standIn().ifPresent(standIn -> ids.add(standIn.id()));
     }
     return new Append(
-        records.stream()
-            .flatMap(each -> before.toSave(each).stream())
-            .toList(),
+        records.stream().flatMap(each -> before.toSave(each).stream()).toList(),
         catalog -> {
           requireUnchanged(catalog, before);
           catalog.removeAll(
@@ -158,7 +155,8 @@ final class RecordBook {
               self,
               records.getLast().position(),
               Sets.difference(before.adopted(), ids),
-              queue.unqueued(), Maps.filterKeys(before.drafted(), id -> !ids.contains(id)));
+              queue.unqueued(),
+              Maps.filterKeys(before.drafted(), id -> !ids.contains(id)));
         });
   }
 
@@ -213,7 +211,8 @@ final class RecordBook {
                       before.id(),
                       before.saved(),
                       Sets.union(before.adopted(), more),
-                      before.unqueued(), withDrafts(before, copies)));
+                      before.unqueued(),
+                      withDrafts(before, copies)));
         });
   }
 
@@ -221,7 +220,10 @@ final class RecordBook {
     Map<Long, Map<Field, Object>> drafted = new HashMap<>(writer.drafted());
     copies.stream()
         .filter(copy -> copy.writer() == writer.id() && copy.run() != null)
-        .forEach(copy -> drafted.put(copy.id(), Maps.filterKeys(copy.values(), AuditRecord.USAGE::contains)));
+        .forEach(
+            copy ->
+                drafted.put(
+                    copy.id(), Maps.filterKeys(copy.values(), AuditRecord.USAGE::contains)));
     return drafted;
   }
 
@@ -256,8 +258,16 @@ final class RecordBook {
   }
 
   private static void put(
-      CatalogView catalog, long writer, long saved, Set<Long> adopted, Set<Long> unqueued, Map<Long, Map<Field, Object>> drafted) {
-    catalog.put(WRITERS, name(writer), new Writer(writer, saved, adopted, unqueued, drafted, Instant.now()));
+      CatalogView catalog,
+      long writer,
+      long saved,
+      Set<Long> adopted,
+      Set<Long> unqueued,
+      Map<Long, Map<Field, Object>> drafted) {
+    catalog.put(
+        WRITERS,
+        name(writer),
+        new Writer(writer, saved, adopted, unqueued, drafted, Instant.now()));
   }
 
   private static String key(long writer, long id) {

@@ -29,7 +29,10 @@ final class Monitoring {
 
   private Monitoring() {}
 
-  /** A statement that may show or stop another must not wait for a store that has only just gone silent. */
+  /**
+   * A statement that may show or stop another must not wait for a store that has only just gone
+   * silent.
+   */
   static boolean isStoreSilent(StatementScope scope, Statement statement) {
     Catalog catalog = scope.services().catalog();
     if (catalog.silence().compareTo(SILENCE) > 0) {

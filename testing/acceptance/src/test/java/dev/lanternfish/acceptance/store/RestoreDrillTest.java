@@ -100,6 +100,7 @@ class RestoreDrillTest {
       try (TestCluster recovery = OldStore.clusterOn(minio, RESTORED);
           Sql sql =
               new Sql(DriverManager.getConnection(recovery.nodes().jdbcUrl(0), "boss", "p"))) {
+        assertThat(recovery.nodes().withdrawWrongPassword()).isTrue();
         assertThat(sql.number("SELECT count(*) FROM orders WHERE id <= " + writes))
             .isPositive()
             .isEqualTo(writes);
