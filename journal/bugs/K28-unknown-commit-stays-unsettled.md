@@ -26,7 +26,7 @@ So beside each statement's read of the catalog, a coordinator asks the others wh
 | Announce each commit's number, and have a reader fill it when its wait runs out | The notice can die with its sender, unless each commit waits for every coordinator. Readers would also abort slow commits of live writers, again and again |
 
 **Cost.** One small request to each other coordinator for each statement, beside the read. When one freezes, the first statements wait 500 ms. Until it answers or is dropped, statements write empty entries,
-and cannot read while the store is silent to writes. A store that clearly refuses writes, as a full one does, is read without.
+and [cannot read while the store answers no write](Z3640-stopped-coordinator-holds-up-reads.md). A store that clearly refuses writes, as a full one does, is read without.
 
 A client that hangs up on a *live* coordinator after the commit point can still look before the commit ends, as in PostgreSQL. Its statement is in `system.queries` until then.
 

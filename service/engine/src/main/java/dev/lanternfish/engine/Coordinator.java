@@ -319,6 +319,9 @@ public final class Coordinator implements Backend, AutoCloseable {
     sessions.terminateAll(stopping);
     jobs.close();
     services.tracker().endAll(STOP_PATIENCE, stopping);
+    if (sessions.awaitEnd(STOP_PATIENCE)) {
+      services.lostCommits().signOff();
+    }
     try {
       services.usage().save();
       services.audit().flush();

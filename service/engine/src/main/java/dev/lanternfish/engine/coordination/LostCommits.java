@@ -24,6 +24,8 @@ public final class LostCommits {
 
   private static final Method<Peer, Boolean> ALIVE =
       new Method<>("commits.alive", Peer.class, Boolean.class, Duration.ofMillis(500));
+  private static final Method<Peer, Boolean> SIGN_OFF =
+      new Method<>("commits.sign-off", Peer.class, Boolean.class, Coordinators.TIMEOUT);
 
   private final Catalog catalog;
   private final Coordinators coordinators;
@@ -38,6 +40,15 @@ public final class LostCommits {
         UNDECIDED,
         number -> {
           catalog.settleBeforeReading(number);
+          return true;
+        });
+    coordinators.answer(
+        SIGN_OFF,
+        peer -> {
+          see(peer);
+          if (seen.get(peer) instanceof Writer writer) {
+            writer.signedOff = true;
+          }
           return true;
         });
     coordinators.answer(
@@ -60,13 +71,19 @@ public final class LostCommits {
     coordinators.askAll(ALIVE, coordinators.self());
   }
 
+  /** Says that this coordinator's last session has ended, so that its loss holds up no read. */
+  public void signOff() {
+    coordinators.askAll(SIGN_OFF, coordinators.self());
+  }
+
   /**
    * The newest catalog, for a client that may be looking for a write whose coordinator has died.
    * That write is in it, or never will be. Blocks.
    */
   public CatalogSnapshot settledSnapshot() {
     coordinators.peers().forEach(this::see);
-    List<CompletableFuture<Boolean>> answers = seen.values().stream().map(Writer::isAlive).toList();
+    List<CompletableFuture<Boolean>> answers =
+        seen.values().stream().map(Writer::hasLostNoClient).toList();
     CatalogSnapshot read = catalog.snapshot();
     if (answers.stream().allMatch(CompletableFuture::join)) {
       return read;
@@ -104,14 +121,17 @@ public final class LostCommits {
     private final Peer peer;
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile boolean silent;
+    private volatile boolean signedOff;
 
     Writer(Peer peer) {
       this.peer = peer;
     }
 
     /** Only the first statements wait for one that has fallen silent. */
-    CompletableFuture<Boolean> isAlive() {
-      if (!silent) {
+    CompletableFuture<Boolean> hasLostNoClient() {
+      if (signedOff) {
+        return CompletableFuture.completedFuture(true);
+      } else if (!silent) {
         return ask();
       }
       if (probing.compareAndSet(false, true)) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
@@ -20,12 +21,14 @@ import dev.lanternfish.pgwire.PgServer;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -54,6 +57,7 @@ public final class Sessions {
   private long cutAtNanos = System.nanoTime();
 
   private boolean stopping;
+  private final CountDownLatch allEnded = new CountDownLatch(1);
 
   public Sessions(Services services, Jobs jobs) {
     this.services = services;
@@ -177,6 +181,18 @@ public final class Sessions {
 
   private synchronized void refuseNew() {
     stopping = true;
+    noteIfAllEnded();
+  }
+
+  private synchronized void noteIfAllEnded() {
+    if (stopping && open.isEmpty()) {
+      allEnded.countDown();
+    }
+  }
+
+  /** After {@link #terminateAll}. False if a session is still open after that time. */
+  public boolean awaitEnd(Duration time) {
+    return Uninterruptibles.awaitUninterruptibly(allEnded, time);
   }
 
   /** A load balancer may send the request to any coordinator, so it is passed on. */
@@ -243,6 +259,7 @@ public final class Sessions {
 
   private void closed(int processId) {
     open.remove(processId);
+    noteIfAllEnded();
     if (hasTemporaryRelations(processId)) {
       dropContents(SchemaEntry.temporary(processId));
     }

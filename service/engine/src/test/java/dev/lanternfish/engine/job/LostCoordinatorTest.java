@@ -2,6 +2,7 @@ package dev.lanternfish.engine.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class LostCoordinatorTest {
   private final CompletableFuture<Map.Entry<String, byte[]>> onItsWay = new CompletableFuture<>();
+  private volatile boolean takesNoWrite;
+
   private final InMemoryStore store =
       new InMemoryStore() {
         @Override
@@ -32,6 +35,9 @@ class LostCoordinatorTest {
           if (Thread.currentThread().getName().equals("doomed")) {
             onItsWay.complete(Map.entry(key, content));
             throw StoreException.refused(SqlState.IO_ERROR, "the writer has died", null);
+          }
+          if (takesNoWrite && key.startsWith("catalog/")) {
+            throw StoreException.unclear("503", null);
           }
           return super.putIfAbsent(key, content);
         }
@@ -58,7 +64,7 @@ class LostCoordinatorTest {
   /** No periodic task runs, so nothing but the statement can settle the commit. */
   @Test
   void itsCommitCannotLandOnceAStatementHasMissedIt() throws Exception {
-    first.join(second);
+    first.lead(second);
     first.run("DROP SCHEMA IF EXISTS absent");
     var _ =
         CompletableFuture.runAsync(
@@ -106,6 +112,21 @@ class LostCoordinatorTest {
           .isFalse();
 
       assertThat(store.putIfAbsent(onItsWay.join().getKey(), onItsWay.join().getValue())).isFalse();
+    }
+  }
+
+  @Test
+  void oneThatWasStoppedHoldsUpNoReadOfAStoreThatTakesNoWrite() {
+    first.lead(second);
+    await().atMost(Duration.ofMinutes(1)).until(second::seesAnother);
+    second.run("DROP SCHEMA IF EXISTS absent");
+    second.coordinator.close();
+    second.stopAnswering();
+    takesNoWrite = true;
+    try {
+      assertThatCode(() -> first.run("DROP SCHEMA IF EXISTS absent")).doesNotThrowAnyException();
+    } finally {
+      takesNoWrite = false;
     }
   }
 

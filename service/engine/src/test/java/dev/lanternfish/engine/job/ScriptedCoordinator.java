@@ -146,7 +146,8 @@ public final class ScriptedCoordinator implements AutoCloseable {
 
   /** Forms a cluster with another, and from then on does run its periodic tasks. */
   public void joinAndStart(ScriptedCoordinator other) {
-    join(other);
+    cluster.start();
+    awaitJoin(other);
     coordinator.start("password");
   }
 
@@ -154,8 +155,14 @@ public final class ScriptedCoordinator implements AutoCloseable {
     rpc.close();
   }
 
-  void join(ScriptedCoordinator other) {
+  /** Leads a cluster with another, and runs no periodic task. */
+  void lead(ScriptedCoordinator other) {
     cluster.start();
+    await().atMost(Duration.ofMinutes(1)).until(() -> cluster.membership().leader().isPresent());
+    awaitJoin(other);
+  }
+
+  private void awaitJoin(ScriptedCoordinator other) {
     other.cluster.start();
     await().atMost(Duration.ofMinutes(1)).until(() -> cluster.membership().members().size() == 2);
   }
