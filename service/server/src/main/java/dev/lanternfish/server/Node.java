@@ -64,6 +64,7 @@ public final class Node implements AutoCloseable {
   private final NodeMetrics metrics = new NodeMetrics();
   private final Endpoints endpoints = new Endpoints(metrics);
   private final ControlPlane cluster;
+  private final Rotation rotation;
   private final TaskHost tasks;
   private final CallService calls;
   private final Supplier<CompletableFuture<Void>> drain;
@@ -83,7 +84,7 @@ public final class Node implements AutoCloseable {
   private Node(NodeConfig config) throws IOException {
     // Ports come first, so that a taken one changes nothing.
     NodeConfig.Addresses addresses = config.addresses();
-    Rotation rotation = own(new Rotation(config.secrets()));
+    rotation = own(new Rotation(config.secrets()));
     Supplier<ServerTls> tls =
         config.role() == Member.Role.COORDINATOR
             ? rotation.certificate(config.certificate())
@@ -177,9 +178,10 @@ public final class Node implements AutoCloseable {
       Coordinator coordinator =
           own(new Coordinator(rpc, cluster, catalog, storage, new Scheduler(tasks), calls));
       drain = coordinator::drain;
+      rotation.requireCurrentSecret(catalog);
       join();
       coordinator.start(config.secrets().adminPassword());
-      rotation.keepAdminPasswordIn(catalog);
+      rotation.keepSecretsIn(catalog, cluster.membership());
       own(sql).serve(coordinator);
       // Runs before the sockets close, so that the clients hear why.
       services.register(
@@ -206,7 +208,7 @@ public final class Node implements AutoCloseable {
 
   /** Completes with the reason if the node is of no more use until it is started again. */
   public CompletableFuture<SqlException> stranded() {
-    return cluster.stranded();
+    return cluster.stranded().applyToEither(rotation.outdated(), reason -> reason);
   }
 
   /** Drains first, for as long as {@link DrainLimit} allows. */

@@ -1,6 +1,11 @@
 package dev.lanternfish.server;
 
 import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.SecretHistory;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.pgwire.ServerTls;
@@ -12,6 +17,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +28,8 @@ final class Rotation implements AutoCloseable {
 
   private final Secrets secrets;
   private final List<Periodic> tasks = new ArrayList<>();
-  private volatile List<String> passwordsInForce = List.of();
+  private final CompletableFuture<SqlException> outdated = new CompletableFuture<>();
+  private volatile List<String> recordedMarks = List.of();
 
   Rotation(Secrets secrets) {
     this.secrets = secrets;
@@ -50,18 +58,52 @@ final class Rotation implements AutoCloseable {
     watch("secret", current, () -> rpc.useSecrets(current.get()));
   }
 
-  /** From now on, no password works that was derived from a withdrawn secret. */
-  void keepAdminPasswordIn(Catalog catalog) {
-    retirePassword(catalog);
-    tasks.add(new Periodic("retire-admin-password", POLL, () -> retirePassword(catalog)));
+  /** Fails a coordinator that has missed a change of secret. */
+  void requireCurrentSecret(Catalog catalog) {
+    if (isRuledOut(catalog, marks(catalog))) {
+      throw withdrawn();
+    }
   }
 
-  private void retirePassword(Catalog catalog) {
-    List<String> derived = secrets.derivedPasswords();
-    if (!derived.equals(passwordsInForce)) {
-      Bootstrap.retireDerivedPassword(catalog, derived, secrets.adminPassword());
-      passwordsInForce = derived;
+  /**
+   * Records each change of secret. From now on, no password works that was derived from a withdrawn
+   * one.
+   */
+  void keepSecretsIn(Catalog catalog, Membership membership) {
+    record(catalog, membership);
+    tasks.add(new Periodic("record-secrets", POLL, () -> record(catalog, membership)));
+  }
+
+  /** Completes if this node leads with a withdrawn secret, and so keeps all others out. */
+  CompletableFuture<SqlException> outdated() {
+    return outdated;
+  }
+
+  private void record(Catalog catalog, Membership membership) {
+    List<String> marks = marks(catalog);
+    if (!marks.equals(recordedMarks)) {
+      SecretHistory.record(catalog, marks);
+      Bootstrap.retireDerivedPassword(catalog, secrets.derivedPasswords(), secrets.adminPassword());
+      recordedMarks = marks;
+    } else if (membership.leader().equals(Optional.of(membership.self().name()))
+        && isRuledOut(catalog, marks)) {
+      outdated.complete(withdrawn());
     }
+  }
+
+  /** They name the store, so that a restored one takes any secret. */
+  private List<String> marks(Catalog catalog) {
+    return secrets.derive("a mark in store " + catalog.identity().id());
+  }
+
+  private static boolean isRuledOut(Catalog catalog, List<String> marks) {
+    return SecretHistory.in(new CatalogView(catalog.cached())).rulesOut(marks);
+  }
+
+  private static SqlException withdrawn() {
+    return new SqlException(
+        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+        "this node's cluster secret has been withdrawn: give it the other nodes' secret, or give all nodes a new one");
   }
 
   private void watch(String name, Reloaded<?> value, Runnable onChange) {

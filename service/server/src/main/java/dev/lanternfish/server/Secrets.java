@@ -57,9 +57,14 @@ public final class Secrets {
   }
 
   List<String> derivedPasswords() {
+    return derive("the administrator's first password");
+  }
+
+  /** A text for each cluster secret, which does not give it away. */
+  List<String> derive(String purpose) {
     return clusterSecrets.get().stream()
         .map(secret -> Hashing.hmacSha256(secret.getBytes(UTF_8)))
-        .map(hmac -> hmac.hashString("the administrator's first password", UTF_8).toString())
+        .map(hmac -> hmac.hashString(purpose, UTF_8).toString())
         .toList();
   }
 

@@ -15,7 +15,6 @@ import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.statement.StatementContext;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.store.InMemoryStore;
@@ -60,25 +59,6 @@ class ControlPlaneTest {
   void stop() {
     nodes.forEach(Node::stop);
     transport.close();
-  }
-
-  @Test
-  @KnownBug("Z3044")
-  void aCoordinatorThatMissedAChangeOfSecretLocksNobodyOut() {
-    Node first = start("first", Role.COORDINATOR, "old");
-    first.cluster.joined().join();
-    Node stale = start("stale", Role.COORDINATOR, "old");
-    stale.cluster.joined().join();
-    first.rpc.useSecrets(List.of("old", "new"));
-    first.rpc.useSecrets(List.of("new"));
-    first.stop();
-    // It either takes the lead, or gives up.
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> stale.names().equals(List.of("stale")) || stale.cluster.stranded().isDone());
-
-    assertThat(start("first", Role.COORDINATOR, "new").cluster.joined())
-        .succeedsWithin(Duration.ofSeconds(20));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.operations;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -79,7 +80,7 @@ final class Deployment implements AutoCloseable {
         .isZero();
   }
 
-  /** Any name but {@link #COORDINATOR} is a worker's. */
+  /** A name that does not start with {@link #COORDINATOR} is a worker's. */
   void start(String... names) throws IOException {
     for (String name : names) {
       nodes.put(name, launch(name));
@@ -104,7 +105,7 @@ final class Deployment implements AutoCloseable {
             Main.class.getName(),
             "node",
             "--name=" + name,
-            "--role=" + (name.equals(COORDINATOR) ? COORDINATOR : "worker"),
+            "--role=" + (name.startsWith(COORDINATOR) ? COORDINATOR : "worker"),
             "--store=" + store,
             "--dir=" + name,
             "--memory=1g",
@@ -119,8 +120,20 @@ final class Deployment implements AutoCloseable {
             .redirectOutput(log(name).toFile());
     node.environment().keySet().removeAll(Set.of(Secrets.CLUSTER_SECRET, Secrets.ADMIN_PASSWORD));
     node.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    node.environment().put(Secrets.CLUSTER_SECRET_FILE, secret.toString());
+    node.environment()
+        .put(
+            Secrets.CLUSTER_SECRET_FILE,
+            (Files.exists(ownSecret(name)) ? ownSecret(name) : secret).toString());
     return node.start();
+  }
+
+  /** If this file exists when the node starts, it takes the place of the shared one. */
+  Path ownSecret(String node) {
+    return dir.resolve(node + ".secret");
+  }
+
+  Process process(String node) {
+    return requireNonNull(nodes.get(node));
   }
 
   Set<String> nodes() {
