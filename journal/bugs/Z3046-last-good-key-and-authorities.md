@@ -1,12 +1,8 @@
 # Z3046. A node does not keep its last good key or authorities
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the operator's tools
-Test: `ConnectionsTest.theLastGoodAuthoritiesOutlastTheirFile`
+Test: `ConnectionsTest.theLastGoodAuthoritiesOutlastTheirFile`, `RotationTest.aJobLosesNoRowWhileTheKeyTheCertificateAndTheSecretChange`
 
-Three changes of files failed calls with 39000. The test shows the first.
+Three changes of files failed calls with 39000: a `ca_file` that was missing after its gateway had been idle, a new one with the old one's time, and half a key in an `api_key_file`.
 
-- A `ca_file` was missing after its gateway had been idle. The last good authorities are kept by a `Connector`, which an idle gateway drops. Batches keep none.
-- A new `ca_file` had the old one's time, which is all that `Connector.refreshTls` compares.
-- An `api_key_file` held half a key for 10 s. Any printable text passes for a key, and a 401 does not bring the former one back.
-
-Authorities should be kept for the whole node, as keys are, and compared by content. No fix has been tried.
+**Fix.** `Authorities` keeps the last good file for the whole node, for batches too, and compares its content. Half a key cannot be recognised, so `KeyFile` goes by the gateway: after a 401 it sends the last accepted key, and tries the file's again after a minute, when it changes, or when the other is refused. The tests were seen to fail first. No tester has tried the fix.

@@ -36,7 +36,7 @@ public final class BlockingClient implements AutoCloseable {
     URI url = gateway.url();
     if (url.getScheme().equalsIgnoreCase("https")) {
       try {
-        client.sslContext(((JdkSslContext) Connector.tls(gateway)).context());
+        client.sslContext(((JdkSslContext) Authorities.of(gateway)).context());
         int port = url.getPort() < 0 ? 443 : url.getPort();
         if (ForwardProxy.to(Connector.host(url), port, System.getenv())
             instanceof ForwardProxy proxy) {

@@ -12,24 +12,18 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.proxy.ProxyHandler;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
-import java.io.File;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +43,6 @@ final class Connector {
   private final @Nullable ForwardProxy proxy;
   private final Addresses addresses;
   private @Nullable SslContext tls;
-  private long caFileChangedAt;
   private @Nullable Unusable badProxy;
 
   /** A fault in this node's set-up, which waiting does not cure. */
@@ -119,7 +112,7 @@ final class Connector {
         throw badProxy;
       }
       if (secure) {
-        refreshTls();
+        tls = Authorities.of(gateway);
       }
     } catch (Unusable e) {
       return loop.newFailedFuture(e);
@@ -228,46 +221,6 @@ final class Connector {
       connected.trySuccess(Http1Connection.install(channel, pool, proxy != null));
     }
     channel.pipeline().remove(Quiet.class);
-  }
-
-  /** While the file of authorities is being replaced, the last ones are trusted. */
-  private void refreshTls() throws Unusable {
-    long changedAt = gateway.caFile() == null ? 0 : new File(gateway.caFile()).lastModified();
-    if (tls == null || changedAt != caFileChangedAt) {
-      try {
-        tls = tls(gateway);
-        caFileChangedAt = changedAt;
-      } catch (Unusable e) {
-        if (tls == null) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  static SslContext tls(Gateway gateway) throws Unusable {
-    List<String> protocols =
-        gateway.http() == Gateway.Http.HTTP_1_1
-            ? List.of(ApplicationProtocolNames.HTTP_1_1)
-            : List.of(ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
-    try {
-      return SslContextBuilder.forClient()
-          .sslProvider(SslProvider.JDK)
-          .trustManager(gateway.caFile() == null ? null : new File(gateway.caFile()))
-          .endpointIdentificationAlgorithm("HTTPS")
-          .applicationProtocolConfig(
-              new ApplicationProtocolConfig(
-                  ApplicationProtocolConfig.Protocol.ALPN,
-                  ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                  ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                  protocols))
-          .build();
-    } catch (IllegalArgumentException | SSLException e) {
-      throw new Unusable(
-          gateway.caFile() == null
-              ? "TLS is not available: " + Transport.reason(e)
-              : "a worker's file " + gateway.caFile() + " holds no PEM certificate");
-    }
   }
 
   /** Closes the socket itself, skipping the farewells of HTTP/2 and TLS, which could wait. */

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,11 +42,6 @@ public final class Credentials implements AutoCloseable {
           "keep-alive",
           "te",
           "upgrade");
-
-  private record KeyFile(String gateway, long placedAtMillis, String path) {}
-
-  /** For the whole node, since an idle gateway's credentials are dropped. */
-  private static final Map<KeyFile, String> LAST_KEYS = new ConcurrentHashMap<>();
 
   private final Gateway gateway;
   private final Map<String, String> environment;
@@ -84,7 +78,9 @@ public final class Credentials implements AutoCloseable {
         return null;
       }
     }
-    if (target == null || (gateway.apiKeyFile() != null && nowNanos - readAt > REREAD_INTERVAL)) {
+    if (target == null
+        || (gateway.apiKeyFile() != null
+            && (nowNanos - readAt > REREAD_INTERVAL || target.onStatus.excuses(401)))) {
       target = read();
       readAt = nowNanos;
     }
@@ -130,19 +126,21 @@ public final class Credentials implements AutoCloseable {
     if (token != null) {
       headers.put(HttpHeaderNames.AUTHORIZATION, AsciiString.of("Bearer " + token.value));
     }
+    Target.StatusListener listener = token == null ? Target.StatusListener.NONE : token;
     String variable = gateway.apiKeyEnv();
     String file = gateway.apiKeyFile();
     if (variable != null || file != null) {
       String key =
           file == null
               ? usable(environment.get(variable))
-              : LAST_KEYS.compute(
-                  new KeyFile(gateway.name(), gateway.placedAtMillis(), file),
-                  Credentials::newestKey);
+              : KeyFile.of(gateway, file).choose(readKey(file));
       if (key == null) {
         throw missing(
             "an API key",
             file == null ? "environment has no usable " + variable : "file " + file + " has none");
+      }
+      if (file != null) {
+        listener = KeyFile.of(gateway, file).listenerFor(key);
       }
       if (anthropic) {
         headers.put(AsciiString.of("x-api-key"), AsciiString.of(key));
@@ -151,11 +149,7 @@ public final class Credentials implements AutoCloseable {
       }
     }
     gateway.headersEnv().forEach(name -> addHeaders(name, headers));
-    return new Target(
-        gateway.url(),
-        headers,
-        HttpHeaderValues.APPLICATION_JSON,
-        token == null ? Target.StatusListener.NONE : token);
+    return new Target(gateway.url(), headers, HttpHeaderValues.APPLICATION_JSON, listener);
   }
 
   private void addHeaders(String variable, Map<AsciiString, AsciiString> headers) {
@@ -168,10 +162,6 @@ public final class Credentials implements AutoCloseable {
       }
       headers.put(name, AsciiString.of(header.group(2)));
     }
-  }
-
-  private static @Nullable String newestKey(KeyFile file, @Nullable String last) {
-    return readKey(file.path()) instanceof String key ? key : last;
   }
 
   private static @Nullable String readKey(String file) {

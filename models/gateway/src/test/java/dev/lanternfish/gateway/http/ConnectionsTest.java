@@ -10,7 +10,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.fakemodel.Answers;
-import dev.lanternfish.knownbugs.KnownBug;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
@@ -405,16 +404,20 @@ class ConnectionsTest extends ClientFixture {
   }
 
   @Test
-  @KnownBug("Z3046")
   void theLastGoodAuthoritiesOutlastTheirFile(@TempDir Path directory) throws Exception {
     try (TlsFront front = new TlsFront(model.url(), "h2")) {
       Path file = front.certificateFile(directory);
       Gateway gateway = gateway(front.url("localhost"), List.of(), file.toString());
-      assertThat(Connector.tls(gateway).isClient()).isTrue();
+      var first = Authorities.of(gateway);
+      String pem = Files.readString(file);
+      var time = Files.getLastModifiedTime(file);
 
       Files.delete(file);
-
-      assertThat(Connector.tls(gateway).isClient()).isTrue();
+      assertThat(Authorities.of(gateway)).isSameAs(first);
+      Files.writeString(file, pem + "\n" + pem.substring(0, pem.length() / 2));
+      assertThat(Authorities.of(gateway)).isSameAs(first);
+      Files.setLastModifiedTime(Files.writeString(file, pem + "\n" + pem), time);
+      assertThat(Authorities.of(gateway)).isNotSameAs(first);
     }
   }
 

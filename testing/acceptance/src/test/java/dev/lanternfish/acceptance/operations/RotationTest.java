@@ -50,6 +50,12 @@ class RotationTest {
             "SUBMIT JOB nightly AS CREATE TABLE digest AS SELECT ai_summarize(body) AS summary FROM tickets");
         awaitMoreAnswers(gateway);
 
+        Files.writeString(key, "next-");
+        // These span several readings of the file.
+        awaitMoreAnswers(gateway);
+        awaitMoreAnswers(gateway);
+        awaitMoreAnswers(gateway);
+
         // The old key is revoked first, which is the worse order.
         gateway.configure(Map.of("api_key", "next-key"));
         Files.writeString(key, "next-key\n");
@@ -77,6 +83,37 @@ class RotationTest {
         assertThat(Files.readString(cluster.log(node)))
             .doesNotContain("cluster secret", NEXT_SECRET, "next-key");
       }
+    }
+  }
+
+  @Test
+  void aCoordinatorThatMissedAChangeOfSecretLocksNobodyOut(@TempDir Path dir) throws Exception {
+    String stale = COORDINATOR + "-stale";
+    String next = "the next secret of the cluster";
+    try (var cluster = new Deployment(dir)) {
+      Files.copy(cluster.secret, cluster.ownSecret(stale));
+      cluster.start(COORDINATOR);
+      cluster.start(stale);
+      String firstPassword = cluster.adminPassword();
+      Files.write(cluster.secret, List.of(Deployment.FIRST_SECRET, next));
+      eventually(
+          "both secrets",
+          () ->
+              cluster
+                  .get(COORDINATOR, "/metrics")
+                  .body()
+                  .contains("lanternfish_cluster_secrets 2.0"));
+      Files.write(cluster.secret, List.of(next));
+      eventually("the next password", () -> logsIn(cluster, cluster.adminPassword()));
+
+      cluster.process(COORDINATOR).destroyForcibly().waitFor();
+      eventually("the other to exit", () -> !cluster.process(stale).isAlive());
+      cluster.start(COORDINATOR);
+
+      assertThat(logsIn(cluster, firstPassword)).isFalse();
+      assertThatThrownBy(() -> cluster.start(stale)).hasMessageContaining("withdrawn");
+      Files.delete(cluster.ownSecret(stale));
+      cluster.start(stale);
     }
   }
 

@@ -1,0 +1,66 @@
+package dev.lanternfish.gateway.http;
+
+import dev.lanternfish.core.model.Gateway;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's key from a file. Half a key looks like a whole one, so while the gateway refuses the
+ * file's, the last that it accepted serves on. Thread-safe.
+ */
+final class KeyFile {
+  private static final long RETRY_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private record Use(String gateway, long placedAtMillis, String path) {}
+
+  /** For the whole node, since an idle gateway's credentials are dropped. */
+  private static final Map<Use, KeyFile> ALL = new ConcurrentHashMap<>();
+
+  private @Nullable String newest;
+  private @Nullable String accepted;
+  private @Nullable String refused;
+  private long refusedAt;
+
+  private KeyFile() {}
+
+  static KeyFile of(Gateway gateway, String path) {
+    return ALL.computeIfAbsent(
+        new Use(gateway.name(), gateway.placedAtMillis(), path), _ -> new KeyFile());
+  }
+
+  /** The key to send, given the one that is in the file now, if any. */
+  synchronized @Nullable String choose(@Nullable String read) {
+    newest = read == null ? newest : read;
+    boolean inDoubt =
+        Objects.equals(newest, refused) && System.nanoTime() - refusedAt < RETRY_NANOS;
+    return inDoubt && accepted != null ? accepted : newest;
+  }
+
+  Target.StatusListener listenerFor(String key) {
+    return new Target.StatusListener() {
+      @Override
+      public void drew(int status) {
+        note(key, status);
+      }
+
+      @Override
+      public boolean excuses(int status) {
+        return status == 401 && !key.equals(choose(null));
+      }
+    };
+  }
+
+  private synchronized void note(String key, int status) {
+    if (status == 200 && key.equals(choose(null))) {
+      accepted = key;
+    } else if (status == 401 && key.equals(accepted)) {
+      accepted = null;
+    } else if (status == 401 && key.equals(newest)) {
+      refused = key;
+      refusedAt = System.nanoTime();
+    }
+  }
+}
