@@ -1,8 +1,8 @@
 # Z3050. After a failed first `cluster up --store`, a retry serves a new, empty store
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the operator's tools
 Test: `ClusterCommandTest.aRetryOnAnotherPortDoesNotMakeAnotherStore`
 
-The first start failed on a taken port. A retry with only `--port` succeeded on `DIR/store`, and did not say so. `ClusterCommand.Up` drops all options of a failed first start, so that a wrong one does not stick.
+The first start failed on a taken port. A retry with only `--port` succeeded on `DIR/store`, and did not say so. `ClusterCommand.Up` dropped all options of a failed first start, so that a wrong one does not stick.
 
-It should keep the store unless that was the fault. No fix has been tried.
+**Fix.** It keeps the store. One that could not be opened was never saved, so that does not stick. The tests were seen to fail first. No tester has tried the fix.

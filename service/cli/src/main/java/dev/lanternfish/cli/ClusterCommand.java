@@ -76,9 +76,12 @@ final class ClusterCommand {
       if (store == null) {
         cluster.requireRememberedStoreIsOwn();
       }
-      // The options of a first start that failed are not kept.
       ClusterShape last =
           cluster.wasServed() ? cluster.shape().orElseThrow() : ClusterShape.defaults(dir);
+      // Of a first start that failed, only the store is kept: the default would pass for it.
+      if (store == null) {
+        last = last.withStore(cluster.shape().orElse(last).store());
+      }
       cluster.up(
           new ClusterShape(
               requireNonNullElse(workers, last.workers()),
