@@ -1,12 +1,12 @@
 # Z2704. Smaller faults of the console
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the console
-Test: `ConsoleTest.aRunThatFailsSaysWhatItSpent`; the fixed part: `ConsoleTest.aLateJobSaysSoAndACancelAfterItsEndIsTooLate`
+Test: `ConsoleTest.aRunThatFailsSaysWhatItSpent`, `ConsoleTest.aRunSaysThatItRolledBackAnEarlierRunsWrite`, `ConsoleTest.aResumedJobsTimeLeavesOutItsPause`, `ConsoleTest.aLateJobSaysSoAndACancelAfterItsEndIsTooLate`
 
-**Fixed.** A cancel after a job's end says "Too late". On a narrow screen the buttons are no longer pinned over the state, and one hidden job is named in the singular. Those two have no test.
+- A failed or stopped statement now shows its cost in the Run box.
+- A run counts the writes of earlier runs that it rolls back.
+- A job's time is the sum of `system.job_time`, which leaves out the time that it lay cancelled. This test was not seen to fail first.
+- A cancel after a job's end says "Too late".
+- On a narrow screen the buttons are no longer pinned over the state, and one hidden job is named in the singular. Those two have no test.
 
-**Open.**
-- A failed or stopped statement shows no cost in the Run box.
-- A write is not marked as rolled back if a later run ends its failed transaction.
-- A job that one row failed shows no failed row, and a resumed job's time includes the time that it lay cancelled.
-- After a restart, a job's details have no call sites.
+No tester has tried the fixes. Still open: [Z3546](Z3546-job-lacks-failed-row-and-sites.md).

@@ -45,10 +45,10 @@ function remember(run) {
 
 const failure = (message) => element("pre", { className: "failed" }, message);
 
-function showOutcome({ results, omitted, rolledBack, error, status }) {
+function showOutcome({ results, omitted, rolledBack, error, spent, status }) {
   const earlier = omitted ? [note(`${omitted} earlier ${omitted === 1 ? "result is" : "results are"} not shown.`)] : [];
   const undone = rolledBack ? [note(`${rolledBack} ${rolledBack === 1 ? "write was" : "writes were"} rolled back.`)] : [];
-  show("#result", ...earlier, ...results.flatMap(result), ...(error ? [failure(error)] : []), ...undone);
+  show("#result", ...earlier, ...results.flatMap(result), ...(error ? [failure(error)] : []), ...spent.map((line) => note(line)), ...undone);
   showStatus(status);
 }
 

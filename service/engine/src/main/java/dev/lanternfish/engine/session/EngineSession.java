@@ -107,11 +107,15 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void query(String sql) {
-    query(sql, Long.MAX_VALUE, _ -> {});
+    query(sql, Long.MAX_VALUE, _ -> {}, _ -> {});
   }
 
   /** Runs a script, and stops each of its queries after so many rows. */
-  void query(String sql, long maxRows, Consumer<TrackedStatement> afterEach) {
+  void query(
+      String sql,
+      long maxRows,
+      Consumer<TrackedStatement> afterEach,
+      Consumer<TrackedStatement> onFailure) {
     requestBegun();
     statements.remove("");
     portals.remove("");
@@ -119,23 +123,31 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     long bytes = SessionMemory.OF_THIS_NODE.weigh(script.stream().mapToLong(Footprints::of).sum());
     try {
       runningScript.require(bytes);
-      run(script, maxRows, afterEach);
+      run(script, maxRows, afterEach, onFailure);
     } finally {
       runningScript.shrinkTo(0);
     }
   }
 
   private void run(
-      List<ParsedStatement> script, long maxRows, Consumer<TrackedStatement> afterEach) {
+      List<ParsedStatement> script,
+      long maxRows,
+      Consumer<TrackedStatement> afterEach,
+      Consumer<TrackedStatement> onFailure) {
     if (script.isEmpty()) {
       client.emptyQuery();
     }
     for (Iterator<ParsedStatement> rest = script.iterator(); rest.hasNext(); ) {
       var portal = new Portal(rest.next(), List.of(), null);
-      attempt(
-          portal.statement(),
-          portal.text(),
-          () -> runner.run(portal, maxRows, () -> !rest.hasNext()));
+      try {
+        attempt(
+            portal.statement(),
+            portal.text(),
+            () -> runner.run(portal, maxRows, () -> !rest.hasNext()));
+      } catch (RuntimeException e) {
+        Optional.ofNullable(portal.tracked()).ifPresent(onFailure);
+        throw e;
+      }
       if (portal.statement() instanceof DataStatement.Changing write
           && write.returnsRows()
           && !portal.cursor().ended()) {

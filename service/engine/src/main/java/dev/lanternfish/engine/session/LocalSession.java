@@ -12,6 +12,7 @@ import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.pgwire.Session;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,11 +32,17 @@ public final class LocalSession implements AutoCloseable {
   /**
    * @param results of the statements that succeeded, or of the last hundred
    * @param omitted how many succeeded before those
-   * @param rolledBack how many writes that had succeeded were undone
+   * @param rolledBack how many writes that had succeeded, in this request or an earlier one, were
+   *     undone
    * @param error why the next one failed, if one did
+   * @param wasted what that one spent
    */
   public record Outcome(
-      List<QueryResult> results, int omitted, int rolledBack, @Nullable SqlException error) {}
+      List<QueryResult> results,
+      int omitted,
+      int rolledBack,
+      @Nullable SqlException error,
+      CallStats wasted) {}
 
   private record Done(String id, QueryResult result) {}
 
@@ -48,6 +55,11 @@ public final class LocalSession implements AutoCloseable {
    */
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("local-session").factory());
+
+  /** The statements of the open transaction that failed. Only that thread touches these two. */
+  private final Set<String> failed = new HashSet<>();
+
+  private CallStats wasted = CallStats.ZERO;
 
   private volatile Session.Status status = Session.Status.IDLE;
 
@@ -73,7 +85,13 @@ public final class LocalSession implements AutoCloseable {
                     results.accept(
                         new Done(
                             done.id(),
-                            client.takeResult(done.progress().calls()).limitedTo(maxRows)))));
+                            client.takeResult(done.progress().calls()).limitedTo(maxRows))),
+                this::noteFailure));
+  }
+
+  private void noteFailure(TrackedStatement statement) {
+    failed.add(statement.id());
+    wasted = statement.progress().calls();
   }
 
   /** PostgreSQL's protocol cannot carry one, so nothing behind it expects one. */
@@ -137,6 +155,7 @@ public final class LocalSession implements AutoCloseable {
     Map<String, QueryInfo.State> writes = new HashMap<>();
     session.writes().onSettled(writes::put);
     client.startRequest();
+    wasted = CallStats.ZERO;
     try {
       statements.accept(
           result -> {
@@ -150,9 +169,12 @@ public final class LocalSession implements AutoCloseable {
     session.requestAnswered();
     status = session.status();
     Set<String> undone =
-        succeeded.stream()
-            .filter(id -> writes.get(id) == QueryInfo.State.ROLLED_BACK)
+        writes.keySet().stream()
+            .filter(id -> writes.get(id) == QueryInfo.State.ROLLED_BACK && !failed.contains(id))
             .collect(Collectors.toSet());
+    if (status == Session.Status.IDLE) {
+      failed.clear();
+    }
     return new Outcome(
         results.stream()
             .map(
@@ -163,7 +185,8 @@ public final class LocalSession implements AutoCloseable {
             .toList(),
         succeeded.size() - results.size(),
         undone.size(),
-        error);
+        error,
+        wasted);
   }
 
   private QueryResult execute(String sql, List<String> parameters) {

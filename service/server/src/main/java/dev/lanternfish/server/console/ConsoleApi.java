@@ -18,6 +18,7 @@ import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.pgwire.ScramVerifier;
 import dev.lanternfish.server.http.Request;
@@ -30,6 +31,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 
 /**
  * What the console's page asks for. A sign-in is a session on one coordinator, which its token
@@ -40,6 +43,9 @@ final class ConsoleApi {
       new Method<>("console.call", Call.class, Reply.class);
   private static final int UNAUTHORIZED = 401;
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
+
+  /** For this long, a coordinator that has fallen silent may yet come back with its sessions. */
+  private static final Duration ABSENCE = Duration.ofMinutes(10);
 
   record Call(String action, String token, JsonNode body) {}
 
@@ -61,8 +67,10 @@ final class ConsoleApi {
 
   private final Coordinator coordinator;
   private final Overview overview;
-  private final Membership membership;
   private final Rpc rpc;
+  private final Cache<String, Peer> lately =
+      Caffeine.newBuilder().expireAfterWrite(ABSENCE).build();
+  private volatile Map<String, Peer> byHome = Map.of();
   private final Cache<String, SignIn> byToken =
       Caffeine.newBuilder()
           .maximumSize(10_000)
@@ -74,9 +82,18 @@ final class ConsoleApi {
   ConsoleApi(Coordinator coordinator, Overview overview, Membership membership, Rpc rpc) {
     this.coordinator = coordinator;
     this.overview = overview;
-    this.membership = membership;
     this.rpc = rpc;
     rpc.handleBlocking(CALL, (_, call) -> answer(call));
+    membership.onChange(this::noteCoordinators);
+    noteCoordinators(membership);
+  }
+
+  private synchronized void noteCoordinators(Membership membership) {
+    lately.putAll(byHome);
+    byHome =
+        membership.members().stream()
+            .filter(member -> member.role() == Member.Role.COORDINATOR)
+            .collect(Collectors.toMap(member -> home(member.peer()), Member::peer));
   }
 
   Response handle(String action, Request request) {
@@ -119,16 +136,18 @@ final class ConsoleApi {
     if (call.token().startsWith(home(rpc.self()))) {
       return answer(call);
     }
-    return membership.members().stream()
-        .filter(member -> member.role() == Member.Role.COORDINATOR)
-        .filter(member -> call.token().startsWith(home(member.peer())))
-        .findFirst()
-        .map(
-            member ->
-                rpc.call(member.peer(), CALL, call)
-                    .exceptionally(_ -> Reply.error(503, member.name() + " is not answering."))
-                    .join())
-        .orElseGet(ConsoleApi::signedOut);
+    String home = call.token().substring(0, call.token().indexOf('/') + 1);
+    Peer member = byHome.get(home);
+    if (!((member != null ? member : lately.getIfPresent(home)) instanceof Peer peer)) {
+      return signedOut();
+    }
+    try {
+      return rpc.call(peer, CALL, call).join();
+    } catch (CompletionException e) {
+      return e.getCause() instanceof PeerLostException lost && lost.hasEnded()
+          ? signedOut()
+          : Reply.error(503, peer.name() + " is not answering.");
+    }
   }
 
   private Reply answer(Call call) {

@@ -14,9 +14,10 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
         left(sql, 300) AS sql, progress, seconds_left,
              CASE WHEN ended_at IS NULL THEN rows_done ELSE rows END AS rows, failed_rows, calls, proxy_answers, cost,
              extract(epoch FROM submitted_at) AS started, extract(epoch FROM ended_at) AS ended,
-             extract(epoch FROM coalesce(ended_at, now()) - submitted_at) AS seconds, total
+             coalesce(seconds, 0) AS seconds, total
       FROM (SELECT *, row_number() OVER (ORDER BY ended_at DESC NULLS LAST) AS place, count(*) OVER () AS total
             FROM system.jobs) AS jobs
+        LEFT JOIN (SELECT query_id, sum(seconds) AS seconds FROM system.job_time GROUP BY 1) AS times USING (query_id)
       WHERE ended_at IS NULL OR place <= $1 ORDER BY ended_at DESC NULLS FIRST, name""";
 
   private static final String STATEMENTS =

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.QueryResult;
@@ -41,6 +42,7 @@ final class QueryBox implements AutoCloseable {
       int omitted,
       int rolledBack,
       @Nullable String error,
+      List<String> spent,
       Session.Status status) {}
 
   private final LocalSession session;
@@ -76,9 +78,10 @@ final class QueryBox implements AutoCloseable {
           outcome.omitted(),
           outcome.rolledBack(),
           outcome.error() == null ? null : ConsoleApi.describe(outcome.error()),
+          Rows.describe(outcome.wasted()),
           session.status());
     } catch (TimeoutException _) {
-      return new Reply(true, List.of(), 0, 0, null, session.status());
+      return new Reply(true, List.of(), 0, 0, null, List.of(), session.status());
     } catch (ExecutionException e) {
       throw SqlException.from(e);
     }
@@ -100,7 +103,9 @@ final class QueryBox implements AutoCloseable {
   /** Ends a run with this error, unless it has started. */
   synchronized void refuse(String id, SqlException reason) {
     if (!knows(id)) {
-      remember(keyOf(id), completedFuture(new LocalSession.Outcome(List.of(), 0, 0, reason)));
+      remember(
+          keyOf(id),
+          completedFuture(new LocalSession.Outcome(List.of(), 0, 0, reason, CallStats.ZERO)));
     }
   }
 
@@ -142,7 +147,8 @@ final class QueryBox implements AutoCloseable {
             .toList(),
         0,
         outcome.rolledBack(),
-        outcome.error());
+        outcome.error(),
+        outcome.wasted());
   }
 
   /** An id is the client's text, of any length. */

@@ -20,7 +20,12 @@ record Rows(List<String> columns, List<List<@Nullable String>> rows, List<String
     if (result.truncated()) {
       messages.add("The first " + result.rows().size() + " rows.");
     }
-    CallStats used = result.used();
+    messages.addAll(describe(result.used()));
+    return new Rows(result.columns().stream().map(Column::name).toList(), result.rows(), messages);
+  }
+
+  static List<String> describe(CallStats used) {
+    List<String> messages = new ArrayList<>();
     if (!used.equals(CallStats.ZERO)) {
       messages.add(
           String.format(
@@ -33,7 +38,7 @@ record Rows(List<String> columns, List<List<@Nullable String>> rows, List<String
     if (used.proxyAnswers() > 0) {
       messages.add(String.format(Locale.ROOT, "%,d rows answered by a proxy", used.proxyAnswers()));
     }
-    return new Rows(result.columns().stream().map(Column::name).toList(), result.rows(), messages);
+    return messages;
   }
 
   /** However small a cost is, it does not read as nothing. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.acceptance.execution.Rig;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -48,7 +47,6 @@ class ConsoleOutageTest extends InBrowser {
   }
 
   @Test
-  @KnownBug("Z3029")
   void aPauseOfItsCoordinatorDoesNotEndASignIn() throws Exception {
     LocalNode home = cluster.nodes().nodes().get(1);
     try (Sql sql = new Sql(cluster.nodes().connect(0))) {
@@ -69,6 +67,10 @@ class ConsoleOutageTest extends InBrowser {
         Rig.signal("CONT", home);
         eventually(() -> assertThat(sql.number(listed)).isOne());
       }
+      eventually(
+          () ->
+              assertThat(post(0, "overview", token, Map.of()).path("user").asText())
+                  .isEqualTo("bo"));
     }
   }
 }

@@ -164,12 +164,77 @@ class ConsoleTest extends InBrowser {
   }
 
   @Test
-  @KnownBug("Z2704")
   void aRunThatFailsSaysWhatItSpent() throws Exception {
     signIn("ana", "her-password");
     runFor("SELECT ai_complete('no number')::int", "22P02");
 
     assertThat(text("#result")).contains("1 model call");
+  }
+
+  @Test
+  void aResumedJobsTimeLeavesOutItsPause() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("SUBMIT JOB rested AS " + JOB.statement("rested"));
+      try {
+        sql.run("CANCEL JOB rested");
+        eventually(
+            () ->
+                assertThat(
+                        sql.number(
+                            "SELECT extract(epoch FROM now() - ended_at) FROM system.jobs WHERE name = 'rested'"))
+                    .isGreaterThan(3));
+        sql.run("RESUME JOB rested");
+        eventually(
+            () ->
+                assertThat(sql.rows("SELECT FROM system.job_time WHERE name = 'rested'"))
+                    .isNotEmpty());
+        sql.run("CANCEL JOB rested");
+        signIn("admin", cluster.nodes().clientEnvironment(0).get("PGPASSWORD"));
+        eventually(() -> assertThat(text("#jobs")).contains("rested"));
+
+        var times =
+            (List<?>)
+                browser.executeScript(
+                    """
+          return Promise.all([import("./api.js"), import("./elements.js")]).then(async ([{ call }, { records }]) => {
+            const job = records((await call("overview", { jobs: 100 })).jobs).find((row) => row.name === "rested");
+            return [job.seconds > 0, job.seconds < job.ended - job.started - 2];
+          });""");
+        assertThat(times).isEqualTo(List.of(true, true));
+      } finally {
+        sql.run("CANCEL JOB rested; DROP JOB rested");
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("Z3546")
+  void aJobThatOneRowFailedCountsThatRow() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("SET model_error_policy = 'error'");
+      sql.run(
+          "SUBMIT JOB spoiled AS CREATE TABLE spoiled AS SELECT ai_complete('x', attachments => 'no image'::bytea)");
+      String job =
+          "SELECT failed_rows FROM system.jobs WHERE name = 'spoiled' AND state = 'failed'";
+      try {
+        eventually(() -> assertThat(sql.rows(job)).isNotEmpty());
+        assertThat(sql.number(job)).isOne();
+      } finally {
+        sql.run("DROP JOB spoiled");
+      }
+    }
+  }
+
+  @Test
+  void aRunSaysThatItRolledBackAnEarlierRunsWrite() throws Exception {
+    signIn("ana", "her-password");
+    runFor("CREATE TEMP TABLE undone (n int)", "CREATE TABLE");
+    runFor(
+        "BEGIN; INSERT INTO undone VALUES (1); INSERT INTO undone SELECT 1 / (n - 1) FROM undone",
+        "22012");
+    runFor("COMMIT", "ROLLBACK");
+
+    assertThat(text("#result")).contains("1 write was rolled back");
   }
 
   @Test
