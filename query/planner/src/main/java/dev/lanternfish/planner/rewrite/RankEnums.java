@@ -69,7 +69,7 @@ public final class RankEnums {
     results.put(result, EnumValues.sources(result, function, arguments));
   }
 
-  /** Takes a query whose outputs are variables. */
+  /** Leaves the outputs as they are. It may be applied again, once those have become variables. */
   public static Query apply(Query query) {
     List<Rel> nodes =
         SharedQueries.relations(query.rel()).stream()
@@ -205,6 +205,11 @@ public final class RankEnums {
   }
 
   private List<String> storedLabels(Term term) {
+    if (term instanceof Term.Call call
+        && call.function().equals("enum_of_key")
+        && call.arguments().getFirst() instanceof Term.Literal(_, List<?> labels)) {
+      return labels.stream().map(String::valueOf).toList();
+    }
     return term instanceof Variable variable
             && lineage.storedAs(variable).orElse(null)
                 instanceof ColumnLineage.StoredColumn(ScanSource.Remote table, int position)

@@ -67,7 +67,7 @@ record RemoteReads(StatementScope scope) {
             .caller()
             .stagingFolder()
             .map(folder -> staged(reads, folder))
-            .orElseGet(() -> atSnapshots(reads, scope.tracked()::whenTryEnds));
+            .orElseGet(() -> atSnapshots(reads, scansIn(plan), scope.tracked()::whenTryEnds));
     UnaryOperator<Rel> rule =
         node ->
             node instanceof Rel.Scan scan
@@ -82,7 +82,7 @@ record RemoteReads(StatementScope scope) {
    * @param later is given what releases each snapshot
    */
   private Map<ScanSource, ScanSource.Remote> atSnapshots(
-      List<PostgresRead> reads, Consumer<Runnable> later) {
+      List<PostgresRead> reads, int scans, Consumer<Runnable> later) {
     Map<ScanSource, ScanSource.Remote> pinned = new HashMap<>();
     Multimaps.asMap(Multimaps.index(reads, read -> PostgresTable.of(read.source()).server()))
         .forEach(
@@ -93,7 +93,7 @@ record RemoteReads(StatementScope scope) {
               later.accept(snapshot::close);
               Streams.forEachPair(
                   its.stream().map(PostgresRead::source),
-                  take(snapshot, its).stream(),
+                  scope.tracked().await(snapshot.take(its, scans)).stream(),
                   pinned::put);
               if (kept.isPresent() && earlier == null) {
                 kept.get().keep(server, copyOf(server, snapshot));
@@ -106,7 +106,7 @@ record RemoteReads(StatementScope scope) {
   private ExportedSnapshot copyOf(PostgresServer server, ExportedSnapshot snapshot) {
     ExportedSnapshot copy = postgres().snapshotOf(server, snapshot);
     try {
-      var _ = take(copy, List.of());
+      var _ = scope.tracked().await(copy.take(List.of(), 0));
       return copy;
     } catch (RuntimeException | Error e) {
       copy.close();
@@ -114,8 +114,12 @@ record RemoteReads(StatementScope scope) {
     }
   }
 
-  private List<ScanSource.Remote> take(ExportedSnapshot snapshot, List<PostgresRead> reads) {
-    return scope.tracked().await(snapshot.take(reads));
+  private static int scansIn(PlannedQuery plan) {
+    return (int)
+        plan.plan().fragments().stream()
+            .flatMap(fragment -> fragment.scan().stream())
+            .filter(scan -> scan.source() instanceof ScanSource.Remote)
+            .count();
   }
 
   private PostgresScanner postgres() {
@@ -157,7 +161,7 @@ record RemoteReads(StatementScope scope) {
     List<Runnable> releases = new ArrayList<>();
     try {
       scope.tracked().waitFor("PostgreSQL: a snapshot of " + reads.getFirst().source().name());
-      Map<ScanSource, ScanSource.Remote> sources = atSnapshots(reads, releases::add);
+      Map<ScanSource, ScanSource.Remote> sources = atSnapshots(reads, 1, releases::add);
       return reads.stream()
           .map(
               read ->

@@ -8,6 +8,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.rewrite.RankEnums;
 import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
@@ -23,7 +24,9 @@ public final class StagedRows {
   private StagedRows() {}
 
   /** Runs the query. Returns one that reads its rows in their order, and calls no model. */
-  public static Query of(StatementScope scope, Query query) {
+  public static Query of(StatementScope scope, Query bound) {
+    // A stored enum is only text.
+    Query query = RankEnums.apply(bound);
     Optional<Rel.Sort> sorted = SpellOutOrder.ofSorted(query.rel());
     List<Ordering> order = sorted.map(Rel.Sort::orderBy).orElse(List.of());
     List<Term> values = new ArrayList<>(query.outputs());

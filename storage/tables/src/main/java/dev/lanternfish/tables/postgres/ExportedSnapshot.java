@@ -35,20 +35,29 @@ public final class ExportedSnapshot implements AutoCloseable {
     session = new PostgresSession(server, secrets);
   }
 
-  /** Takes the snapshot, on a thread of its own. Gives each read's source at it. Call it once. */
-  public CompletableFuture<List<ScanSource.Remote>> take(List<PostgresRead> reads) {
-    return CompletableFuture.supplyAsync(() -> export(reads), Thread::startVirtualThread);
+  /**
+   * Takes the snapshot, on a thread of its own. Gives each read's source at it. Call it once.
+   *
+   * @param scans how many may be open at once
+   */
+  public CompletableFuture<List<ScanSource.Remote>> take(List<PostgresRead> reads, int scans) {
+    return CompletableFuture.supplyAsync(() -> export(reads, scans), Thread::startVirtualThread);
   }
 
-  private List<ScanSource.Remote> export(List<PostgresRead> reads) {
+  private List<ScanSource.Remote> export(List<PostgresRead> reads, int scans) {
     try {
       session.begin(earlier, earlier == null ? ServerRoom.FOR_STATEMENT : ServerRoom.FOR_READER);
+      // One side of a join holds its connections while it waits for the other.
+      int most =
+          scans > 1
+              ? Math.clamp(ServerRoom.forReaders(session) / scans, 1, server.connections())
+              : server.connections();
       List<Division> divisions = new ArrayList<>();
       String exported;
       do {
         divisions.clear();
         for (PostgresRead read : reads) {
-          divisions.add(lockAndDivide(read));
+          divisions.add(lockAndDivide(read, most));
         }
         exported = session.query("SELECT pg_export_snapshot()", row -> row.getString(1)).getFirst();
       } while (!haveSameMembers(divisions));
@@ -70,7 +79,7 @@ public final class ExportedSnapshot implements AutoCloseable {
     }
   }
 
-  private Division lockAndDivide(PostgresRead read) throws SQLException {
+  private Division lockAndDivide(PostgresRead read, int mostParts) throws SQLException {
     PostgresTable table = PostgresTable.of(read.source());
     JsonNode plan = session.explain(read.plainSql());
     requireUnchanged(read, table);
@@ -82,7 +91,7 @@ public final class ExportedSnapshot implements AutoCloseable {
       new SnapshotCheck(session).requireTablesUnchanged();
     }
     return new Division(
-        read, extent, extent.parts(read, server.connections()), plan.path("Plan Rows").asLong());
+        read, extent, extent.parts(read, mostParts), plan.path("Plan Rows").asLong());
   }
 
   /** False if a partition was attached meanwhile, which the snapshot may hold rows of. */

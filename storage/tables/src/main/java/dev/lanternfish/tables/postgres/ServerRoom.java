@@ -38,6 +38,20 @@ enum ServerRoom {
     this.condition = condition;
   }
 
+  /** How many more readers the server would let in now. */
+  static int forReaders(PostgresSession session) throws SQLException {
+    boolean visible =
+        session.hasRows(
+            "SELECT WHERE has_table_privilege('pg_stat_activity', 'SELECT') AND has_table_privilege('pg_roles', 'SELECT') AND has_table_privilege('pg_database', 'SELECT') AND has_function_privilege('pg_stat_get_activity(int)', 'EXECUTE')");
+    return visible
+        ? session
+            .query(
+                QUERY.formatted("least((3 * free - ours) / 4, users_free, databases_free)"),
+                row -> row.getInt(1))
+            .getFirst()
+        : Integer.MAX_VALUE;
+  }
+
   boolean isLeftBy(Connection connection) {
     try (Statement statement = connection.createStatement();
         ResultSet row = statement.executeQuery(QUERY.formatted(condition))) {

@@ -43,18 +43,34 @@ record SnapshotCheck(PostgresSession session) {
             OR relispartition <> coalesce(pg_partition_root(relation) <> relation, false) END"""
           .formatted(LOCKED);
 
-  /** Columns, views' queries, partitions and enums' labels. */
+  private static final String IS_REPLACED =
+      "CASE WHEN %s THEN txid_status(%s) = 'committed' END".formatted(IS_TOUCHED, CHANGER);
+
+  /** Views' queries, partitions, and the labels of the columns' enums. */
   private static final String REDEFINED =
       """
-      WITH locked AS (%s), columns AS (
-        SELECT xmax, atttypid FROM pg_attribute WHERE attrelid IN (TABLE locked))
+      WITH RECURSIVE locked AS (%s), types(oid) AS (
+          SELECT atttypid FROM pg_attribute WHERE attrelid IN (TABLE locked)
+        UNION
+          SELECT unnest(ARRAY[typelem, typbasetype] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid))
+          FROM pg_type JOIN types USING (oid))
       SELECT FROM (
-          SELECT xmax FROM columns
-          UNION ALL SELECT xmax FROM pg_rewrite WHERE ev_class IN (TABLE locked)
+          SELECT xmax FROM pg_rewrite WHERE ev_class IN (TABLE locked)
           UNION ALL SELECT xmax FROM pg_inherits WHERE inhparent IN (TABLE locked)
-          UNION ALL SELECT xmax FROM pg_enum WHERE EXISTS (SELECT FROM columns WHERE atttypid >= 16384)) definitions
-      WHERE CASE WHEN %s THEN txid_status(%s) = 'committed' END"""
-          .formatted(LOCKED, IS_TOUCHED, CHANGER);
+          UNION ALL SELECT xmax FROM pg_enum WHERE enumtypid IN (TABLE types)) definitions
+      WHERE %s"""
+          .formatted(LOCKED, IS_REPLACED);
+
+  /** For each altered column, a query that has a row if it was only a grant or the like. */
+  private static final String COLUMN_TESTS =
+      """
+      SELECT format('SELECT FROM pg_identify_object_as_address(''pg_class''::regclass, %%s, %%s), (SELECT (NULL::%%s).%%I) c (v)
+          WHERE object_names[3] = %%L AND pg_typeof(v)::oid = %%s AND %%s',
+        attrelid, attnum, attrelid::regclass, attname, attname, atttypid,
+        CASE WHEN attcollation = 0 THEN 'true' ELSE format('pg_collation_for(v) = %%L',
+          (SELECT quote_ident(collname) FROM pg_collation WHERE oid = attcollation)) END)
+      FROM pg_attribute WHERE attrelid IN (%s) AND %s"""
+          .formatted(LOCKED, IS_REPLACED);
 
   /** Whether any table may have changed. It takes no table's lock. */
   boolean isInDoubt() throws SQLException {
@@ -63,9 +79,23 @@ record SnapshotCheck(PostgresSession session) {
 
   /** Fails unless every table that the session has read, also in functions, is as it was. */
   void requireTablesUnchanged() throws SQLException {
-    if (session.hasRows(CHANGED + " UNION ALL (" + REDEFINED + ")")) {
+    if (session.hasRows(CHANGED + " UNION ALL (" + REDEFINED + ")") || !hasSameColumns()) {
       throw new SQLException(
           "a table or an enum was truncated, rewritten or altered after the snapshot was taken: try again");
     }
+  }
+
+  private boolean hasSameColumns() throws SQLException {
+    for (String test : session.query(COLUMN_TESTS, row -> row.getString(1))) {
+      try {
+        if (!session.hasRows(test)) {
+          return false;
+        }
+      } catch (SQLException _) {
+        // No column has that name any more.
+        return false;
+      }
+    }
+    return true;
   }
 }

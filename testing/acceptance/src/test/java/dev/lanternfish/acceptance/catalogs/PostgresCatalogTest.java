@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reading the tables of a real PostgreSQL server. */
@@ -985,6 +986,8 @@ class PostgresCatalogTest {
         .isEqualTo("sad fine glad absent");
     assertThat(rows("SELECT max(m) FROM (TABLE ops.public.felt UNION TABLE least_mood) u"))
         .isEqualTo("glad");
+    assertThat(rows("SELECT m FROM ops.public.felt WHERE m >= 'fine'::varchar ORDER BY m"))
+        .isEqualTo("fine glad");
     assertFails(admin, "SELECT m FROM ops.public.felt WHERE m >= 'fien'", "22P02");
   }
 
@@ -1046,5 +1049,88 @@ class PostgresCatalogTest {
     admin.run("WAIT FOR JOB largest");
 
     assertThat(rows("TABLE largest")).isEqualTo("large");
+  }
+
+  @Test
+  void anExportJobOrdersAnEnumAsItsStatementDoes() throws Exception {
+    server.run("CREATE TABLE exported AS SELECT unnest(enum_range(NULL::mood)) AS m");
+    Path file = cluster.dir().resolve("moods.csv");
+
+    admin.run(
+        "SUBMIT JOB exported AS COPY (SELECT m, max(m) > 'fine' FROM ops.public.exported GROUP BY m ORDER BY max(m) DESC) TO '%s' (FORMAT csv, HEADER false)"
+            .formatted(file));
+    admin.run("WAIT FOR JOB exported");
+
+    assertThat(Files.readAllLines(file)).containsExactly("glad,t", "fine,f", "sad,f");
+  }
+
+  @Test
+  void bothSidesOfAJoinGetConnectionsUnderASmallLimit() throws Exception {
+    joinUnderLimit(3, 3, "60s");
+  }
+
+  @KnownBug("Z3547")
+  @Test
+  void theSidesOfAJoinTakeTurnsAtOneConnection() throws Exception {
+    joinUnderLimit(2, 8, "25s");
+  }
+
+  /** Either side may connect first, so it tries several times. */
+  private static void joinUnderLimit(int limit, int tries, String timeout) throws Exception {
+    String user = "limit" + limit;
+    server.run(
+        """
+      CREATE USER %s PASSWORD '%s' CONNECTION LIMIT %d IN ROLE pg_read_all_data;
+      CREATE TABLE IF NOT EXISTS probed AS SELECT id, repeat(md5(id::text), 3) AS s FROM generate_series(1, 1500000) id;
+      CREATE TABLE IF NOT EXISTS built AS SELECT * FROM probed WHERE id %% 2 = 0;
+      ANALYZE probed, built"""
+            .formatted(user, PASSWORD, limit));
+    admin.run(catalogSql(user, uri(user), "OPS_PASSWORD"));
+    try (Sql session = cluster.connect()) {
+      session.run("SET statement_timeout = '%s'".formatted(timeout));
+      for (int i = 0; i < tries; i++) {
+        assertThat(
+                session.number(
+                    "SELECT count(a.s || b.s) FROM %1$s.public.probed a JOIN %1$s.public.built b USING (id)"
+                        .formatted(user)))
+            .isEqualTo(750_000);
+      }
+    } finally {
+      admin.run("DROP CATALOG " + user);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      true | DROP TYPE unrelated
+      true | GRANT SELECT (t, n, m) ON steady TO reader
+      true | ALTER TABLE steady ALTER t SET STATISTICS 10
+      false | ALTER TABLE steady ALTER t TYPE text COLLATE "POSIX"
+      false | ALTER TABLE steady ALTER n TYPE oid
+      false | ALTER TABLE steady DROP t; ALTER TABLE steady ADD t text
+      false | ALTER TYPE used RENAME VALUE 'a' TO 'b'
+      """)
+  void aTransactionOutlastsOnlyChangesThatLeaveItsRowsAlone(boolean harmless, String change)
+      throws Exception {
+    server.run(
+        """
+      DROP TABLE IF EXISTS steady; DROP TYPE IF EXISTS unrelated, used;
+      CREATE TYPE unrelated AS ENUM ('a'); CREATE TYPE used AS ENUM ('a');
+      CREATE TABLE steady AS SELECT 'x' AS t, -1 AS n, '{a}'::used[] AS m""");
+    try (Sql session = cluster.connect()) {
+      session.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE ops.public.small");
+      server.run(change);
+
+      if (harmless) {
+        assertThat(CatalogChecks.rows(session, "TABLE ops.public.steady")).isEqualTo("x|-1|{a}");
+      } else {
+        assertThatThrownBy(() -> session.rows("TABLE ops.public.steady"))
+            .hasMessageContaining("altered");
+      }
+    }
   }
 }

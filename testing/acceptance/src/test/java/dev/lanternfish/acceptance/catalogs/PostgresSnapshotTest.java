@@ -144,7 +144,7 @@ class PostgresSnapshotTest {
     owner.run("CREATE TYPE grade AS ENUM ('a'); CREATE TABLE graded AS SELECT 'a'::grade");
     var read = new PostgresRead(table("public", "graded"), List.of(0), "true", Limit.ALL);
     try (ExportedSnapshot snapshot = scanner.snapshotOf(server(), null)) {
-      var scan = new Scan(snapshot.take(List.of(read)).join().getFirst(), List.of(0), null);
+      var scan = new Scan(snapshot.take(List.of(read), 1).join().getFirst(), List.of(0), null);
       owner.run("ALTER TYPE grade RENAME VALUE 'a' TO 'b'");
 
       try (PageSource pages = scanner.open(scan, scanner.splits(scan).getFirst())) {
@@ -208,7 +208,7 @@ class PostgresSnapshotTest {
             .map(table -> new PostgresRead(table, List.of(0), "true", Limit.ALL))
             .toList();
     try (ExportedSnapshot snapshot = scanner.snapshotOf(server(), null)) {
-      for (ScanSource.Remote source : snapshot.take(reads).join()) {
+      for (ScanSource.Remote source : snapshot.take(reads, 1).join()) {
         var scan = new Scan(source, List.of(0), null);
         for (Split split : scanner.splits(scan)) {
           try (PageSource pages = scanner.open(scan, split)) {
