@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
@@ -157,6 +158,42 @@ class LakehouseTest {
         assertThat(stoppedEarly.next().getBlock(0).getPositionCount()).isPositive();
       }
     }
+  }
+
+  /** As fastparquet writes it. The footer's codec 7 is changed to 5. */
+  @Test
+  void lz4IsReadWithoutHadoopsFrames() throws Exception {
+    Python.run(
+        directory,
+        """
+        import pathlib, pyarrow, pyarrow.parquet
+        file = pathlib.Path('bare.parquet')
+        pyarrow.parquet.write_table(pyarrow.table({'id': range(30000)}), file, compression='lz4', data_page_size=2000)
+        before, after = file.read_bytes().split(b'id' + bytes([21, 14]))
+        file.write_bytes(before + b'id' + bytes([21, 10]) + after)""");
+
+    assertThat(
+            warehouse.read(
+                Warehouse.scanAll(
+                    warehouse.files("parquet", directory.resolve("bare.parquet")), null)))
+        .isEqualTo(LongStream.range(0, 30_000).mapToObj(id -> row(id)).toList());
+  }
+
+  @Test
+  @KnownBug("Z3548")
+  void zstdIsReadWithALongWindow() throws Exception {
+    Python.run(
+        directory,
+        """
+        import zstandard
+        options = zstandard.ZstdCompressionParameters(window_log=27)
+        with zstandard.open('long.csv.zst', 'wb', zstandard.ZstdCompressor(compression_params=options)) as file:
+            file.write(b'id,body\\n' + b'1,text\\n' * 100000)""");
+
+    assertThat(
+            warehouse.read(
+                Warehouse.scanAll(warehouse.files("csv", directory.resolve("long.csv.zst")), null)))
+        .hasSize(100_000);
   }
 
   @Test

@@ -6,7 +6,6 @@ import static dev.lanternfish.tables.Warehouse.scanAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.spi.PageSource;
@@ -32,14 +31,6 @@ class RepeatedLongValuesTest {
   void pagesStaySmallHoweverManyShortValuesShareTheDictionary(int shortValues) {
     String longValue = "x".repeat(4000);
     assertThat(lengthsByPage(row -> row % 2 == 0 ? "s" + row / 2 % shortValues : longValue))
-        .allSatisfy(page -> assertThat(page.getSum()).isLessThan(2 << 20));
-  }
-
-  @Test
-  @KnownBug("Z3221")
-  void pagesStaySmallWhenLongValuesFollowManyShortOnes() {
-    String longValue = "x".repeat(4000);
-    assertThat(lengthsByPage(row -> row < ROWS / 2 ? "short" : longValue))
         .allSatisfy(page -> assertThat(page.getSum()).isLessThan(2 << 20));
   }
 

@@ -113,6 +113,9 @@ final class ScanOperator implements SourceOperator {
       }
       arriving = null;
       page = read(reader);
+    } catch (RepeatedTexts.TooHeavy _) {
+      requireNonNull(reader).startSlicing();
+      return null;
     } catch (SqlException e) {
       if (!refused && !mayTryAgain(e)) {
         throw e;

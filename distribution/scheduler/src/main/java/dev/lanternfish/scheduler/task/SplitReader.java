@@ -2,6 +2,8 @@ package dev.lanternfish.scheduler.task;
 
 import dev.lanternfish.tables.spi.PageSource;
 import io.trino.spi.connector.SourcePage;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -15,6 +17,12 @@ final class SplitReader implements PageSource {
   private LongConsumer listener = _ -> {};
   private long returnedRows;
   private long earlierRows;
+  private RepeatedTexts texts = new RepeatedTexts();
+
+  /** Whether a page has proved too heavy, so that each is decoded at once and cut. */
+  private boolean slicing;
+
+  private final Queue<SourcePage> slices = new ArrayDeque<>();
 
   /** How far the open source has got. */
   private long sourceRows;
@@ -27,7 +35,7 @@ final class SplitReader implements PageSource {
   public @Nullable SourcePage next() {
     earlierRows = returnedRows;
     PageSource pages = opened();
-    for (SourcePage page = pages.next(); page != null; page = pages.next()) {
+    for (SourcePage page = nextOf(pages); page != null; page = nextOf(pages)) {
       int rows = page.getPositionCount();
       long seen = returnedRows - sourceRows;
       sourceRows += rows;
@@ -37,10 +45,26 @@ final class SplitReader implements PageSource {
           page.selectPositions(unseen, 0, unseen.length);
         }
         returnedRows = sourceRows;
-        return page;
+        return slicing || !pages.isRepeatable() ? page : texts.guard(page);
       }
     }
     return null;
+  }
+
+  private @Nullable SourcePage nextOf(PageSource pages) {
+    if (!slicing) {
+      return pages.next();
+    }
+    while (slices.isEmpty() && pages.next() instanceof SourcePage whole) {
+      slices.addAll(RepeatedTexts.slices(whole.getPage()));
+    }
+    return slices.poll();
+  }
+
+  /** Takes back a page that was {@link RepeatedTexts.TooHeavy}. */
+  void startSlicing() {
+    slicing = true;
+    takeBack();
   }
 
   @Override
@@ -78,6 +102,8 @@ final class SplitReader implements PageSource {
   public void close() {
     PageSource closing = source;
     source = null;
+    slices.clear();
+    texts = new RepeatedTexts();
     if (closing != null) {
       closing.close();
     }

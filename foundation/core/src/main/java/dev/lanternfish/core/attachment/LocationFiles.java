@@ -1,5 +1,6 @@
 package dev.lanternfish.core.attachment;
 
+import dev.lanternfish.core.LargeStep;
 import dev.lanternfish.core.SqlException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,7 +39,12 @@ public interface LocationFiles {
   /** All of one version of a file, for a reader that has no digest to check it by. */
   default byte[] read(AttachmentSource.File file) {
     Found before = find(file);
-    byte[] content = before.content().get();
+    byte[] content;
+    try (var step = new LargeStep()) {
+      // It is copied into a block that grows, and then sent.
+      step.expect(5L * before.bytes());
+      content = before.content().get();
+    }
     Found after = find(file);
     if (after.bytes() != before.bytes() || !Objects.equals(after.tag(), before.tag())) {
       throw UnusableFile.changed(file);

@@ -1,6 +1,7 @@
 package dev.lanternfish.core.type;
 
 import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.LargeStep;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
@@ -38,12 +39,16 @@ public final class Values {
   }
 
   public static List<@Nullable Object> readAll(SqlType type, Block block) {
-    CancellationCheck.spend((long) CancellationCheck.OBJECT_BYTES * block.getPositionCount());
-    List<@Nullable Object> values = new ArrayList<>(block.getPositionCount());
-    for (int position = 0; position < block.getPositionCount(); position++) {
-      values.add(read(type, block, position));
+    long bytes = (long) CancellationCheck.OBJECT_BYTES * block.getPositionCount();
+    CancellationCheck.spend(bytes);
+    try (var step = new LargeStep()) {
+      step.expect(bytes);
+      List<@Nullable Object> values = new ArrayList<>(block.getPositionCount());
+      for (int position = 0; position < block.getPositionCount(); position++) {
+        values.add(read(type, block, position));
+      }
+      return values;
     }
-    return values;
   }
 
   public static void write(SqlType type, BlockBuilder out, @Nullable Object value) {

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.collect.ImmutableMap;
 import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.LargeStep;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -72,6 +73,7 @@ final class JsonFile implements TextFile {
   private boolean atTop = true;
   private long line;
   private long rowCharacters;
+  private @Nullable LargeStep rowStep;
 
   JsonFile(InputStream rows, TextOptions options) {
     this.options = options;
@@ -106,6 +108,9 @@ final class JsonFile implements TextFile {
             JsonEnvelope.lookAround(parser);
           }
           throw CsvLines.tooLong(line);
+        }
+        if (rowStep != null) {
+          rowStep.expect(CsvLines.HEAP_PER_CHARACTER * rowCharacters);
         }
         return count;
       }
@@ -332,6 +337,15 @@ final class JsonFile implements TextFile {
 
   /** Moves to the next row's opening brace, and has the reader read the row. */
   private <T> @Nullable T nextRow(IOSupplier<T> reader) {
+    try (var step = new LargeStep()) {
+      rowStep = step;
+      return readRow(reader);
+    } finally {
+      rowStep = null;
+    }
+  }
+
+  private <T> @Nullable T readRow(IOSupplier<T> reader) {
     try {
       rowCharacters = 0;
       JsonToken token = firstTokenOfRow();

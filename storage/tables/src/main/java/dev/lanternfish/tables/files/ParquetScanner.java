@@ -2,6 +2,7 @@ package dev.lanternfish.tables.files;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -152,17 +153,22 @@ public final class ParquetScanner implements Scanner {
     TableSchema schema = schema(scan);
     return eachFile(
             files(scan),
-            file -> matching(scan, schema, file).stream().map(group -> split(file, group)).toList())
+            file -> {
+              Footer footer = parquet.footer(file);
+              return matching(scan, schema, file).stream()
+                  .map(group -> split(file, footer, group))
+                  .toList();
+            })
         .stream()
         .flatMap(List::stream)
         .toList();
   }
 
-  private Split split(ScanSource.File file, BlockMetadata group) {
+  private static Split split(ScanSource.File file, Footer footer, BlockMetadata group) {
     long start = Footer.start(group);
     // Reaching to the next row group, and no further, holds even where sizes are misreported.
     long end =
-        parquet.footer(file).rowGroups().stream()
+        footer.rowGroups().stream()
             .mapToLong(Footer::start)
             .filter(next -> next > start)
             .min()
@@ -239,6 +245,9 @@ public final class ParquetScanner implements Scanner {
 
   private static <T> List<T> eachFile(
       List<ScanSource.File> files, Function<ScanSource.File, T> work) {
-    return files.stream().gather(Gatherers.mapConcurrent(PARALLEL_FOOTERS, work)).toList();
+    return files.stream()
+        .gather(Gatherers.mapConcurrent(PARALLEL_FOOTERS, work))
+        .peek(_ -> CancellationCheck.spend(0))
+        .toList();
   }
 }

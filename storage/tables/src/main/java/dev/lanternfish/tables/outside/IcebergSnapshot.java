@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.LargeStep;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.List;
@@ -43,6 +44,8 @@ record IcebergSnapshot(
     JsonNode metadata,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean staged,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean displaced) {
+  private static final int HEAP_PER_CHARACTER = 8;
+
   static ScanSource source(
       CatalogConfig.IcebergRest catalog, OutsideName name, IcebergRestCatalog.Loaded loaded) {
     TableMetadata table = loaded.metadata();
@@ -54,7 +57,7 @@ record IcebergSnapshot(
                 loaded.vended().isPresent(),
                 trimmed(table),
                 loaded.staged(),
-                isDisplaced(table)));
+                isDisplaced(table, name)));
     String fullName = catalog.name() + "." + name;
     return TableSchema.foreignSource(
             table, fullName, fullName + "#" + Hashing.sha256().hashBytes(json))
@@ -65,11 +68,16 @@ record IcebergSnapshot(
     return Json.read(requireNonNull(source.outside()).getBytes(UTF_8), IcebergSnapshot.class);
   }
 
-  /** A writer may set any location, so it counts only if the catalog itself has written there. */
-  private static boolean isDisplaced(TableMetadata table) {
+  /**
+   * A writer may set any location, so it counts only if the catalog itself has written there. Any
+   * ancestor of the metadata's folder would pass that test, so it must also be the usual one.
+   */
+  private static boolean isDisplaced(TableMetadata table, OutsideName name) {
     String own = folder(table.location());
-    return !requireNonNullElse(table.metadataFileLocation(), own + "metadata/")
-        .matches(Pattern.quote(own) + "metadata/[^/]*");
+    String file = requireNonNullElse(table.metadataFileLocation(), own + "metadata/");
+    boolean inItsNamespace = !warehouse(own, name).equals(own);
+    return file.contains("/../")
+        || !file.matches(Pattern.quote(own) + (inItsNamespace ? ".*" : "metadata/[^/]*"));
   }
 
   private static String folder(String location) {
@@ -92,16 +100,21 @@ record IcebergSnapshot(
         .toList();
   }
 
-  /** A table's folder, less its namespace and name if it ends with those. */
+  /** A table's folder, less its namespace and last part if it ends with those. */
   private static String warehouse(String folder, OutsideName name) {
     return folder.replaceFirst(
-        "(?<=[^/:])/%s(\\.db)?/%s/$"
-            .formatted(Pattern.quote(name.schema().replace('.', '/')), Pattern.quote(name.table())),
+        "(?<=[^/:])/%s(\\.db)?/[^/]+/$".formatted(Pattern.quote(name.schema().replace('.', '/'))),
         "");
   }
 
   private static JsonNode trimmed(TableMetadata table) {
-    ObjectNode json = parse(TableMetadataParser.toJson(table));
+    ObjectNode json;
+    try (var step = new LargeStep()) {
+      step.expect(
+          HEAP_PER_CHARACTER
+              * table.properties().values().stream().mapToLong(String::length).sum());
+      json = parse(TableMetadataParser.toJson(table));
+    }
     json.remove(CatalogReply.HISTORY);
     ArrayNode snapshots = json.putArray("snapshots");
     if (table.currentSnapshot() instanceof Snapshot current) {

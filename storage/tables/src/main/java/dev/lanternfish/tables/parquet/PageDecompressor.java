@@ -126,7 +126,9 @@ final class PageDecompressor {
       return stored;
     }
     memory.setBytes(Math.max(size, reused.length));
-    if (codec != CompressionCodec.ZSTD && codec != CompressionCodec.LZ4_RAW) {
+    if (codec != CompressionCodec.ZSTD
+        && codec != CompressionCodec.LZ4_RAW
+        && !(codec == CompressionCodec.LZ4 && isBareLz4(stored, size))) {
       return ParquetCompressionUtils.decompress(UNNAMED, codec, stored, size);
     }
     if (reuse && reused.length < size) {
@@ -141,6 +143,17 @@ final class PageDecompressor {
       throw new IOException("a page is shorter than its header says");
     }
     return Slices.wrappedBuffer(out, 0, size);
+  }
+
+  /** Some writers leave out Hadoop's frames, each of which starts with its two lengths. */
+  private static boolean isBareLz4(Slice stored, int size) {
+    int header = 2 * Integer.BYTES;
+    if (stored.length() < header) {
+      return size > 0;
+    }
+    return Integer.toUnsignedLong(Integer.reverseBytes(stored.getInt(0))) > size
+        || Integer.toUnsignedLong(Integer.reverseBytes(stored.getInt(Integer.BYTES)))
+            > stored.length() - header;
   }
 
   private static ParquetEncoding encoding(org.apache.parquet.format.Encoding stored) {

@@ -1,8 +1,12 @@
 package dev.lanternfish.tables.parquet;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import com.google.common.base.Throwables;
+import dev.lanternfish.core.LargeStep;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -18,6 +22,7 @@ import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.Loss;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.metadata.ParquetMetadata;
@@ -47,6 +52,7 @@ public final class ParquetFiles {
   /** A chunk's metadata takes about a kilobyte of heap. */
   private static final int CACHED_COLUMN_CHUNKS = 24_000;
 
+  private static final int HEAP_PER_FOOTER_BYTE = 12;
   private static final int SMALL_FILES_BYTES = 8 << 20;
 
   /** A reader waits this long for a fetch that is under way, and then makes its own request. */
@@ -61,10 +67,18 @@ public final class ParquetFiles {
   private final Cache<ScanSource.File, Footer> footers =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_COLUMN_CHUNKS)
-          .<ScanSource.File, Footer>weigher(
-              (_, footer) ->
-                  (footer.rowGroups().size() + 1) * footer.schema().getFieldCount()
-                      + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024)
+          .<ScanSource.File, Footer>weigher((_, footer) -> weight(footer))
+          .build();
+
+  /** Those of which that cache can keep few, while anyone holds them. */
+  private final Cache<ScanSource.File, Footer> largeInUse =
+      Caffeine.newBuilder().weakValues().build();
+
+  /** Holds the last that it cannot keep at all, or each of its splits would read it again. */
+  private final Cache<ScanSource.File, Footer> lastOversize =
+      Caffeine.newBuilder()
+          .expireAfterWrite(Duration.ofSeconds(10))
+          .scheduler(Scheduler.systemScheduler())
           .build();
 
   private final Map<ScanSource.File, CompletableFuture<Boolean>> prefetching =
@@ -100,8 +114,14 @@ public final class ParquetFiles {
     return cachedFooter(file);
   }
 
+  private static int weight(Footer footer) {
+    return (footer.rowGroups().size() + 1) * footer.schema().getFieldCount()
+        + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024;
+  }
+
   private Footer cachedFooter(ScanSource.File file) {
-    Footer footer = footers.getIfPresent(file);
+    Footer footer =
+        footers.getIfPresent(file) instanceof Footer usual ? usual : largeInUse.getIfPresent(file);
     if (footer == null) {
       footer = readFooter(file, cacheFor(file));
       footers.put(file, footer);
@@ -175,7 +195,8 @@ public final class ParquetFiles {
   private Footer readFooter(ScanSource.File file, RangeCache tails) {
     ParquetReaderOptions options = StoreDataSource.options().build();
     Location location = locations.resolve(file);
-    try (ObjectStore.Reader reader = location.open()) {
+    try (ObjectStore.Reader reader = location.open();
+        var step = new LargeStep(4)) {
       TailReader tail = new TailReader(reader, file.bytes(), tails, location.key());
       Optional<Checksums> checksums = Checksums.read(tail, file.bytes(), file.uri());
       if (checksums.isEmpty() && location.promisesChecksums()) {
@@ -183,12 +204,23 @@ public final class ParquetFiles {
       }
       StoreDataSource source =
           new StoreDataSource(tail, location, file, checksums, RangeCache.NONE);
+      step.expect(HEAP_PER_FOOTER_BYTE * footerBytes(tail, file.bytes()));
+      if (largeInUse.getIfPresent(file) instanceof Footer readMeanwhile) {
+        return readMeanwhile;
+      }
       Footer footer =
           footer(
               MetadataReader.readFooter(source, options, Optional.empty(), Optional.empty()),
               checksums,
               file.uri());
       tail.keep();
+      if (weight(footer) > CACHED_COLUMN_CHUNKS / 16) {
+        largeInUse.put(file, footer);
+      }
+      if (weight(footer) > CACHED_COLUMN_CHUNKS) {
+        lastOversize.invalidateAll();
+        lastOversize.put(file, footer);
+      }
       if (isSmall(file)) {
         smallFiles.put(file, tail.bytes());
       }
@@ -196,6 +228,16 @@ public final class ParquetFiles {
     } catch (IOException | RuntimeException e) {
       throw failure(file, e);
     }
+  }
+
+  /** Zero for a file that does not end as Parquet does, which its reader then reports. */
+  private static long footerBytes(TailReader file, long size) {
+    byte[] end = new byte[2 * Integer.BYTES];
+    if (size >= end.length) {
+      file.readFully(size - end.length, end, 0, end.length);
+    }
+    long length = Slices.wrappedBuffer(end).getUnsignedInt(0);
+    return length < size && new String(end, ISO_8859_1).endsWith("PAR1") ? length : 0;
   }
 
   private static Footer footer(ParquetMetadata metadata, Optional<Checksums> checksums, String uri)

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.core.LargeStep;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -43,6 +44,9 @@ final class ParquetPageSource implements PageSource {
    */
   private static final int SCATTERED = 32;
 
+  /** For its value, its two levels and its page. */
+  private static final int HEAP_PER_ELEMENT = 32;
+
   private static final Set<String> MISSING_CODECS = Set.of("BROTLI");
 
   private final ScanSource.File file;
@@ -57,6 +61,10 @@ final class ParquetPageSource implements PageSource {
   private final IdentityHashMap<ColumnChunkMetadata, ChunkBytes> chunks = new IdentityHashMap<>();
   private final ArrayDeque<RowSelection> unread;
   private final PageSizing sizing;
+
+  /** The most values that a column has in a row, on average over a row group. */
+  private final long longestLists;
+
   private final BufferedBytes memory = new BufferedBytes();
   private final AggregatedMemoryContext fileMemory =
       AggregatedMemoryContext.newRootAggregatedMemoryContext(memory, 0);
@@ -81,6 +89,15 @@ final class ParquetPageSource implements PageSource {
             fields.size(),
             rows.stream().mapToDouble(selection -> rowBytes(selection.rowGroup())).max().orElse(0),
             rows.stream().mapToInt(this::firstRows).min().orElse(1));
+    longestLists =
+        rows.stream()
+            .map(RowSelection::rowGroup)
+            .flatMapToLong(
+                group ->
+                    readChunks(group).stream()
+                        .mapToLong(chunk -> chunk.getValueCount() / group.rowCount()))
+            .max()
+            .orElse(0);
     source = files.open(file, footer);
     indexes = () -> files.indexes(file);
     try {
@@ -270,7 +287,8 @@ final class ParquetPageSource implements PageSource {
   }
 
   private Block load(RowGroupReader.Rows rows, int channel) {
-    try {
+    try (var step = new LargeStep()) {
+      step.expect(HEAP_PER_ELEMENT * longestLists * rows.count());
       return loaders.get(channel).apply(rows);
     } catch (RuntimeException e) {
       throw ParquetFiles.failure(file, e);

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** CSV records, by FastCSV. */
 public final class CsvLines implements Lines {
   public static final int MAX_LINE_CHARACTERS = 16 << 20;
+
+  /** While a record is parsed, its buffer doubles and is then copied. */
+  public static final int HEAP_PER_CHARACTER = 8;
+
   private static final int MAX_FIELDS = 1_600;
   private static final CharMatcher SPACE = CharMatcher.is(' ');
 
@@ -151,6 +155,8 @@ public final class CsvLines implements Lines {
       throw TextOptions.unreadable(requireNonNull(e.getCause()));
     } catch (CsvParseException e) {
       throw Throwables.getRootCause(e) instanceof SqlException cause ? cause : handler.failure(e);
+    } finally {
+      handler.guarded.endRecord();
     }
   }
 

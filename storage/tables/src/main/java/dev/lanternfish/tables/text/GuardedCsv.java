@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.text;
 
+import dev.lanternfish.core.LargeStep;
 import java.io.IOException;
 import java.io.PushbackReader;
 import java.io.Reader;
@@ -26,6 +27,8 @@ final class GuardedCsv extends Reader {
   private final char strayBreak;
   private @Nullable Reader ending;
   private char last;
+  private final LargeStep record = new LargeStep();
+  private long recordCharacters;
 
   /** The first line shows how the text's lines end. */
   GuardedCsv(PushbackReader text, CsvHead head) {
@@ -41,6 +44,11 @@ final class GuardedCsv extends Reader {
 
   boolean endsLinesWithFeed() {
     return lineEnd == '\n';
+  }
+
+  void endRecord() {
+    recordCharacters = 0;
+    record.close();
   }
 
   /** A field as the file has it. */
@@ -69,6 +77,8 @@ final class GuardedCsv extends Reader {
       }
       return ending.read(buffer, offset, length);
     }
+    recordCharacters += count;
+    record.expect(CsvLines.HEAP_PER_CHARACTER * recordCharacters);
     int end = offset + count;
     for (int i = offset; i < end; i++) {
       if (buffer[i] == strayBreak

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.text;
 
+import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.LargeStep;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -15,13 +17,18 @@ public final class Lookahead implements Lines {
 
   public Lookahead(Lines lines) {
     rest = lines;
-    for (long characters = 0; ahead.size() < MAX_LINES && characters < MAX_CHARACTERS; ) {
-      Line line = lines.next();
-      if (line == null) {
-        break;
+    try (var step = new LargeStep()) {
+      for (long characters = 0, fields = 0;
+          ahead.size() < MAX_LINES && characters < MAX_CHARACTERS; ) {
+        Line line = lines.next();
+        if (line == null) {
+          break;
+        }
+        ahead.add(line);
+        characters += line.characters();
+        fields += line.fields().size();
+        step.expect(2 * fields * CancellationCheck.OBJECT_BYTES);
       }
-      ahead.add(line);
-      characters += line.characters();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.lanternfish.tables.unpack;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Iterators;
+import dev.lanternfish.core.LargeStep;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.tables.text.TextOptions;
@@ -23,6 +24,7 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
+import org.tukaani.xz.ArrayCache;
 import org.tukaani.xz.XZInputStream;
 
 /** Finds the text in a file that may be compressed, an archive or a workbook, whatever its name. */
@@ -148,7 +150,7 @@ public final class Unpacking {
       return new ZstdInputStream(input);
     }
     if (head.startsWith(XZ)) {
-      return new XZInputStream(input, XZ_KIB);
+      return new XZInputStream(input, XZ_KIB, new CheckedArrays());
     }
     return BZIP2.matcher(head).lookingAt() ? new BZip2CompressorInputStream(input, true) : null;
   }
@@ -171,5 +173,16 @@ public final class Unpacking {
 
   private static Pattern start(String bytes) {
     return Pattern.compile(bytes, Pattern.DOTALL);
+  }
+
+  /** A small file of xz can ask for a dictionary of 64 MB. */
+  private static final class CheckedArrays extends ArrayCache {
+    @Override
+    public byte[] getByteArray(int size, boolean fillWithZeros) {
+      try (var step = new LargeStep()) {
+        step.expect(size);
+        return new byte[size];
+      }
+    }
   }
 }

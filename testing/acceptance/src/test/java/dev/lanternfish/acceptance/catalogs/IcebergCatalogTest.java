@@ -738,4 +738,16 @@ class IcebergCatalogTest {
 
     assertFails(admin, "SELECT sum(id) FROM lake.support.follower", "42501");
   }
+
+  @Test
+  void aRenamedTableMayKeepItsDataAndMetadataInFoldersOfItsChoice() throws Exception {
+    lake.python(
+        """
+        home = make('support.anchor', {'id': [0]}).location().removesuffix('anchor')
+        make('support.choosy', {'id': [1]}, properties={
+            'write.metadata.path': home + 'choosy/meta', 'write.data.path': home + 'choosy-data'})
+        lake.rename_table('support.choosy', 'support.chosen')""");
+
+    assertThat(rows(admin, "SELECT sum(id) FROM lake.support.chosen")).isEqualTo("1");
+  }
 }

@@ -125,7 +125,7 @@ public final class Lake implements AutoCloseable {
 
   /** Runs a script that has {@code lake}, and {@code make(name, rows)} to create a table. */
   @CanIgnoreReturnValue
-  String python(String script) throws Exception {
+  public String python(String script) throws Exception {
     return Python.run(
         """
         import os, sys

@@ -34,6 +34,35 @@ class OperatorMemoryTest {
   }
 
   @Test
+  void aFileThatRepeatsOneLongValueAfterManyShortOnes() throws Exception {
+    Path file = nodes.cluster().dir().resolve("repeats.parquet");
+    Python.run(
+        """
+        import sys, pyarrow, pyarrow.parquet
+        body = pyarrow.DictionaryArray.from_arrays([min(i, 21000) for i in range(33000)], [f'{i:05}' for i in range(21000)] + ['x' * 100000])
+        pyarrow.parquet.write_table(pyarrow.table({'id': range(33000), 'body': body}), sys.argv[1], store_schema=False)
+        """,
+        file.toString());
+    String rows = "FROM read_parquet(%s)".formatted(Sql.literal(file));
+
+    assertThat(nodes.ask("SELECT sum(octet_length(body || id % 10)) " + rows))
+        .startsWith("1200138000");
+    assertThat(
+            nodes.ask(
+                "SELECT sum(id) "
+                    + rows
+                    + " WHERE id / 21000 = 1 AND id % 8 > 0 AND octet_length(body || id) > 99"))
+        .startsWith("283500000");
+    // A row that drew twice would pass only one time in four.
+    assertThat(
+            nodes.ask(
+                "SELECT round(count(*), -3) "
+                    + rows
+                    + " WHERE random() < id / 21000 / 2.0 AND octet_length(body || id) > 99"))
+        .startsWith("6000");
+  }
+
+  @Test
   void groupsThatGrowAfterTheyWereMade() throws Exception {
     assertThat(
             nodes.ask(

@@ -1,0 +1,19 @@
+# Large steps take turns
+
+**Problem.** `OutsideInputsTest` reads each kind of outside input thirty times at once, on nodes of 1 GB, beside a bystander. In its first run, 6 of 18 inputs ended a node ([Z3549](bugs/Z3549-large-inputs-end-a-node.md)).
+Most of that memory is taken before a statement is admitted, while its files are sampled, or inside a library's decoder, where no operator counts it.
+
+| Option | Outcome |
+|---|---|
+| Look at the heap before each large value | Arrays already did. Thirty threads all found the same room, and the worker died |
+| A `Heap.Claim`, which fails beyond a third of the heap | Not built: one statement's sixteen footers would fail where they fit one after another |
+| One large step at a time, each looking at the heap | Chosen |
+
+A `LargeStep` is told how much it may take. From a thirty-second of the heap, it waits for the node's one turn, and fails with 53200 unless there is room. What earlier steps have built is on the heap by then, so nothing is tracked after the step.
+A step can wait for a client or a store, so after 10 s the others go on without the turn.
+
+It guards CSV and JSON records, a CSV file's first lines, xz dictionaries, Parquet footers and lists, arrays, `read_file` and a lake table's properties.
+
+**Wrong guess.** Turns for arrays alone did not save the worker: Parquet's decoder had taken the memory before.
+
+**Cost.** Large values are decoded on one core. Of thirty reads of CSV fields of 10 MB, 4 to 8 ran and the rest failed with 53200, since a reader keeps its buffer while it waits. Inputs just below the threshold are still uncounted.
