@@ -60,6 +60,12 @@ public record CompareWithExtremes(Estimator estimator) {
    */
   private record Compared(Term value, List<String> extremes) {}
 
+  private enum Wanted {
+    SAME_ROWS,
+    /** A partner whose value fails then counts as a match. */
+    AT_LEAST_THOSE
+  }
+
   public Rel apply(Rel rel) {
     return Rels.rewrite(
         rel,
@@ -68,12 +74,12 @@ public record CompareWithExtremes(Estimator estimator) {
                     && !join.kind().putsOutPairs()
                     && !Terms.hasCalls(join.condition())
                     && !Terms.isAnchored(join.condition())
-                ? requireNonNullElse(reduce(join), node)
+                ? requireNonNullElse(reduce(join, Wanted.SAME_ROWS), node)
                 : node);
   }
 
   /** Null if no extreme can stand in for the partners, and the join itself if none needs to. */
-  private @Nullable Rel reduce(Rel.Join join) {
+  private @Nullable Rel reduce(Rel.Join join, Wanted wanted) {
     Set<Variable> left = Rels.variables(join.left());
     Set<Variable> right = Rels.variables(join.right());
     List<Assignment> keys = new ArrayList<>();
@@ -97,7 +103,12 @@ public record CompareWithExtremes(Estimator estimator) {
     if (compared == null || conjuncts.stream().anyMatch(conjunct -> Terms.uses(conjunct, right))) {
       return null;
     }
-    if (partnersOfRow <= FEW_PARTNERS) {
+    boolean mayFail = !Terms.cannotFail(compared.value());
+    boolean searches =
+        Rels.hasCalls(join.right())
+            && (join.kind() != JoinKind.MARK || Logic.isTwoValued(join.condition()));
+    // A search computes the value only for rows that the join would have compared.
+    if (partnersOfRow <= FEW_PARTNERS || (mayFail && !searches && wanted == Wanted.SAME_ROWS)) {
       return join;
     }
     // Listing the pairs asks about the fewest rows, so that is done while it is quick.
@@ -105,11 +116,11 @@ public record CompareWithExtremes(Estimator estimator) {
         && estimator.of(join.left()).rows() * partnersOfRow <= Estimator.FEW_PAIRS) {
       return join;
     }
-    Term value = compared.value();
+    Term value = mayFail && !searches ? Terms.orNull(compared.value()) : compared.value();
     Rel rows = join.right();
     List<String> functions = List.of("min", "max");
-    if (Rels.hasCalls(rows)
-        && (join.kind() != JoinKind.MARK || Logic.isTwoValued(join.condition()))) {
+    List<Term> matches = new ArrayList<>();
+    if (searches) {
       // The search for a lone extreme stops at the first row that passes.
       functions = compared.extremes();
       rows = rowsWithPartners(join);
@@ -118,6 +129,11 @@ public record CompareWithExtremes(Estimator estimator) {
       }
     } else {
       keys.add(Assignment.of("unknown", Logic.isNull(value)));
+      if (mayFail) {
+        keys.add(
+            Assignment.of("fails", Logic.isNull(Terms.orNull(Logic.isNull(compared.value())))));
+        matches.add(keys.getLast().variable());
+      }
     }
     List<Rel.AggregateValue> extremes =
         functions.stream()
@@ -131,12 +147,15 @@ public record CompareWithExtremes(Estimator estimator) {
                         null,
                         List.of()))
             .toList();
-    conjuncts.add(
-        Logic.or(
-            extremes.stream()
-                .map(extreme -> replace(others.getFirst(), value, extreme.variable()))
-                .toList()));
-    return Rels.rejoin(join, join.left(), new Rel.Aggregate(rows, keys, extremes), conjuncts);
+    extremes.forEach(
+        extreme -> matches.add(replace(others.getFirst(), compared.value(), extreme.variable())));
+    conjuncts.add(Logic.or(matches));
+    Rel found = new Rel.Aggregate(rows, keys, extremes);
+    if (keys.isEmpty() && !Terms.cannotFail(conjuncts.getLast())) {
+      // Nothing is compared with an empty list.
+      found = new Rel.Filter(found, Logic.not(Logic.isNull(extremes.getFirst().variable())));
+    }
+    return Rels.rejoin(join, join.left(), found, conjuncts);
   }
 
   /**
@@ -153,7 +172,8 @@ public record CompareWithExtremes(Estimator estimator) {
     Rel copy = Rels.copy(left, renamed);
     return reduce(
         new Rel.Join(
-            JoinKind.SEMI, join.right(), copy, Terms.substitute(join.condition(), renamed)));
+            JoinKind.SEMI, join.right(), copy, Terms.substitute(join.condition(), renamed)),
+        Wanted.AT_LEAST_THOSE);
   }
 
   /** Null unless the test is an inequality between the two sides. */
@@ -181,7 +201,6 @@ public record CompareWithExtremes(Estimator estimator) {
     return operands.size() == 1
             && right.containsAll(Terms.variables(value))
             && WITH_EXTREMES.contains(value.type().kind())
-            && Terms.cannotFail(value)
         ? new Compared(value, extremes)
         : null;
   }

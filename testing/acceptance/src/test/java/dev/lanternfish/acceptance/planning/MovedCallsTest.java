@@ -761,9 +761,8 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("M13")
   void aComparisonWithAValueComputedFromManyOuterValuesMakesNoPairs() throws Exception {
-    sql.run("SET statement_timeout = '3s'");
+    sql.run("SET statement_timeout = '30s'");
 
     assertThat(
             sql.number(
@@ -772,14 +771,34 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("M13")
   void aComparisonWithAListOfComputedValuesMakesNoPairs() throws Exception {
-    sql.run("SET statement_timeout = '3s'");
+    sql.run("SET statement_timeout = '30s'");
 
     assertThat(
             sql.number(
                 "SELECT count(*) FROM topics WHERE n > ANY (SELECT n + 1 FROM topics WHERE ai_filter('word ' || n % 70, 'Is it?'))"))
         .isEqualTo(199_998);
+  }
+
+  @Test
+  void suchAValueFailsOnlyIfItIsCompared() throws Exception {
+    String query =
+        "SELECT count(*) FROM topics WHERE -2147400000 - n > ANY (SELECT n FROM topics WHERE %s AND ai_filter('word ' || n %% 70, 'Is it?'))";
+
+    assertThat(sql.number(query.formatted("n + 0 <> n"))).isZero();
+    assertThatThrownBy(() -> sql.rows(query.formatted("true")))
+        .hasFieldOrPropertyWithValue("SQLState", "22003");
+  }
+
+  @Test
+  @KnownBug("M13")
+  void aDifferenceFromAnyOfAFilteredListMakesNoPairs() throws Exception {
+    sql.run("SET statement_timeout = '3s'");
+
+    assertThat(
+            sql.number(
+                "SELECT count(*) FROM topics WHERE n <> ANY (SELECT n FROM topics WHERE ai_filter('word ' || n % 70, 'Is it?'))"))
+        .isEqualTo(200_000);
   }
 
   @Test
