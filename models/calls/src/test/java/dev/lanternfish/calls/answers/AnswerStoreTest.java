@@ -348,6 +348,19 @@ class AnswerStoreTest {
   }
 
   @Test
+  void aWorkerWhoseLoadStandsStillOffersItsShardsUntilItMoves() {
+    List<Entry> entries = stored(samples.entries(100, 100));
+    store.refusesReads = true;
+    try (Worker worker = start("b", LARGE_DISK)) {
+      worker.find(entries, true);
+      eventually(worker::isImpaired);
+      store.refusesReads = false;
+      eventually(() -> !worker.isImpaired());
+      assertThat(worker.find(entries)).isEqualTo(entries);
+    }
+  }
+
+  @Test
   void anOwnerThatIsCutOffFromTheStoreReadsThroughAnotherWorker() {
     List<Entry> entries = new ArrayList<>(inARun(samples.entries(500, 100)));
     entries.addAll(stored(samples.entries(2000, 100)));

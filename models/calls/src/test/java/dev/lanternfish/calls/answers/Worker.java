@@ -165,6 +165,10 @@ final class Worker implements Membership, AutoCloseable {
             Manifest.update(store, change.namespace(), change.added(), change.removed(), now));
   }
 
+  boolean isImpaired() {
+    return CompletableFuture.supplyAsync(answers::isImpaired, loop).join();
+  }
+
   void erase() {
     CompletableFuture.completedFuture(NAMESPACE).thenComposeAsync(answers::erase, loop).join();
   }

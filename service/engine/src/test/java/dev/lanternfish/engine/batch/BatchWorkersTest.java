@@ -10,6 +10,7 @@ import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,10 @@ class BatchWorkersTest {
 
     var workers = new BatchWorkers(rpc, membership);
     for (int step = 0; step < 200; step++) {
-      var _ = workers.run(null);
+      var _ =
+          workers.run(
+              new BatchTask(
+                  BatchTask.Step.POLL, null, null, null, "tag", null, null, Set.of(), true));
     }
     assertThat(asked)
         .containsOnlyOnce(cutOff)
